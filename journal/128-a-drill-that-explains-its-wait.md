@@ -15,7 +15,7 @@ It had four stages, counted from a beat that a busy chain is always behind, and 
 A block's stages are facts in the record, since a transfer's legs need them node by node. All else is a histogram for each process and phase, which keeps three bits of each value.
 The core thread's queue is timed by a marker that goes in with the clients' inputs. So it shows what a client's transfer waits, and only bounds what a vote does.
 
-**A wrong guess.** We took the p99 to be set by the farthest region. The generator sends 250 ms of the load at one instant every ten seconds, from one wallet or to one node.
+**Bursts.** The generator sends 250 ms of the load at one instant every ten seconds, from one wallet or to one node.
 That is 1.25% to 2.5% of all transfers, so the p99 also measures how one node takes 2,500 at once.
 
 ## The driver

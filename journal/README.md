@@ -134,7 +134,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
-| [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
+| [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
 | [145](145-changes-without-a-registry.md) | How does a running chain change its parameters? | One block carries five sixths' approvals, and closes the epoch | Yes |
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
