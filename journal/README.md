@@ -351,7 +351,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B240](B240-what-cannot-follow-a-handover.md) | The bridge and checkpoints cannot follow a handover | Open |
 | [B241](B241-evidence-without-its-handovers.md) | Evidence of a later epoch could not be verified, or made, for want of handovers | Fixed |
 | [B242](B242-a-record-with-no-witness.md) | A chain with epochs and late founders stood for good after its first block | In part |
-| [B243](B243-two-starts-across-a-handover.md) | After a power cut, a handover can stop payments a second time | Open |
+| [B243](B243-two-starts-across-a-handover.md) | After a power cut, a handover can stop payments a second time | Fixed |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Open |

@@ -10,3 +10,5 @@ None has had a second reader yet.
 | The lab's checker | Read every beat by the genesis | By the block's epoch | It is the same where beats do not change |
 | The black box's `votes_never_conflict` and `proposes_once_in_a_round` | Compared all of a validator's signatures | Those of one epoch | Trailing blocks share rounds with the next epoch's first (E1). No earlier story has a second epoch |
 | The black box's `no_node_fails` | No node may end | But for those that the story has named as outdated, with the words that say what to install | Only `new_rules` names any |
+| The simulator's `valid_within_ms` | Everyone who holds an honest block's parent must find it valid | But not a trailing block, once the validator has left that epoch | `explore --changes --epochs`, seed 213, flagged one that was proposed during a timed handover |
+| `known_b243_a_start_across_a_handover_listens_twice` | Some seed of 8 stands again | None does | [B243](../B243-two-starts-across-a-handover.md) is mended |

@@ -217,15 +217,18 @@ fn a_change_waits_for_five_sixths_or_else_for_its_deadline() {
     });
 }
 
-/// The first block after the cut closes the epoch, and need not meet everyone's challenge.
+/// The first block after the cut closes the epoch, and so must meet everyone's challenge.
 #[test]
-fn known_b243_a_start_across_a_handover_listens_twice() {
+fn b243_a_start_across_a_handover_listens_once() {
     let faults = json!([{"at_s": 5, "do": "power_loss", "validators": ["0-6"]},
         {"at_s": 25, "do": "restart", "validators": ["0-4"]}]);
-    let stands_again = |seed| {
+    each_story(0..8, |story, seed| {
         let report = play(&story(7, 60.0, faults.clone()), seed, &[]);
         let back_s = report.epochs.iter().map(|epoch| epoch.from_s).find(|&from_s| from_s > 25.0).unwrap();
-        report.whole.missed_at_s.iter().any(|&at_s| at_s > back_s)
-    };
-    assert!((0..8).into_par_iter().any(stands_again), "B243 is mended");
+        assert!(
+            report.whole.missed_at_s.iter().all(|&at_s| at_s <= back_s),
+            "seed {seed}: {:?}",
+            report.epochs
+        );
+    });
 }

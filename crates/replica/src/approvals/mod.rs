@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_protocol::{Approval, Change, ChangeCertificate, Hash, Operation, Rules, Share, Signers, Slot};
-use tessel_protocol::{Time, ValidatorId};
+use tessel_protocol::{Chain, Time, ValidatorId};
 
 use crate::chain::Blocks;
 use crate::context::Context;
@@ -121,6 +121,10 @@ impl Approvals {
     pub fn on_summed(&mut self, cx: &mut Context, sum: Option<ChangeCertificate>, liars: Vec<ValidatorId>) {
         liars.into_iter().for_each(|liar| cx.distrust(liar));
         (self.sum, self.is_summing) = (sum, false);
+    }
+
+    pub fn has_a_quorum(&self, chain: &Chain) -> bool {
+        self.support.first().is_some_and(|it| it.approvers.count() >= chain.quorum())
     }
 
     /// For a block that this validator is about to cut.

@@ -89,14 +89,18 @@ impl Challenges {
     }
 
     /// A validator passes each batch on once. If that comes to nothing, those who wait for it ask again.
+    ///
+    /// E5: if the next block may close the epoch, one that has no witness yet must be in it, whoever leads. So it asks everyone.
     pub fn ask_leaders(
         &mut self,
         cx: &mut Context,
         me: ValidatorId,
+        may_close: bool,
         leaders: impl FnOnce() -> Vec<ValidatorId>,
     ) {
         let Some(newest) = self.passed.front_mut().filter(|it| it.awaited.is_none()) else { return };
-        let (root, leaders) = (newest.batch.root(), leaders());
+        let leaders = if may_close && self.witness.is_none() { cx.peers.all().collect() } else { leaders() };
+        let root = newest.batch.root();
         newest.awaited = Some([&leaders[..], &[me]].concat());
         self.stamping.take(me, root);
         if !leaders.is_empty() {
