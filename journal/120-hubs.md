@@ -34,6 +34,13 @@ Among 1,200 simulated at 3,000 a second, one run of 16 s with the new forwarding
   It stays because each needless repeat would now cost 96 rounds of doubt.
 - **Askers in a hurry are heeded on quick links only if they are a third,** or a round has been held up. Among 40 under `sabotage` that saves 8% of the deliveries, and no wait. The cost that it removes grows with the square of the validators.
 
+## What real hosts and an attack changed
+
+- **The call follows the round.** Among 1,200 a call with its certificates takes 32 ms of the leader's uplink, by arithmetic, just ahead of its shards. On a steady chain the header now serves as the call.
+- **The body's time is allowed.** In the first run among 1,200, blocks of 360 kB made two votes in five go to six collectors, though the hubs were sound.
+- **One drawn collector always collects.** The figures above are from before that. We had argued that doubt could be private, since a doubter still sends to the hubs. But the drawn collectors need a *quorum* of doubters.
+  Two colluding hubs kept one honest validator content, showed it alone each finalize certificate, and were never replaced: the p99 went from 0.82 to 2.66 s. The third collector costs six deliveries in a round for each validator.
+
 ## What is weak
 
 Hubs that collude can dawdle by a hop and the strain in each block, and by half a second in one of 32, without being doubted. A block then takes about 400 ms from the vote to finality, where four drawn collectors take 330 on average and 450 when all are in Frankfurt.

@@ -9,7 +9,7 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
-Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md).
+Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).

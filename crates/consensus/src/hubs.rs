@@ -1,9 +1,10 @@
-//! L15: upon the chain being steady, send votes only to two hubs: the recent leaders that are nearest to a quorum.
+//! L15: upon the chain being steady, send votes to one drawn collector, and to two hubs: the recent leaders nearest to a quorum.
 //!
 //! A vote takes its collector's round trip to a quorum, which is three times as long from some places as from others.
 //! Each leader times that, and says it in its call. Nobody can check the claim, but everyone sees whether it is kept:
-//! upon a repeat, or two blocks that were slower than claimed, a validator sends to the drawn collectors too.
-//! It then still sends to the hubs, so validators need not agree on when to do that.
+//! upon a repeat, or two blocks that were slower than claimed, a validator sends to all four drawn collectors.
+//! It then still sends to the hubs, so validators need not agree on when to do that. The one that is always drawn keeps hubs
+//! from showing a certificate to a few, who would then see no reason for doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use tessel_protocol::{Round, Signers, Time, ValidatorId};
 
 use crate::entering::Step;
-use crate::{Consensus, LONGEST_RUN, View};
+use crate::{COLLECTORS, Consensus, LONGEST_RUN, View};
 
 pub const HUBS: usize = 2;
 /// A claim holds for so many rounds. Of that many leaders, none is from the best fifth in one round of 200.
@@ -42,8 +43,12 @@ impl Consensus {
     /// Who gets this validator's votes for a round, and tells everyone of their certificates.
     pub(crate) fn collectors(&self, round: Round) -> BTreeSet<ValidatorId> {
         let hubs = self.hubs(round).into_iter().map(|(_, hub)| hub);
-        let drawn = (!self.relies_on_hubs(round)).then(|| self.roster.collectors(round));
-        hubs.chain(drawn.into_iter().flatten()).collect()
+        if self.relies_on_hubs(round) {
+            // The last of the drawn, since the first is busy with its block.
+            hubs.chain([self.roster.leader(round + COLLECTORS)]).collect()
+        } else {
+            hubs.chain(self.roster.collectors(round)).collect()
+        }
     }
 
     pub(crate) fn relies_on_hubs(&self, round: Round) -> bool {

@@ -94,7 +94,7 @@ impl Stage {
         let run: Vec<_> = leaders.take_while(|leader| to.contains(leader) || *leader == self.me).collect();
         let sample = self.roster.sample(self.chain.beat_at(self.clock()));
         let others: Vec<_> = to.iter().filter(|peer| !run.contains(peer)).collect();
-        let turn_of = |peer: &&ValidatorId| (1..40).find(|&turn| self.roster.leader(Round(turn)) == **peer);
+        let turn_of = |peer: &&ValidatorId| (1..=40).find(|&turn| self.roster.leader(Round(turn)) == **peer);
         let turns = others.iter().map(turn_of).collect::<Option<BTreeSet<_>>>();
         let turns = turns.filter(|turns| !turns.is_empty()).map(Vec::from_iter);
         let leaders = format!("the leaders of {first} to {}", first + run.len() as u32 - 1);
