@@ -71,7 +71,7 @@ impl Handing {
 impl Dissemination {
     /// The rules have asked everyone to send this time back.
     pub fn on_roll_call(&mut self, cx: &Context, sent: Time) {
-        self.handing.roll = Some(Roll::new(&cx.chain, sent));
+        self.handing.roll = Some(Roll::new(cx, sent));
     }
 
     /// A validator that takes part in the rounds has answered the ping of this time.

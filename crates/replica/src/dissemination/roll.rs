@@ -11,6 +11,8 @@ use crate::context::Context;
 const FRESH_SLOTS: u32 = 4;
 
 pub(super) struct Roll {
+    /// What an answer repeats. It is a time of the rules' timers, which do not go back with the clock.
+    token: Time,
     called: Time,
     /// In the order of their answers.
     present: Vec<ValidatorId>,
@@ -19,15 +21,20 @@ pub(super) struct Roll {
 }
 
 impl Roll {
-    pub fn new(chain: &Chain, called: Time) -> Self {
-        Self { called, present: Vec::new(), round_trips_ms: vec![None; chain.members().width()] }
+    pub fn new(cx: &Context, token: Time) -> Self {
+        Self {
+            token,
+            called: cx.now,
+            present: Vec::new(),
+            round_trips_ms: vec![None; cx.chain.members().width()],
+        }
     }
 
     pub fn on_pong(&mut self, cx: &Context, from: ValidatorId, sent: Time) {
         if let Some(round_trip @ None) = self.round_trips_ms.get_mut(from.index())
-            && sent == self.called
+            && sent == self.token
         {
-            *round_trip = Some(cx.now.since(sent));
+            *round_trip = Some(cx.now.since(self.called));
             self.present.push(from);
         }
     }

@@ -10,8 +10,13 @@ static BODY: [u8; 100_000] = [7; 100_000];
 
 /// Has these peers answer a call, and then hands out a body.
 fn lead(rig: &mut Rig, answers: &[u16]) -> Vec<u16> {
-    rig.call(|it, cx, _| it.on_roll_call(cx, cx.now));
-    rig.call(|it, cx, _| answers.iter().for_each(|&peer| it.on_pong(cx, ValidatorId(peer), cx.now)));
+    lead_with_timers_ahead(rig, answers, 0)
+}
+
+fn lead_with_timers_ahead(rig: &mut Rig, answers: &[u16], by_ms: u64) -> Vec<u16> {
+    let sent = rig.bench.cx.now + by_ms;
+    rig.call(|it, cx, _| it.on_roll_call(cx, sent));
+    rig.call(|it, cx, _| answers.iter().for_each(|&peer| it.on_pong(cx, ValidatorId(peer), sent)));
     let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, ME, &BODY);
     relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards)))
 }
@@ -59,4 +64,11 @@ fn everyone_relays_at_once_after_a_shortage_or_if_no_quorum_has_answered() {
     rig.part.handing.on_shortage(rig.bench.cx.now);
     assert_eq!(lead(&mut rig, &ANSWERS), [1, 2, 3]);
     assert_eq!(lead(&mut Rig::new(), &[3, 3, 3]), [1, 2, 3]);
+}
+
+/// B291. The rules' timers do not go back with the clock.
+#[test]
+fn a_call_counts_though_the_clock_has_been_set_back() {
+    let mut rig = Rig::new();
+    assert_eq!(lead_with_timers_ahead(&mut rig, &ANSWERS, 60_000), [1, 3]);
 }
