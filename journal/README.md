@@ -135,10 +135,14 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
+| [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
 | [145](145-changes-without-a-registry.md) | How does a running chain change its parameters? | One block carries five sixths' approvals, and closes the epoch | Yes |
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
 | [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | None of it is built |
+| [149](149-keeping-each-accounts-transfers.md) | How does a node find and prove an account's transfers? | A second index, an outline of each block, and all balances now and then | Yes. An old balance costs time in proportion to the accounts |
+| [150](150-a-statement-that-adds-up.md) | What can a node hide from a statement? | Only incoming transfers of 0, an account as a whole, and the latest blocks | Yes |
+| [151](151-paying-a-file-once.md) | How are 50,000 rows paid once each, and quickly? | By the journal of `send --id` in batches, and passes that each start from a proof | Yes |
 | [153](153-the-sdks-speed.md) | How does the SDK keep up with five blocks a second? | blst in batches, threads for a genesis, and work in slices | About 25 times as fast on empty blocks |
 | [154](154-the-queues-payroll.md) | How does the queue pay 50,000, and bound its journal? | Batches of 10,000, and a line for each closed order | 14 to 17 s, from 412 |
 | [155](155-the-sdk-across-handovers.md) | How do the SDK and its queue follow a handover, and read statements? | A chain for each epoch, and times in place of beats | They go on through two votes on a devnet |

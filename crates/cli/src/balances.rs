@@ -67,6 +67,8 @@ fn may_start_with_a_cell(line: &str) -> bool {
 }
 
 impl Table for Accounts {
+    const LEAST_CELLS: usize = 2;
+
     fn is_empty(&self) -> bool {
         self.accounts.is_empty()
     }

@@ -11,6 +11,8 @@ pub const PLAIN_DIGITS: &str = "write it in plain digits, with no separator, dec
 
 /// What is made of a file's rows.
 pub trait Table {
+    const LEAST_CELLS: usize;
+
     /// Takes a row that is not blank.
     fn add(&mut self, row: &StringRecord, line: usize) -> Result<()>;
 
@@ -32,7 +34,7 @@ pub fn read<T: Table>(path: &Path, text: &str, new: impl Fn() -> T) -> Result<T>
             let line = row.position().map_or(1, |at| at.line() as usize + above(at));
             let is_blank = row.iter().all(|cell| trim(cell).is_empty());
             let error = if is_blank { None } else { table.add(&row, line).err() }?;
-            Some((line, row.len() > 1, error))
+            Some((line, row.len().min(T::LEAST_CELLS), error))
         });
         match refusal {
             None if table.is_empty() => empty = Some(table),
@@ -41,7 +43,7 @@ pub fn read<T: Table>(path: &Path, text: &str, new: impl Fn() -> T) -> Result<T>
         }
     }
     // The file's own delimiter is one that splits the bad row, and got furthest. A comma comes last, as it may be a decimal one.
-    match errors.into_iter().max_by_key(|&(line, splits, _)| (splits, line)) {
+    match errors.into_iter().max_by_key(|&(line, cells, _)| (cells, line)) {
         Some((line, _, error)) => Err(error.context(format!("{}, line {line}", path.display()))),
         None => Ok(empty.unwrap_or_else(new)),
     }

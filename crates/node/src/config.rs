@@ -76,7 +76,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub prune_archive: bool,
     /// Whether the node answers for each account's transfers and past balances. If absent, followers and archives do.
-    // It gains `tessel history` and `tessel watch` at this node. Off on other validators, since it takes a tenth more
+    // It gains `tessel history` and `tessel watch` at this node. Off on other validators, since it takes a seventh more
     // disk, and their API is best kept private. Turn it on if one has no follower to serve its clients. See journal/149.
     pub statements: Option<bool>,
     /// A file from `tessel checkpoint`. A new node starts there, and fills in the earlier headers afterwards.

@@ -49,6 +49,8 @@ struct Rows {
     columns: Option<Columns>,
     /// Whether a row above the first order looked like a header, and was not understood.
     has_strange_header: bool,
+    /// With any empty ones at its end.
+    header_cells: usize,
     rows: Vec<Row>,
 }
 
@@ -78,6 +80,8 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
 }
 
 impl Table for Rows {
+    const LEAST_CELLS: usize = 3;
+
     fn add(&mut self, row: &StringRecord, line: usize) -> Result<()> {
         let columns = self.columns.unwrap_or(Columns { id: 0, to: 1, amount: 2, tag: Some(3), all: 4 });
         let cell = |column| row.get(column).map_or("", table::trim);
@@ -87,6 +91,7 @@ impl Table for Rows {
             if self.rows.is_empty() && !cell(0).starts_with("# ") {
                 self.has_strange_header |= row.iter().filter(|cell| !cell.is_empty()).count() >= 3;
                 self.columns = named.or(self.columns);
+                self.header_cells = named.map_or(self.header_cells, |_| row.len());
             }
             // A title, a comment, or the header again, as where two files were joined.
             if self.rows.is_empty() && (self.columns.is_none() || named.is_some())
@@ -107,6 +112,13 @@ impl Table for Rows {
             row.iter().skip(columns.all).all(str::is_empty),
             "it has more cells than the {} expected; if a number has a comma, {PLAIN_DIGITS}",
             columns.all
+        );
+        // An unquoted 2,500 before an empty tag would otherwise pay 2, with the tag 500.
+        ensure!(
+            row.len() <= self.header_cells.max(columns.all)
+                || cell(columns.amount).len() > 3
+                || tag.len() != 3,
+            "it has a cell too many, so its amount may have a comma; {PLAIN_DIGITS}, or take the empty cell out"
         );
         let to = Named::parse(to).context("the payee")?;
         let amount =
@@ -132,6 +144,10 @@ impl Table for Rows {
 /// An id that saving has changed would be paid again.
 fn check_name(name: &str) -> Result<()> {
     ensure!(!name.is_empty(), "it has no id, by which it is paid only once");
+    ensure!(
+        !(name.contains('.') && whole_number(name).is_some()),
+        "the id looks like a whole number to which a program has added decimals; take them out"
+    );
     ensure!(!name.contains('\u{fffd}'), "the id is not in UTF-8; save the file as \"CSV UTF-8\"");
     ensure!(
         !name.contains(char::is_control),

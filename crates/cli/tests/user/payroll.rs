@@ -163,6 +163,8 @@ fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
         ("Total,,5", "line 4: it has no payee"),
         (",dev:2,5", "line 4: it has no id"),
         ("1.23457E+15,dev:2,5", "a spreadsheet has rounded"),
+        ("12.0,dev:2,5", "added decimals"),
+        ("b\tc,dev:2,5", "a control character"),
         ("#old,dev:1,1", "it may be a comment"),
         ("\"b,dev:2,5\nc,dev:2,5", "a quote opens here"),
     ] {
@@ -175,6 +177,8 @@ fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
         shell.write("bad.csv", format!("{header}\na,dev:1,5,6\n"));
         shell.fails(&scene.line("pay bad.csv"), words);
     }
+    shell.write("bad.csv", "id,to,amount,tag\na,dev:1,2,500,\n");
+    shell.fails(&scene.line("pay bad.csv"), "may have a comma");
     shell.fails(&scene.line("send --to dev:1 --amount 2 --id old"), "is for another payment");
 
     shell.write("clean.csv", "é 1,dev:1,5,7\n2,dev:2,6\n");

@@ -11,8 +11,12 @@ fn b182_a_query_parameter_that_a_route_does_not_take_is_refused_by_name() {
         let routes = description["paths"].as_object().unwrap().iter().filter(|(path, _)| !path.contains('{'));
         let routes = routes.map(|(path, item)| (path.as_str(), item["get"].is_null().then(Vec::new)));
         for (path, body) in routes.chain([(account.as_str(), None)]) {
-            let (status, text) = raw(&stage, &format!("{path}?height=5"), body).await;
-            assert!(status == 400 && text.contains("no query parameter `height`"), "{path}: {status} {text}");
+            let name = if path == "/v1/balances" { "slot" } else { "height" };
+            let (status, text) = raw(&stage, &format!("{path}?{name}=5"), body).await;
+            assert!(
+                status == 400 && text.contains(&format!("no query parameter `{name}`")),
+                "{path}: {status} {text}"
+            );
         }
         let (status, text) = raw(&stage, "/v1/status?s3cret", None).await;
         assert!(status == 400 && !text.contains("s3cret"), "{text}");

@@ -23,7 +23,7 @@ use crate::{Order, Store, StoreError};
 use spans::Spans;
 
 /// The least work that a span holds, in transfers.
-pub const SPAN_TRANSFERS: u64 = 1_000_000;
+pub const SPAN_TRANSFERS: u64 = 500_000;
 /// A balance is not worked out across more than this many spans' worth of blocks. Their spans are then still to be made.
 const MOST_SPANS_TAKEN_BACK: u64 = 4;
 

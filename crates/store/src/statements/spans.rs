@@ -16,8 +16,8 @@ use crate::files::{Folder, Reader, compress};
 use crate::fs::{Draft, seal, unseal};
 use crate::{Heights, StoreError};
 
-/// With so many transfers for each account, the balances take under two bytes a transfer.
-const TRANSFERS_PER_ACCOUNT: u64 = 4;
+/// With so many transfers for each account, the balances take about three bytes a transfer.
+const TRANSFERS_PER_ACCOUNT: u64 = 2;
 /// About 20 MB, for blocks of 2,000 transfers.
 const MOST_LOOSE_OUTLINES: usize = 16_384;
 const OFFSET_BYTES: u64 = 8;
