@@ -16,3 +16,6 @@ before it signs. Voting from a recent final header, and filling the hole afterwa
 **Tried, and failed:** `a_needed_archive_votes_at_once_and_loses_no_body_by_that` resumed after 10.17 s, with 10 allowed. Its trace has headers at 130 a second until 5.5 s,
 at a third of that until 8 s, and then 1.5 s between resuming and the first vote. I guessed that the three copies of the last headers were the cause, and left them
 out on a thin link. It resumed after 10.16 s, so that was not kept. The slow stretch may be the snapshot and its bodies, and the last 1.5 s were not traced.
+
+**What mended that test:** a node that will pass over blocks drops fifteen of their sixteen finalize certificates, but they were sent all the same. It now asks without them, and counts on
+the smaller answers in its pace. That took the two cases to 8.6 and 9.0 s. Without the change to the pace it gained next to nothing.

@@ -145,8 +145,10 @@ impl CatchUp {
         (gaps.last_slot, gaps.turn) = (cx.turn(), gaps.turn + 1);
         gaps.search(cx, blocks.store())?;
         for rounds in gaps.next_rounds(blocks.store())?.chunks(MAX_PIECES) {
-            let request =
-                Request::Pieces { source: Source::Headers { with_bodies: false }, indices: rounds.to_vec() };
+            let request = Request::Pieces {
+                source: Source::Headers { with_bodies: false, is_sparse: false },
+                indices: rounds.to_vec(),
+            };
             cx.some_peers(ASKED_PEERS)
                 .into_iter()
                 .for_each(|peer| self.asking.ask(cx, peer, request.clone()));

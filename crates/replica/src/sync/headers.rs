@@ -20,6 +20,8 @@ use crate::work::{CheckedSegment, Segment, Task};
 /// They are small, and all else waits for the last of them, so the last few stripes are asked of several peers at once.
 const COPIES: usize = 3;
 const CHECKS_AT_ONCE: usize = 4;
+/// A finalize certificate without its signers.
+const FINALIZE_BYTES: u64 = 135;
 /// Only this many of the hole's newest stripes are asked for: half of what a follower's link takes. A skipped
 /// round is asked for until the hole closes past it, so older stripes would crowd out the one that all wait for.
 const BACKFILL_REQUESTS: usize = 8;
@@ -72,7 +74,15 @@ impl Headers {
             below.map_or(anchored, |block| block.header.round.max(anchored)).0 + 1
                 ..=round.min(reach(cx, blocks)).0
         };
-        self.want(cx, missing.iter().flat_map(between).collect(), with_bodies || is_near(cx, blocks))
+        let finalized = blocks.certificates().finalized_round();
+        let passes_over = finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks;
+        let sparse_before = if passes_over { finalized } else { Round(0) };
+        self.want(
+            cx,
+            missing.iter().flat_map(between).collect(),
+            with_bodies || is_near(cx, blocks),
+            sparse_before,
+        )
     }
 
     /// One window of the hole in each long beat, which leaves the processors to the present.
@@ -86,12 +96,22 @@ impl Headers {
             return Vec::new();
         };
         let rounds = (end - cx.limits.window_blocks).0.max(1)..=end.0;
-        let wants =
-            self.want(cx, rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false);
+        let wants = self.want(
+            cx,
+            rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(),
+            false,
+            Round(0),
+        );
         wants.into_iter().rev().take(BACKFILL_REQUESTS).collect()
     }
 
-    fn want(&self, cx: &Context, mut rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
+    fn want(
+        &self,
+        cx: &Context,
+        mut rounds: BTreeSet<u32>,
+        with_bodies: bool,
+        sparse_before: Round,
+    ) -> Vec<Want> {
         // A block that waits for its check says which rounds before it were skipped. If it lies, they are asked for then.
         let waiting = self.waiting.values().map(|(_, block)| (block.header.parent.round, block.header.round));
         for (parent, round) in waiting.chain(self.checking.values().flatten().copied()) {
@@ -99,13 +119,16 @@ impl Headers {
             (first.0..=round.0).for_each(|round| _ = rounds.remove(&round));
         }
         let rounds = Vec::from_iter(rounds);
-        let (source, stripe) = (Source::Headers { with_bodies }, |round| round / MAX_PIECES as u32);
+        let stripe = |round| round / MAX_PIECES as u32;
+        let is_sparse = |round| stripe(round) < stripe(sparse_before.0);
+        let source = |round| Source::Headers { with_bodies, is_sparse: is_sparse(round) };
         let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
         let copies = if stripes.clone().count() > FEW_WANTS { 1 } else { COPIES };
-        let each = if with_bodies { Piece::BYTES } else { bare_block_bytes(cx) };
+        let spared = |round| u64::from(is_sparse(round)) * (FINALIZE_BYTES + cx.chain.size() as u64 / 8);
+        let each = |round| if with_bodies { Piece::BYTES } else { bare_block_bytes(cx) - spared(round) };
         let want = |rounds: &[u32]| Want {
-            bytes: rounds.len() as u64 * each,
-            ..Want::all(source, stripe(rounds[0]), rounds.to_vec(), copies)
+            bytes: rounds.len() as u64 * each(rounds[0]),
+            ..Want::all(source(rounds[0]), stripe(rounds[0]), rounds.to_vec(), copies)
         };
         stripes.map(want).collect()
     }

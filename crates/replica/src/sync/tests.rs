@@ -71,7 +71,7 @@ impl Behind {
     fn asked_for_pieces(&mut self, after_ms: u64) -> Vec<(ValidatorId, Vec<u32>)> {
         let justified = self.bench.blocks.certificates().justified_round();
         let pieces = |(peer, request)| match request {
-            Request::Pieces { source: Source::Headers { with_bodies: true }, .. } => None,
+            Request::Pieces { source: Source::Headers { with_bodies: true, .. }, .. } => None,
             Request::Pieces { source: Source::Headers { .. }, indices } if indices[0] > justified.0 => None,
             Request::Pieces { indices, .. } => Some((peer, indices)),
             _ => None,
@@ -352,7 +352,7 @@ fn a_validator_that_has_heard_nothing_for_a_while_asks_for_the_rounds_that_may_h
     let mut node = Behind::among_many();
     let mut ahead = |after_ms| {
         let rounds = node.fetch(after_ms).into_iter().flat_map(|(_, request)| match request {
-            Request::Pieces { source: Source::Headers { with_bodies: true }, indices } => indices,
+            Request::Pieces { source: Source::Headers { with_bodies: true, .. }, indices } => indices,
             _ => Vec::new(),
         });
         rounds.collect::<BTreeSet<_>>()
@@ -372,7 +372,7 @@ fn after_a_long_silence_every_round_is_asked_for_at_once_but_only_of_peers_that_
                 Request::Poll { .. } if peer.0 < 30 => {
                     _ = node.receive(peer, [Piece::Best(Default::default())])
                 }
-                Request::Pieces { source: Source::Headers { with_bodies: false }, indices } => {
+                Request::Pieces { source: Source::Headers { with_bodies: false, .. }, indices } => {
                     peers.insert(peer.0);
                     rounds += indices.len();
                 }
@@ -491,7 +491,10 @@ fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
 fn a_certified_block_that_is_missing_is_asked_for_at_once() {
     let mut node = Behind::among_many();
     node.bench.certify(fixture::justify(10, 11, 1));
-    let request = Request::Pieces { source: Source::Headers { with_bodies: true }, indices: vec![11] };
+    let request = Request::Pieces {
+        source: Source::Headers { with_bodies: true, is_sparse: false },
+        indices: vec![11],
+    };
     assert_eq!(node.fetch(0).iter().filter(|(_, asked)| *asked == request).count(), 3);
 }
 
@@ -773,7 +776,9 @@ fn far_rounds_are_asked_for_twice_a_second_at_most_and_each_try_begins_elsewhere
     for _ in 0..20 {
         node.catch_up.on_holder(ValidatorId(1), true);
         firsts.extend(node.fetch(100).into_iter().find_map(|(_, request)| match request {
-            Request::Pieces { source: Source::Headers { with_bodies: false }, indices } => Some(indices[0]),
+            Request::Pieces { source: Source::Headers { with_bodies: false, .. }, indices } => {
+                Some(indices[0])
+            }
             _ => None,
         }));
     }

@@ -38,7 +38,7 @@ fn certificates_that_nobody_has_are_asked_for_ever_more_rarely_and_a_short_run_n
         let asked = expected.map(|_| {
             let mut asked = 0;
             archive.run(50 * history.chain.slot_ms(), |_, request| {
-                let source = Source::Headers { with_bodies: false };
+                let source = Source::Headers { with_bodies: false, is_sparse: false };
                 asked += u32::from(*request == Request::Pieces { source, indices: (10..26).collect() });
                 history.answer(&upstream, request)
             });

@@ -49,7 +49,8 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
             |request| tessel_replica::serve_follower(api.node.store(), &chain, &Question { request, tag });
         let message = match (&request, found) {
             (Request::Pieces { source: Source::Bodies, .. }, Some(Found::Block(old))) => {
-                let (source, indices) = (Source::Headers { with_bodies: false }, vec![old.header.round.0]);
+                let (source, indices) =
+                    (Source::Headers { with_bodies: false, is_sparse: false }, vec![old.header.round.0]);
                 serve(Request::Pieces { source, indices })?.map(|header| with_body(header, &old))
             }
             (Request::Pieces { source: Source::Bodies, .. }, _) => serve(request)?,
