@@ -19,8 +19,8 @@ const ROUND: Duration = Duration::from_millis(200);
 /// `sender` gives that of a round's nth transfer, as long as there are more. With `has_gaps`, the node never sees the
 /// first of each sender's.
 fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
-    let mut times: [Vec<f64>; 5] = Default::default();
-    let [admit, renew, send, cut, settle] = &mut times;
+    let mut times: [Vec<f64>; 6] = Default::default();
+    let [admit, renew, send, cut, top_up, settle] = &mut times;
     let (mut node, mut nonces) = (Node::quick(WALLETS), vec![u64::from(has_gaps); WALLETS as usize]);
     // Freeing a state is not the pool's cost.
     let (mut most, mut states) = (0, Vec::new());
@@ -32,12 +32,18 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
             Some(node.verified(Transfer { last_valid_slot: Slot(900), ..transfer }))
         };
         let offers = Vec::from_iter((0..).map_while(offer));
-        for chunk in offers.chunks_exact(1_000) {
+        let (early, late) = offers.split_at(offers.len().saturating_sub(200));
+        for chunk in early.chunks(200) {
             timed(admit, || {
                 chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now))
             });
-            node.now = node.now + 1;
         }
+        let (mut ahead, mut filled) =
+            (Draft::new(&node.state, &node.chain, Slot(round / 20)), Default::default());
+        node.pool.fill_further(&mut ahead, &mut filled, node.chain.beat_bytes());
+        late.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now));
+        let room = node.chain.beat_bytes() - ahead.bytes();
+        timed(top_up, || node.pool.fill_further(&mut ahead, &mut filled, room));
         most = most.max(node.pool.len());
         timed(renew, || {
             node.pool.aim(
@@ -59,7 +65,9 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
         states.push(std::mem::replace(&mut node.state, executed.state));
     }
     print!("{name}, with up to {most} held. Median and longest, in ms:");
-    for (step, mut times) in ["admit 1,000", "renew", "send", "cut", "settle"].into_iter().zip(times) {
+    for (step, mut times) in
+        ["admit 200", "renew", "send", "cut", "add the last 200", "settle"].into_iter().zip(times)
+    {
         times.sort_by(f64::total_cmp);
         print!(" {step} {:.1}, {:.1};", times[times.len() / 2], times[times.len() - 1]);
     }

@@ -270,3 +270,15 @@ fn a_spare_is_checked_only_once_no_block_is_to_come_before_this_nodes_own() {
     mempool.check_next(&mut bench.cx);
     assert_eq!(bench.effects().run_jobs().len(), 1);
 }
+
+#[test]
+fn a_transfer_whose_nonce_is_used_while_it_waits_is_not_checked() {
+    let (mut mempool, mut bench) = mempool();
+    let offers = offers(&[transfer(&bench, 0)], true);
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, None, &offers);
+    bench.grow(None, 1, &[Ledger::payment(1)]);
+    bench.effects();
+    mempool.await_turn(&bench.cx, &bench.blocks, Some(Round(2)));
+    mempool.check_next(&mut bench.cx);
+    assert!(bench.effects().is_empty());
+}

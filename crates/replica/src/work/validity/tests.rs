@@ -112,6 +112,18 @@ fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
         let cut = execution.draft.finish().transfers;
         assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
     }
+    let start = |beat| Execution::start(&ledger.chain, None, ledger.state(0), Beat(beat)).unwrap();
+    for (beat, most_bytes, kept, transfers) in [(9, 103, 1, 1), (9, 102, 0, 0), (12, 103, 0, 1)] {
+        let mut begun = start(8);
+        begun.fill_ahead(&pool, 1_000);
+        let execution = start(beat).go_on_from(begun, &pool, most_bytes);
+        assert_eq!(execution.draft.transfers(), kept, "filled ahead, for beat {beat} and {most_bytes} bytes");
+        let Cut { execution, bytes } =
+            execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
+        let (cut, read) = (execution.draft.finish(), start(beat).draft.replay(&bytes).unwrap());
+        assert_eq!((read.transfers.stamp(), read.transfers.len()), (stamp, transfers));
+        assert_eq!((cut.transfers.ids(), cut.state.summary()), (read.transfers.ids(), read.state.summary()));
+    }
 }
 
 #[test]
