@@ -136,6 +136,9 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
+| [141](141-signatures-in-eight-lanes.md) | How cheap can a wallet's signature be, in any build? | Our own batch check in eight lanes, with the library as fallback | 2.5 µs for 18 |
+| [142](142-a-block-on-several-threads.md) | What stands between a whole body and the vote? | One thread did it all. Where cores are shared, only less work helps | 11 ms for 22 |
+| [143](143-the-way-in-and-out.md) | What do a transfer and its receipt cost the API, and what may a client send? | One pass over the JSON, and limits that follow the slot | 2.2 µs for 6.2 |
 | [145](145-changes-without-a-registry.md) | How does a running chain change its parameters? | One block carries five sixths' approvals, and closes the epoch | Yes |
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
@@ -147,6 +150,8 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [154](154-the-queues-payroll.md) | How does the queue pay 50,000, and bound its journal? | Batches of 10,000, and a line for each closed order | 14 to 17 s, from 412 |
 | [155](155-the-sdk-across-handovers.md) | How do the SDK and its queue follow a handover, and read statements? | A chain for each epoch, and times in place of beats | They go on through two votes on a devnet |
 | [156](156-installing.md) | Is an installed program the checkout's? | Its settings are in the source, and CI installs it | Yes |
+| [157](157-a-state-in-wide-nodes.md) | Must the state be flat to be quick? | No: wide immutable nodes. A start on 100 million accounts is still slow | 70 bytes an account for 106 |
+| [158](158-hashing-in-sixteen-lanes.md) | Is our own SHA-256 worth having? | Only at the second try | 0.8 µs a transfer |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

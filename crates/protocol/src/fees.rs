@@ -22,7 +22,7 @@ pub struct Fees {
 }
 
 impl Fees {
-    /// An account takes 106 bytes of every validator's memory for ever, so it costs ten transfers' fees. That
+    /// An account takes 70 bytes of every validator's memory for ever, so it costs ten transfers' fees. That
     /// still lets a new wallet with 100 units pay another. Founders should price it by what their unit is worth.
     pub const DEFAULT: Self = Self { least: 1, opening: 10 };
 
