@@ -31,3 +31,19 @@ With a state saved every four transfers for each account, one balance took 0.20 
 **The limit:** this goes with the number of accounts. At ten million a statement would take several seconds. The next step would be to save the tree's upper levels too, and let a client ask at those heights.
 One old state is hashed at a time, so that receipts always have a reader left.
 
+## Runs
+
+`cargo bench -p tessel-node --bench statements -- BLOCKS`, in ms, three times each. Node and client shared the cores, the disk was shared with other work, and the page cache was warm. No build had link-time optimization.
+
+| Case | 2,600 blocks, 8 cores to itself | 1,400 blocks, the same | 1,400 blocks, load average over 90 | 2,600 blocks, load average 55, states saved half as often |
+|---|---|---|---|---|
+| 1,000 entries, one in each old block | 519, 471, 516 | 468, 461, 439 | 867, 586, 979 | 1,535, 1,337, 1,286 |
+| One in each new block | 498, 526, 811 | 449, 452, 481 | 574, 1,031, 980 | 954, 980, 789 |
+| Fifty in each block | 661, 680, 589 | 361, 616, 643 | 579, 385, 485 | 440, 420, 450 |
+| A quiet account's whole life | 325, 301, 687 | 342, 282, 319 | 321, 335, 347 | 554, 524, 512 |
+| A busy one's, of 50 for each block | 10,985, 9,731, 10,312 | 6,415, 5,789, 6,284 | 5,041, 5,754, 6,383 | 11,346, 11,308, 10,008 |
+
+The last column also had the older state in memory, so the gain of saving more often was not measured by itself. Neither was a cold cache, a chain of over 5.2 million transfers, nor what the threads cost a voting validator.
+
+Under the same load as the third column, `tessel history` took 1.7 to 2.5 s for 1,000 entries, and 0.8 to 1.0 s for none. That second goes into checking the keys of a genesis of 1,200, as in every command, so there the command misses the target.
+It could remember a genesis that it has checked, as a node does.

@@ -34,3 +34,14 @@ gave exactly those transfers in order. That was one run, by a script that was no
 
 ## Times
 
+The whole command, with a devnet of four on the same eight cores, in seconds. The machine's disk was shared.
+
+| Rows | Four blocks and 2 MB in a slot | Twenty blocks and 8 MB, and a faster node |
+|---|---|---|
+| 1 | 0.40 | 0.06 |
+| 100 | 0.86 | 0.24 |
+| 50,000 | 8.7, 8.6 | 2.5, 2.5, 2.6 |
+| 50,000 that open accounts | 10.7, 10.5 | 3.0, 3.1, 3.0 |
+| 50,000 that are paid already | 0.26 | 0.36 |
+
+The journal took 233 MB for 300,101 rows, most of it their paths. With it, a `send --id` took 0.07 s.

@@ -12,6 +12,7 @@ So do [those of the black-box check](changed-tests/black-box.md), and [those of 
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
+Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
