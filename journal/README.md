@@ -135,8 +135,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
+| [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
+| [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | Not run yet | |
 | [141](141-signatures-in-eight-lanes.md) | How cheap can a wallet's signature be, in any build? | Our own batch check in eight lanes, with the library as fallback | 2.5 µs for 18 |
 | [142](142-a-block-on-several-threads.md) | What stands between a whole body and the vote? | One thread did it all. Where cores are shared, only less work helps | 11 ms for 22 |
 | [143](143-the-way-in-and-out.md) | What do a transfer and its receipt cost the API, and what may a client send? | One pass over the JSON, and limits that follow the slot | 2.2 µs for 6.2 |
