@@ -7,12 +7,12 @@ use tessel_consensus::Signal;
 use tessel_ledger::State;
 use tessel_network::shards;
 use tessel_protocol::{BodyRef, Checkpoint, Hash, Header, Round, Time, ValidatorId};
-use tessel_replica::Message;
+use tessel_replica::{Message, Output};
 
 use super::{MARGIN_MS, helping, holders, tactics};
 use crate::adversary::hand::unrelayed;
 use crate::adversary::purse::{self, Order};
-use crate::adversary::{Hand, NEVER, Tactic};
+use crate::adversary::{Hand, NEVER, Tactic, sent};
 use crate::scenario::tactics::{Block, Tactics};
 
 /// How often it looks at the honest timers.
@@ -30,6 +30,8 @@ const SHARDS_PER_SPARE: usize = 10;
 #[derive(Default)]
 pub struct Lead {
     round: Round,
+    /// The last round in which its replica would have called, as the leader or as a deputy.
+    called: Round,
     /// When the first honest validator was seen in the round.
     entered: Option<Time>,
     tactics: Tactics,
@@ -43,9 +45,17 @@ pub struct Lead {
 }
 
 impl Tactic for Lead {
+    fn alter(&mut self, _hand: &mut Hand, output: Output) -> Option<Output> {
+        if let Some(&Message::Signal { signal: Signal::Call { round, .. }, .. }) = sent(&output) {
+            self.called = round;
+        }
+        Some(output)
+    }
+
     fn tick(&mut self, hand: &mut Hand) -> Time {
         let round = hand.round();
-        if hand.leader(round) == hand.me && self.round != round {
+        let stands_in = self.called == round && tactics(hand, round).stand_in;
+        if (hand.leader(round) == hand.me || stands_in) && self.round != round {
             let tactics = tactics(hand, round);
             let waiting = match tactics.block {
                 Block::None => Vec::new(),
@@ -56,6 +66,7 @@ impl Tactic for Lead {
                 hand.honest().into_iter().filter(|it| tactics.trickle && !waiting.contains(it)).collect();
             *self = Self {
                 round,
+                called: round,
                 entered: None,
                 tactics,
                 uncalled: hand.honest(),

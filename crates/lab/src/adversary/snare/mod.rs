@@ -28,7 +28,7 @@ const MARGIN_MS: u64 = 30;
 /// Links are slow if some validator's take longer than this.
 const SLOW_MS: u64 = 500;
 
-fn tactics(hand: &Hand, round: Round) -> Tactics {
+pub(super) fn tactics(hand: &Hand, round: Round) -> Tactics {
     match hand.behaviour {
         Behaviour::Sabotage if hand.slowest_honest_link_ms() > hand.chain.scaled(SLOW_MS) => {
             Tactics::SABOTAGE_SLOW_LINKS
