@@ -7,3 +7,12 @@
 | `links::wide_votes` | A vote for over 8 honest validators is wide | A vote for over 10 validators of any kind | The same ten. It is stricter for colluders, who no longer get votes by asking |
 | `explore`'s forks in which the sides take turns | Each had half of the time | In half of them the first has 1.5 s, and the second comes back from a power cut | With five times the rounds, both sides always certified some round, and no seed of 500 reached a fork by surround votes. The test that requires one is unchanged |
 | Transcript `l13_askers` | 100 of 1,200 ask, and are heeded | 400 do, and 399 are not on quick links | The rule changed |
+
+## Second reading
+
+By a reader who wrote none of these changes, from the diff.
+
+- `MOST_COUNTERS` and `wide_votes` are rightly derived: two, four and four. Nine or ten honest recipients are no longer wide, but the test has 25 validators, so a vote for everyone still is.
+- The check on announcers **is weaker,** as it says: it excuses about half of 40 validators in any round, and four fifths of 16. A return to all-to-all would still be caught by the rest.
+- The forks that take turns draw one more number, so an old seed with such a fork now gives another scenario from there on.
+- `l13_askers` is as strict about the new rule. But the old one guarded something that no other test did: a few slow validators that are needed. That was [B324](../B324-a-few-needed-askers.md), and `links` now tests the outcome.

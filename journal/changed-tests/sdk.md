@@ -8,3 +8,7 @@ No limit, timing, seed or assertion of a fault test changed.
 | `known B240` in `sdk/test/versions.test.ts` | The client refuses a chain with epochs | `handovers.test.ts` and `upgrade.test.ts`. The bridge's part is `known B240` in `relay.test.ts` | The client follows |
 | `withdrawals.test.ts`, "no new block is final" | A stand-in client | It also has `chainOf` | The queue reads a beat by its epoch |
 | `chain.test.ts`, "whose nonce another program used" | `new Books` with two arguments | With three | The same |
+
+## Second reading
+
+By a reader who wrote none of these changes, from the diff. The changes to existing tests are as listed, and none is weaker.

@@ -1,6 +1,6 @@
 # Tests and bounds that changed with twenty beats
 
-Not yet checked by a second reader. A scenario that names no `blocks_per_slot` now runs a new chain's default: 20 blocks and 8 MB in a slot of 4 s.
+A scenario that names no `blocks_per_slot` now runs a new chain's default: 20 blocks and 8 MB in a slot of 4 s.
 Slots of under a second keep 4 blocks and 2 MB, as do rules 3. No seed, fault or load was changed.
 
 ## The meter's bounds
@@ -38,3 +38,16 @@ are 1, and every bound is what it was. On a new chain they are 5 and 4. No check
 | `cli`: eras are exported | 20 blocks in 1 s | 4 blocks in 200 ms | The same beat, with a snapshot at height 256 |
 | `blackbox`: the forged slot that is too large | One byte over 2 MB | One byte over 8 MB | Stories now found a chain with the defaults |
 | `blackbox`: one story of rot, and three of outages that keep 60 bodies | 4 blocks, as all had | 4 blocks, by name | They wait for the snapshot at height 256 |
+
+## Second reading
+
+By a reader who wrote none of these changes, from the diff. The meter's code equals the table, and takes no figure from the code under test.
+
+- **Rightly derived:** deliveries, signature checks, other messages, a relay's share, history and other jobs. Among 1,200 the bound on deliveries is now 1.2 million in a slot, so it does not check the target of a million.
+- **Derived as before, but now of little use:** urgent jobs. One peer may cause 4.4 s of them in a slot of 4 s, since the bound supposes that it leads every round.
+- **Looser than it need be:** votes in a hurry. A hurried round takes seconds whatever the beats. The factor is needed only once links are quick again and finality still lags.
+- **As strict:** the healthy slot's deliveries, the planted faults, the export of eras, the forged slot, and the pieces that are false.
+- **Weaker, and rightly called so:** the two `catching_up` tests pass only because their pace was changed. With the defaults, promise 5 fails in both. `known_b275` misses seven minutes, not five, and the second case has no test at the default pace.
+- **Weaker:** overtime with shrunk limits is five times as long. The reason is sound, and the check with real limits is unchanged.
+- **As strict for the old pace only:** the fixed seeds, the replays and the four stories. So no story prunes or mends a store at the default pace.
+- **Not listed:** the black box's `grow` waits for four blocks for each slot, which is the same number of blocks as before. And the checker's full block now has two beats' room, which is stricter.

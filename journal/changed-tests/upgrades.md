@@ -1,7 +1,5 @@
 # Tests that changed with upgrades
 
-None has had a second reader yet.
-
 | Test | Old | New | Why |
 |---|---|---|---|
 | `a_node_stops_at_a_handover_to_rules_that_it_lacks` | It stops at once, and stores no handover | It is shown the terms, stores the handover, and stops with the version's number | A header alone no longer tells a change that it can follow from one that it cannot. `a_node_stops_at_terms_that_its_rules_cannot_have_made` has the old assertions |
@@ -12,3 +10,11 @@ None has had a second reader yet.
 | The black box's `no_node_fails` | No node may end | But for those that the story has named as outdated, with the words that say what to install | Only `new_rules` names any |
 | The simulator's `valid_within_ms` | Everyone who holds an honest block's parent must find it valid | But not a trailing block, once the validator has left that epoch | `explore --changes --epochs`, seed 213, flagged one that was proposed during a timed handover |
 | `known_b243_a_start_across_a_handover_listens_twice` | Some seed of 8 stands again | None does | [B243](../B243-two-starts-across-a-handover.md) is mended |
+
+## Second reading
+
+By a reader who wrote none of these changes, from the diff. Each is as strict where there is one epoch.
+
+- The test of a node that lacks the rules asserts more than it did, and `no_node_fails` excuses only named nodes, with words that the story also requires.
+- The black box takes a traced vote's epoch from the node's own trace. A certificate for which it has no finality proof counts in epoch 0, so in a later epoch a conflict between such a certificate and a traced vote would go unseen. No forged record tests a conflict in a later epoch.
+- The stories of `lab/tests/epochs.rs` were not read.

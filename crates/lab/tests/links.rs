@@ -248,3 +248,27 @@ fn votes_go_to_everyone_on_slow_links_only_while_those_last_and_there_is_a_quoru
             assert!(seconds.len() > 25 && seconds.iter().all(|&second| second < 44), "{fault}: {seconds:?}");
         });
 }
+
+/// The median time to finality when five of 16 are dead, and two of the rest are far away.
+fn finality_with_two_needed_and_slow(one_way_ms: u32) -> u64 {
+    let scenario = json!({"validators": 16, "duration_s": 120, "network": "world",
+        "load": {"per_second": 2, "wallets": 1000, "traffic": "scattered"},
+        "faults": [{"at_s": 0, "do": "kill", "validators": [1, 4, 7, 10, 13]},
+            {"at_s": 0, "do": "delay", "one_way_ms": one_way_ms, "exact": true, "validators": [0, 9]}]});
+    run(&serde_json::from_value(scenario).unwrap()).figures.block_finality_ms.p50
+}
+
+#[test]
+fn a_few_slow_validators_that_are_needed_are_sent_every_vote_and_finalize_in_five_hops() {
+    let ms = finality_with_two_needed_and_slow(1_900);
+    assert!(ms <= 5 * 1_900, "{ms} ms");
+}
+
+#[test]
+fn known_b324_a_few_needed_validators_on_links_of_a_second_are_not_heeded() {
+    let ms = finality_with_two_needed_and_slow(1_000);
+    assert!(
+        ms > 5 * 1_000,
+        "B324 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
