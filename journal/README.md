@@ -155,6 +155,8 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [156](156-installing.md) | Is an installed program the checkout's? | Its settings are in the source, and CI installs it | Yes |
 | [157](157-a-state-in-wide-nodes.md) | Must the state be flat to be quick? | No: wide immutable nodes. A start on 100 million accounts is still slow | 70 bytes an account for 106 |
 | [158](158-hashing-in-sixteen-lanes.md) | Is our own SHA-256 worth having? | Only at the second try | 0.8 µs a transfer |
+| [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
+| [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -381,3 +383,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
 | [B300](B300-replay-checked-only-the-rules.md) | Replay checked only the rules of any chain of version 4 | Fixed |
 | [B280](B280-a-drill-that-could-run-only-once.md) | A drill on many hosts stalled if its seed had run on the machine before | Fixed |
+| [B320](B320-past-leaders-were-kept.md) | Leaders that could not lead were never forgotten, and slowed every vote | Fixed |
+| [B321](B321-hubs-that-please-a-few.md) | Hubs that pleased one validator were never replaced | Fixed |
+| [B323](B323-a-roll-call-by-two-clocks.md) | A step back of the clock spoiled the choice of relays | Fixed |
+| [B324](B324-a-few-needed-askers.md) | A few slow validators that are needed are not sent the votes that they ask for | Open |
+| [B325](B325-a-returning-leader-and-its-deputy.md) | A leader that has just come back and its deputy both propose, and the round is lost | Open |

@@ -17,4 +17,5 @@ By a reader who wrote none of these changes, from the diff. Each is as strict wh
 
 - The test of a node that lacks the rules asserts more than it did, and `no_node_fails` excuses only named nodes, with words that the story also requires.
 - The black box takes a traced vote's epoch from the node's own trace. A certificate for which it has no finality proof counts in epoch 0, so in a later epoch a conflict between such a certificate and a traced vote would go unseen. No forged record tests a conflict in a later epoch.
-- The stories of `lab/tests/epochs.rs` were not read.
+- `valid_within_ms` excuses only blocks above the closing one, which can never be final. That is right.
+- The stories of `lab/tests/epochs.rs` and the test of B243 were not read.
