@@ -8,7 +8,7 @@ order in which they were first committed, and each gives its date. They describe
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
-So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
+So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md) and [those of shards](changed-tests/shards.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
@@ -139,6 +139,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
 | [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | Not run yet | |
+| [137](137-dealing-shards.md) | Who relays a body, and how fast? | The quorum nearest to the leader, with two thirds of the shards, and at once up to 700 kB | Yes |
+| [138](138-the-cost-of-a-datagram.md) | What does a datagram cost? | Mostly wake-ups, which are now shared. The seal takes a third as long | Yes |
+| [139](139-a-leaner-code.md) | Is another commitment worth it, or voters who relay? | No. The first saves 11%, and the second leaves the tail under attack as it is | Yes |
+| [140](140-what-larger-slots-let-a-peer-cost.md) | What do larger slots let a leader or a peer cost? | A hostile third can have about 90 Mbit/s of junk relayed | By calculation |
 | [141](141-signatures-in-eight-lanes.md) | How cheap can a wallet's signature be, in any build? | Our own batch check in eight lanes, with the library as fallback | 2.5 µs for 18 |
 | [142](142-a-block-on-several-threads.md) | What stands between a whole body and the vote? | One thread did it all. Where cores are shared, only less work helps | 11 ms for 22 |
 | [143](143-the-way-in-and-out.md) | What do a transfer and its receipt cost the API, and what may a client send? | One pass over the JSON, and limits that follow the slot | 2.2 µs for 6.2 |
@@ -381,6 +385,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
+| [B290](B290-a-hub-in-debt.md) | A standing collector would have been in debt for ever | Fixed |
+| [B291](B291-a-roll-call-on-two-clocks.md) | After a clock was set back, a leader ignored its roll call | Fixed |
 | [B300](B300-replay-checked-only-the-rules.md) | Replay checked only the rules of any chain of version 4 | Fixed |
 | [B280](B280-a-drill-that-could-run-only-once.md) | A drill on many hosts stalled if its seed had run on the machine before | Fixed |
 | [B320](B320-past-leaders-were-kept.md) | Leaders that could not lead were never forgotten, and slowed every vote | Fixed |
