@@ -97,7 +97,10 @@ impl Arguments {
         let prepare = async {
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
             wallet::check_payee(to, chain)?;
-            self.fee.map_or(Ok(()), |fee| fees::check(fee, chain, self.max_fee))?;
+            if let Some(fee) = self.fee.filter(|&fee| fee > fees::ceiling(chain, self.max_fee)) {
+                // A handover may have raised the fees since the genesis.
+                fees::check(fee, &nodes.ask(deadline, |client| client.present_chain()).await?, self.max_fee)?;
+            }
             let places = Places { chain: chain.id(), wallet: payer.address() };
             let mut journal =
                 Journal::open(&places, from.file(), self.journal.as_deref(), owner == Owner::Nonce)?;

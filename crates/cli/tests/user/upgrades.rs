@@ -84,6 +84,9 @@ fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     node.wait_until(|| matches!(shell.status(&follower), (0, status) if status["headers_start"] == 1));
     until(|| node.errors().contains("starts from a trusted checkpoint"));
     assert_eq!(pay(&follower, "third.json"), "120");
+    let send = format!("send --node {url} --from treasury.key --to {payee} --amount 5 --fee");
+    shell.fails(&format!("{send} 1291"), "is over 1290");
+    shell.ok(&format!("{send} 120"));
     drop((node, nodes));
     shell.ok("verify first.json second.json third.json --genesis net/genesis.json");
 }
