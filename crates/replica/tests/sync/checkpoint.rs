@@ -2,7 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tessel_protocol::{Header, Height, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture};
+use tessel_protocol::{
+    Chain, Header, Height, Parameters, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture,
+};
 use tessel_replica::{Best, Limits, Machine, Phase, Request, Source};
 use tessel_store::Batch;
 
@@ -183,4 +185,34 @@ fn a_checkpoint_needs_its_own_two_certificates_from_a_quorum() {
         not_justified
     );
     assert!(changed(&|it| it.finalized_by.justify.signers = tessel_protocol::Signers::none(1)).is_some());
+}
+
+#[test]
+fn a_checkpoint_after_a_rival_handover_halts_a_node_that_started_from_another() {
+    let history = History::new(small(), 3, |_| true);
+    let chain = &history.chain;
+    let of = |chain: &Chain, header: Header| {
+        let finalized_by = fixture::feed_block(chain, std::slice::from_ref(&header)).finalization();
+        TrustedCheckpoint::new(header, finalized_by)
+    };
+    let handovers = [20, 10].map(|blocks_per_slot| {
+        let terms = fixture::terms(chain, Parameters { blocks_per_slot, ..fixture::PARAMETERS }, &[], &[]);
+        fixture::handover(chain, fixture::header(chain, None, 5), terms, 0)
+    });
+    let closing = of(chain, handovers[0].finality.header.clone());
+    assert_eq!(closing.verify(chain).err(), Some(ProofError::Closing));
+    let chains = handovers.each_ref().map(|handover| chain.after(handover).unwrap());
+    let mut node = Follower::new(&history, 1, PRUNING);
+    for (side, is_rival) in [(0, false), (0, false), (1, true)] {
+        let bare = of(&chains[side], fixture::header(&chains[side], None, 6));
+        let with =
+            |side: usize| TrustedCheckpoint { handovers: vec![handovers[side].clone()], ..bare.clone() };
+        assert!(bare.clone().verify(chain).is_err() && with(1 - side).verify(chain).is_err());
+        node.settings.checkpoint = Some(with(side).verify(chain).unwrap());
+        node.restart();
+        node.run(MINUTE_MS, |_, _| None);
+        let status = node.replica.status();
+        assert_eq!((status.chain.epoch(), status.phase == Phase::Halted), (chains[0].epoch(), is_rival));
+    }
+    assert!(node.store.evidence().unwrap().unwrap().proves_fork(chain));
 }
