@@ -38,7 +38,7 @@ impl Validator {
         let is_next =
             round >= blocks.round() && round > self.drafting.cut && self.rules.leader(round) == self.id();
         let header = blocks.header(parent).filter(|_| is_next && !pool.is_crowded());
-        let beat = header.map(|it| cx.chain.beat_at(cx.now).max(it.beat + 1));
+        let beat = header.map(|it| cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(it)) + 1));
         let fresh = beat.and_then(|beat| blocks.start_child(&cx.chain, parent, beat));
         let begun = self.drafting.execution.take();
         self.drafting.execution = fresh.map(|fresh| begun.filter(|it| it.is_like(&fresh)).unwrap_or(fresh));
