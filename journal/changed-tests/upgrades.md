@@ -10,6 +10,8 @@
 | The black box's `no_node_fails` | No node may end | But for those that the story has named as outdated, with the words that say what to install | Only `new_rules` names any |
 | The simulator's `valid_within_ms` | Everyone who holds an honest block's parent must find it valid | But not a trailing block, once the validator has left that epoch | `explore --changes --epochs`, seed 213, flagged one that was proposed during a timed handover |
 | `known_b243_a_start_across_a_handover_listens_twice` | Some seed of 8 stands again | None does | [B243](../B243-two-starts-across-a-handover.md) is mended |
+| The story `changes` | Asked the archive for a receipt as soon as any node had given one | First gives the archive 6 s to have the block | No node promises to be as far as another |
+| The story `new_rules` | The words are twice in the log | They end the log after each of the two stops | The harness gives the log since the last start |
 
 ## Second reading
 
@@ -19,3 +21,5 @@ By a reader who wrote none of these changes, from the diff. Each is as strict wh
 - The black box takes a traced vote's epoch from the node's own trace. A certificate for which it has no finality proof counts in epoch 0, so in a later epoch a conflict between such a certificate and a traced vote would go unseen. No forged record tests a conflict in a later epoch.
 - `valid_within_ms` excuses only blocks above the closing one, which can never be final. That is right.
 - The stories of `lab/tests/epochs.rs` and the test of B243 were not read.
+
+The last two rows came after this reading, and have had none.
