@@ -84,6 +84,16 @@ test("a history has each transfer with its receipt and the balance after it, by 
   await assert.rejects(client.history(addressOf(100), { since: new Date("soon") }), RangeError);
 });
 
+test("a period that has only just ended is not cut short at a node that is a block behind", async (t) => {
+  await pay(1, 140, [1]);
+  const old = await client.account(addressOf(140), { signal });
+  const { header } = (await pay(1, 140, [2])).finality;
+  const lagging = await behind(t, (json) => json.kind === old.kind && Object.assign(json, old));
+  const before = new Date(chain.genesis.start + header.beat * chain.beatMs + 1);
+  const { postings } = await lagging.client.history(addressOf(140), { signal, before });
+  assert.deepEqual(amountsIn(postings), [1, 2]);
+});
+
 test("a node that leaves out, repeats or alters a transfer is found out, and another gives the history", async (t) => {
   const lies: [RegExp, (json: any) => unknown][] = [
     ...[0, 1, 2, 3].map((at): (typeof lies)[number] => [/left out/, ({ blocks }) => blocks?.splice(at, 1)]),

@@ -14,6 +14,8 @@ use crate::remote::{Prover, Remote, diagnose};
 use crate::wallet::Named;
 
 const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag,account,balance\n";
+/// A node whose last block is older than this is behind, or the chain has stalled.
+const STALE: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -88,6 +90,8 @@ impl History {
             "--since is not before --before"
         );
         let period = Period { from: from.map(Height), to: to.map(Height), since, before };
+        let asked = Utc::now();
+        let is_open = to.is_none() && before.is_none_or(|end| end > asked);
         let print = async |client: &tessel_client::Client| {
             let (address, mut lines, mut count) = (wallet.address_on(client.chain())?, style.header(), 0);
             let post = |posting| {
@@ -97,7 +101,18 @@ impl History {
             let [opening, closing] = client.read_statement(address, period, post).await?;
             // Only now, so that no part of a list can be taken for the whole.
             write(&lines)?;
-            format.progress(&summary(address, count, &opening, &closing));
+            let summary = summary(address, count, &opening, &closing);
+            match closing.find(address) {
+                Some(_) => format.progress(&summary),
+                None => warn(&summary),
+            }
+            if is_open && closing.time + STALE.max(client.chain().slot_duration() * 3) < asked.0 {
+                warn(&format!(
+                    "the list ends with the node's last block, at height {}, which is from {}; ask another for the rest",
+                    closing.height,
+                    Utc(closing.time)
+                ));
+            }
             format.progress(&format!("On the chain {}.", explain::chain(client.chain())));
             Ok(Printout::nothing())
         };

@@ -55,7 +55,10 @@ impl Scene {
     fn paid(&self) -> BTreeMap<u64, usize> {
         let lines = self.shell.ok(&format!("history dev:0 --json --node {}", self.node));
         let mut paid = BTreeMap::new();
-        lines.lines().for_each(|line| *paid.entry(amount(line)).or_default() += 1);
+        lines
+            .lines()
+            .filter(|line| !line.starts_with("warning"))
+            .for_each(|line| *paid.entry(amount(line)).or_default() += 1);
         paid
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::endpoint::PATIENCE;
+use crate::feed::stall_time;
 use crate::{Balances, Client, Entry, EntryBlock, EntryPage, Error, Neighbours, Period, Position, Utc};
 use audit::Audit;
 pub use audit::{Posting, Standing};
@@ -26,8 +27,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Every transfer that moved money to or from some accounts, in the blocks after `opening` and up to `closing`.
 ///
-/// A node cannot leave one out unnoticed, unless it pays an account 0. It can end a statement at an old block, so look at
-/// `closing.time`. It can also say that an address was never paid, which has no proof: `closing.find` then gives `None`.
+/// A node cannot leave one out unnoticed, unless it pays an account 0. If the period has not ended, it can stop at an old
+/// block, so look at `closing.time`. It can also say that an address was never paid, which has no proof: `closing.find` then
+/// gives `None`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Statement {
     pub opening: Standing,
@@ -57,7 +59,7 @@ impl Client {
         mut post: impl FnMut(Posting),
     ) -> Result<[Standing; 2], Error> {
         let addresses = &[address];
-        let now = self.balances(addresses, None).await?;
+        let now = self.latest_for(addresses, period).await?;
         let (after, to) = self.heights_of(period, &now).await?;
         let balances = async |height| match height == now.height {
             true => Ok(now.clone()),
@@ -98,6 +100,26 @@ impl Client {
         (is_between && next.height == height + 1)
             .then_some(Some(height))
             .ok_or_else(|| Error::nonsense("the blocks are not those around that time"))
+    }
+
+    /// The node's latest balances. If the period's time has ended, they are from after that, as its last blocks are final
+    /// only some time later.
+    async fn latest_for(&self, addresses: &[Address], period: Period) -> Result<Standing, Error> {
+        let end = period.before.filter(|&end| period.to.is_none() && end <= Utc::now());
+        loop {
+            let latest = self.balances(addresses, None).await?;
+            if end.is_none_or(|end| end.0 <= latest.time) {
+                return Ok(latest);
+            }
+            if latest.time + stall_time(self.chain()) < Utc::now().0 {
+                return Err(Error::Undecided(format!(
+                    "the node's last block, at height {}, is from {}, before the period's end; ask another, or later",
+                    latest.height,
+                    Utc(latest.time)
+                )));
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
     }
 
     /// The height before a period's first block, and that of its last.

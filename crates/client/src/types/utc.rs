@@ -12,6 +12,13 @@ use tessel_protocol::Time;
 #[serde(try_from = "String")]
 pub struct Utc(pub Time);
 
+impl Utc {
+    /// By this machine's clock.
+    pub fn now() -> Self {
+        Self(Time(Timestamp::now().as_millisecond().max(0) as u64))
+    }
+}
+
 impl FromStr for Utc {
     type Err = &'static str;
 

@@ -158,6 +158,11 @@ fn heights_of(api: &Api, tip: &Tip, period: Period) -> Result<(Height, Height), 
     // A node that is behind does not get to say where the chain ends.
     if to == tip.height && period.to != Some(to) {
         api.check_serving()?;
+        if period.before.is_some_and(|Utc(end)| end <= api.node.now()) {
+            return Err(Rejection::NotFound(
+                "this node has no final block from after the period yet, so its list could be short; ask again, or another node",
+            ));
+        }
     }
     Ok((period.from.unwrap_or_default().max(before(period.since)?.unwrap_or_default() + 1), to))
 }
