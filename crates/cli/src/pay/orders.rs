@@ -42,6 +42,9 @@ struct Row {
     to: Named,
     amount: u64,
     tag: Option<u64>,
+    cells: usize,
+    /// Whether the amount and the next cell could be one number with a comma in it.
+    may_be_split: bool,
 }
 
 #[derive(Default)]
@@ -60,7 +63,14 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
     ensure!(!rows.is_empty(), "{} orders no payment; write a row of {FORM} for each", path.display());
     let at = |line| format!("{}, line {line}", path.display());
     let (mut lines, are_all_marked) = (HashMap::new(), rows.iter().all(|row| row.name.starts_with('#')));
-    for Row { name, line, .. } in &rows {
+    let narrowest = rows.iter().min_by_key(|row| row.cells).expect("there is a row");
+    for Row { name, line, cells, may_be_split, .. } in &rows {
+        ensure!(
+            !may_be_split || *cells == narrowest.cells,
+            "{}: it has more cells than line {}; if its amount has a comma, {PLAIN_DIGITS}, and otherwise give each row as many",
+            at(*line),
+            narrowest.line
+        );
         if let Some(first) = lines.insert(name, line) {
             bail!("{}: line {first} has this id too; give each payment its own", at(*line));
         }
@@ -70,7 +80,7 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
             at(*line)
         );
     }
-    let order = |Row { line, name, to, amount, tag }| {
+    let order = |Row { line, name, to, amount, tag, .. }| {
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
         let to = checked.with_context(|| at(line))?;
         ensure!(!to.is_weak(), "{}: anyone can sign for this address, which is a key of low order", at(line));
@@ -108,17 +118,13 @@ impl Table for Rows {
         table::check_quotes(row)?;
         let (name, to, tag) = (cell(columns.id), cell(columns.to), columns.tag.map_or("", cell));
         ensure!(!to.is_empty(), "it has no payee; each row must be {FORM}, and none a total");
+        // A stray comma moves the later cells along. If the last may be empty, only their number shows that.
+        let may_be_shifted = row.len() > self.header_cells.max(columns.all)
+            && ![columns.id, columns.to, columns.amount].contains(&(columns.all - 1));
         ensure!(
-            row.iter().skip(columns.all).all(str::is_empty),
-            "it has more cells than the {} expected; if a number has a comma, {PLAIN_DIGITS}",
+            !may_be_shifted && row.iter().skip(columns.all).all(str::is_empty),
+            "it has more cells than the {} expected; if text has a comma, quote it, and if a number has, {PLAIN_DIGITS}",
             columns.all
-        );
-        // An unquoted 2,500 before an empty tag would otherwise pay 2, with the tag 500.
-        ensure!(
-            row.len() <= self.header_cells.max(columns.all)
-                || cell(columns.amount).len() > 3
-                || tag.len() != 3,
-            "it has a cell too many, so its amount may have a comma; {PLAIN_DIGITS}, or take the empty cell out"
         );
         let to = Named::parse(to).context("the payee")?;
         let amount =
@@ -132,7 +138,9 @@ impl Table for Rows {
         let tag = (!tag.is_empty()).then(|| whole_number(tag).with_context(bad_tag)).transpose()?;
         check_name(name)?;
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
-        self.rows.push(Row { line, name: name.into(), to, amount, tag });
+        let group = cell(columns.amount + 1).split('.').next().unwrap_or_default();
+        let may_be_split = amount < 1_000 && group.len() == 3 && whole_number(group).is_some();
+        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells: row.len(), may_be_split });
         Ok(())
     }
 
@@ -149,6 +157,10 @@ fn check_name(name: &str) -> Result<()> {
         "the id looks like a whole number to which a program has added decimals; take them out"
     );
     ensure!(!name.contains('\u{fffd}'), "the id is not in UTF-8; save the file as \"CSV UTF-8\"");
+    ensure!(
+        !name.starts_with('"'),
+        "the id starts with a quote; take out the quotes, or the space before them"
+    );
     ensure!(
         !name.contains(char::is_control),
         "the id has a line break or a control character; take that out"
