@@ -105,7 +105,7 @@ impl Approve {
             "the node has the rules only up to version {newest}: first install a release that has version {rules}, and restart it"
         );
         change.check(&chain)?;
-        let held = config.approval().read().context("run `tessel upgrade withdraw` first")?;
+        let held = config.approval().read(&chain).context("run `tessel upgrade withdraw` first")?;
         match held.filter(|held| held.check(&chain).is_ok()) {
             Some(held) if held == change => {
                 bail!("this validator approves change {} already", short_id(&held))
@@ -114,7 +114,7 @@ impl Approve {
                 "this validator approves another change, {}: run `tessel upgrade withdraw` first",
                 describe(&held)
             ),
-            None => config.approval().write(&change)?,
+            None => config.approval().write(change, &chain)?,
         }
         let (needed, size) = (change.needed(&chain, chain.slot_at(tessel_node::now())), chain.size());
         let mut text = format!(
@@ -161,7 +161,7 @@ fn slot_at(chain: &Chain, seconds: u64) -> Result<Slot> {
 }
 
 fn withdraw(config: &Config) -> Result<Printout> {
-    ensure!(!matches!(config.approval().read(), Ok(None)), "this validator approves no change");
+    ensure!(config.approval().exists()?, "this validator approves no change");
     config.approval().remove()?;
     let text = format!(
         "This validator approves no change now. What it has signed counts for up to {} slots more, and a change that was made stays made.",

@@ -6,7 +6,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessel_protocol::{Change, Rules};
+use serde::{Deserialize, Serialize};
+use tessel_protocol::{Chain, Change, Rules};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::files;
@@ -17,14 +18,34 @@ const LOOKS_PER_SLOT: u32 = 4;
 #[derive(Clone)]
 pub struct ApprovalFile(pub(crate) PathBuf);
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Approved {
+    /// In which the operator approved it.
+    epoch: u32,
+    change: Change,
+}
+
 impl ApprovalFile {
-    pub fn read(&self) -> Result<Option<Change>> {
-        let is_there = self.0.try_exists().with_context(|| format!("cannot read {}", self.0.display()))?;
-        is_there.then(|| files::read_json(&self.0, files::SMALL, "a change")).transpose()
+    pub fn exists(&self) -> Result<bool> {
+        self.0.try_exists().with_context(|| format!("cannot read {}", self.0.display()))
     }
 
-    pub fn write(&self, change: &Change) -> Result<()> {
-        files::overwrite(&self.0, &serde_json::to_vec_pretty(change)?)
+    /// `None` once any change has been made since, even if another has undone that.
+    pub fn read(&self, chain: &Chain) -> Result<Option<Change>> {
+        if !self.exists()? {
+            return Ok(None);
+        }
+        let Approved { epoch, change } = files::read_json(&self.0, files::SMALL, "an approval")?;
+        let mut later = chain.epochs_back().take_while(|it| it.number > epoch);
+        Ok(later.all(|it| it.parameters == change.from).then_some(change))
+    }
+
+    pub fn write(&self, change: Change, chain: &Chain) -> Result<()> {
+        files::overwrite(
+            &self.0,
+            &serde_json::to_vec_pretty(&Approved { epoch: chain.epoch().number, change })?,
+        )
     }
 
     pub fn remove(&self) -> Result<()> {
@@ -36,8 +57,9 @@ impl ApprovalFile {
     pub(crate) async fn watch(self, node: Handle) {
         let mut told = Ok(None);
         loop {
-            let file = self.clone();
-            let Ok(found) = spawn_blocking(move || file.read().map_err(|it| format!("{it:#}"))).await else {
+            let (file, chain) = (self.clone(), node.chain());
+            let Ok(found) = spawn_blocking(move || file.read(&chain).map_err(|it| format!("{it:#}"))).await
+            else {
                 return;
             };
             if found != told && node.approve(found.clone().unwrap_or(None)) {

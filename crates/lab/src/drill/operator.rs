@@ -35,9 +35,9 @@ impl Operator {
             chain = store.follow(&chain)?;
             if let Some(&start) = self.start.get()
                 && let Some(change) = self.scenario.approved(self.me, &chain, start, clock::now())
-                && self.file.read()? != Some(change)
+                && self.file.read(&chain)? != Some(change)
             {
-                self.file.write(&change)?;
+                self.file.write(change, &chain)?;
             }
             thread::sleep(chain.slot_duration() / LOOKS_PER_SLOT);
         }
