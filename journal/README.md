@@ -13,6 +13,7 @@ Those that changed with twenty beats are in [changed-tests/twenty-beats.md](chan
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
+The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
@@ -394,3 +395,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B323](B323-a-roll-call-by-two-clocks.md) | A step back of the clock spoiled the choice of relays | Fixed |
 | [B324](B324-a-few-needed-askers.md) | A few slow validators that are needed are not sent the votes that they ask for | Open |
 | [B325](B325-a-returning-leader-and-its-deputy.md) | A leader that has just come back and its deputy both propose, and the round is lost | Open |
+| [B330](B330-a-statement-that-ended-early.md) | A statement by date could be short, and said nothing | Fixed |
+| [B331](B331-a-stray-comma-in-a-payroll.md) | A stray comma made `tessel pay` pay the wrong amount | Fixed |
+| [B332](B332-an-id-with-its-quotes.md) | An id in quotes after a space was another id | Fixed |
+| [B333](B333-an-approval-that-came-back.md) | A void approval came back once its change was undone | Fixed |
+| [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |

@@ -24,6 +24,7 @@ CHECKED_BY_EVENT = {
     "forgetful": "an_old_record_counts_as_lost",
     "offended": "lone_offences_spread",
     "recalled": "bodies_outlive_a_snapshot",
+    "statement": "statements_are_whole",
     "status_exit": "status_exits_as_documented",
     "unsuspecting": "halts_only_once_told",
     "verified": "proofs_have_one_spelling refusals_give_their_reason forbidden_is_never_paid",

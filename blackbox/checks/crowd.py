@@ -6,6 +6,7 @@ from itertools import pairwise
 from math import inf
 
 import formats as f
+from checks.statements import statements_are_whole
 from harness.stage import RETURN_S
 from proofs import Invalid
 
@@ -471,6 +472,7 @@ CHECKS = [
     all_proofs_verify,
     one_block_at_each_height,
     feed_streams_are_whole,
+    statements_are_whole,
     feed_streams_keep_up,
     receipts_are_true,
     confirmed_is_never_lost,

@@ -6,6 +6,7 @@ import random
 import time
 from asyncio import sleep
 from types import SimpleNamespace
+from typing import Any
 
 import formats as f
 from harness.accuser import forged_fork
@@ -15,7 +16,8 @@ from harness.stage import RETURN_S, Stage, until
 
 class CrowdStage(Stage):
     form = "crowd"
-    crowd = None
+    # None until it begins.
+    crowd: Any = None
 
     async def open(self, rate, extras=5, followers=True, library=False, **chain):
         self.found(**chain)

@@ -1,5 +1,6 @@
 // An exchange's payer, on the SDK's withdrawal queue. It takes commands as lines of JSON, and answers in the same way.
 // Usage: node payer.mjs SDK GENESIS WALLET JOURNAL URL...
+// JOURNAL_BYTES in the environment makes it prune its journal sooner.
 
 import { createInterface } from "node:readline";
 
@@ -7,8 +8,10 @@ const [sdk, genesis, wallet, journal, ...urls] = process.argv.slice(2);
 const { Cancelled, Client, Wallet, Withdrawals, loadChain } = await import(`${sdk}/dist/src/index.js`);
 
 const say = (fields) => console.log(JSON.stringify(fields, (_, it) => (typeof it === "bigint" ? `${it}` : it)));
-const queue = await Withdrawals.open(new Client(loadChain(genesis), urls), Wallet.dev(Number(wallet)), journal, {
+const chain = loadChain(genesis);
+const queue = await Withdrawals.open(new Client(chain, urls), Wallet.dev(Number(wallet)), journal, {
   maxFee: 64n,
+  journalBytes: Number(process.env.JOURNAL_BYTES) || undefined,
   onBlocked: (block) => say({ word: "blocked", ...block }),
 });
 
@@ -25,6 +28,8 @@ const commands = {
   cancel: async ({ order }) => ((await queue.cancel(`${order}`)) ? "cancelled" : "too_late"),
   skip: ({ transfer, ...order }) =>
     (skipping = skipping.catch(() => {}).then(() => queue.skip(transfer, { paid: whole(order) }))).then(() => "skipped"),
+  reconcile: ({ closed }) =>
+    queue.reconcile(chain.firstCursor, (id) => closed[id] && whole(closed[id])).then(() => "reconciled"),
   // The SDK of 1f00fe2 has no such step.
   recover: async () => (await queue.recover?.(), "recovered"),
 };

@@ -1,8 +1,10 @@
 """Stories in which operators change the parameters of a running chain, as docs/upgrades.md says."""
 
 import asyncio
+import time
 from asyncio import sleep
 
+from harness.crowd_stage import CrowdStage
 from harness.stage import RETURN_S, story, until
 from stories.upgrades import release, restart, take_over, upgrade
 
@@ -59,6 +61,10 @@ async def there_and_back(s, payer=None):
         await s.recover("a change", least=10)
 
 
+async def reach_epoch(s: CrowdStage, epoch: int) -> None:
+    await s.reach(lambda: s.crowd.status["v0"].get("epoch") == epoch, RETURN_S, "the change is made")
+
+
 async def note_handovers(s):
     """The checks verify them, and then each proof in its own epoch."""
     after = 0
@@ -74,6 +80,28 @@ async def changes(s):
     await s.open(rate=300, size=4, slot_ms=2000, blocks=4)
     await there_and_back(s)
     await s.drain()
+    await note_handovers(s)
+
+
+@story(cores=2)
+async def undone_change(s: CrowdStage) -> None:
+    """The fees rise, and fall again while a validator is down that had approved the rise. Payments go by each in turn."""
+    await s.open(rate=0, size=4, slot_ms=1000, extras=0, followers=False)
+    s.waive("ledger_adds_up", why="the command line signs transfers too")
+    *others, absent = s.all
+    for epoch, names, fee in (1, s.all, 500), (2, others, 1):
+        deadline = int(time.time()) + 10
+        for name in names:
+            await approve(s, name, {"least_fee": fee, "not_before": deadline, "deadline": deadline})
+        s.net.kill(absent)
+        await reach_epoch(s, epoch)
+        s.expect(time.time() >= deadline, "a change was made before its time")
+        await s.recover("a change", promised=False)
+        sent = await s.net.ask("v0", "send", "--from", "dev:700", "--to", "dev:701", "--amount", fee, "--fee", fee)
+        s.expect(sent.returncode == 0, f"the least fee is refused: {sent.stderr}")
+    s.net.start(absent)
+    await s.recover("a restart", least=10)
+    s.expect(not (said := await s.get(absent, "/v1/upgrades"))["changes"], f"a void approval is back: {said}")
     await note_handovers(s)
 
 
