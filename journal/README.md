@@ -162,6 +162,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [158](158-hashing-in-sixteen-lanes.md) | Is our own SHA-256 worth having? | Only at the second try | 0.8 µs a transfer |
 | [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
 | [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
+| [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
