@@ -20,7 +20,7 @@ No order was paid twice or lost in any record.
 
 - Every copy of the queue's journal that took a second or more, six of six, lacked an entry and was refused. The story prunes far more often than the default. The queue then began with no journal, and `reconcile` filled it in.
 - After a rise in fees, `tessel pay` signs a row again only once its last transfer has expired, which takes a minute.
-- At one of three falls in the opening fee, `tessel send` was refused for about a second, since it went by the new fee while its node went by the old. By reading, a node shows a handover before its pool follows it. Run again, the command paid once.
+- Just after fees fall, a node may still ask for the old ones: [B335](B335-old-fees-just-after-a-handover.md).
 - An id with `é` as one character, and the same with a combining accent, are two ids.
 
 **Not tried.** Power cuts under `pay`'s journal, a queue's journal in a database, `forgetAfterDays`, and nodes that lie about statements.

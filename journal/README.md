@@ -138,7 +138,6 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
-| [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
 | [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | Not run yet | |
 | [137](137-dealing-shards.md) | Who relays a body, and how fast? | The quorum nearest to the leader, with two thirds of the shards, and at once up to 700 kB | Yes |
 | [138](138-the-cost-of-a-datagram.md) | What does a datagram cost? | Mostly wake-ups, which are now shared. The seal takes a third as long | Yes |
@@ -401,3 +400,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B332](B332-an-id-with-its-quotes.md) | An id in quotes after a space was another id | Fixed |
 | [B333](B333-an-approval-that-came-back.md) | A void approval came back once its change was undone | Fixed |
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
+| [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
