@@ -16,3 +16,5 @@ By a reader who wrote none of these changes, from the diff.
 - The check on announcers **is weaker,** as it says: it excuses about half of 40 validators in any round, and four fifths of 16. A return to all-to-all would still be caught by the rest.
 - The forks that take turns draw one more number, so an old seed with such a fork now gives another scenario from there on.
 - `l13_askers` is as strict about the new rule. But the old one guarded something that no other test did: a few slow validators that are needed. That was [B324](../B324-a-few-needed-askers.md), and `links` now tests the outcome.
+
+Later, `known_b54` got five new seeds, as its own message asks when the old ones are no longer late. The bug is not mended. That change had no second reader.

@@ -72,9 +72,8 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
 /// One run in a hundred of these rows is late, so a change of timing may draw all five anew.
 #[test]
 fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
-    let runs =
-        [(Swap, Fixed, 0), (Swap, Fixed, 63), (Swap, Fixed, 121), (Chaos, Fixed, 23), (Swap, ThirdSlow, 13)];
-    let late = count_late(40, &runs.map(|(before, links, seed)| (before, Crash, links, 8_300_000 + seed)));
+    let runs = [(Fixed, 5050), (Fixed, 5052), (Fixed, 5059), (Fixed, 5085), (ThirdSlow, 5050)];
+    let late = count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, seed)));
     assert!(
         late > 0,
         "look for new seeds with `tessel-lab recovery`. If 16,000 runs have none, B54 {MENDED}"
