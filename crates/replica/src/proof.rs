@@ -6,6 +6,14 @@
 use tessel_protocol::{FinalityProof, Header};
 use tessel_store::{Store, StoreError};
 
+/// A block whose proof needs more descendants than this is in a gap.
+pub const TOLERATED_DESCENDANTS: u32 = 16;
+
+/// Whether a block's finalize certificate can be left out without making a gap.
+pub fn is_between_proofs(header: &Header) -> bool {
+    !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
+}
+
 #[derive(Default)]
 pub struct Prover {
     last: Option<FinalityProof>,

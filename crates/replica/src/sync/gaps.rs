@@ -17,10 +17,9 @@ use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::Step;
 use crate::message::{MAX_PIECES, Request, Source};
+use crate::proof::TOLERATED_DESCENDANTS;
 use crate::work::{Chore, Task};
 
-/// A block whose proof needs more descendants than this is in a gap.
-pub(super) const TOLERATED_DESCENDANTS: u32 = 16;
 /// Drawn at random each time. Two, so that a follower with one liar among its upstreams needs no luck.
 const ASKED_PEERS: usize = 2;
 const STRETCH_BLOCKS: usize = 128;

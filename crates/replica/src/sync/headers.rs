@@ -9,12 +9,13 @@ use tessel_protocol::{Beat, Certificate, Header, Round, Time, ValidatorId, Vote}
 
 use super::CatchUp;
 use super::asking::{FEW_WANTS, Want};
-use super::snapshot::{is_between_proofs, is_older};
+use super::snapshot::is_older;
 use crate::chain::{Blocks, Class, Place};
 use crate::context::Context;
 use crate::interface::Step;
 use crate::message::{JustifiedBlock, MAX_PIECES, Piece, Source};
 use crate::notice::Notice;
+use crate::proof::is_between_proofs;
 use crate::work::{CheckedSegment, Segment, Task};
 
 /// They are small, and all else waits for the last of them, so the last few stripes are asked of several peers at once.
