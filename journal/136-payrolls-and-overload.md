@@ -21,7 +21,7 @@ The slot's bytes alone would allow about 3.2 s. The simulator then took 0.9 s fo
 
 | | Paid | A higher fee's p99 | Unanswered |
 |---|---|---|---|
-| Simulated: 20 validators, 2 MB, 13,000 a second for 15 s | Every block full | 1.35 s | 0 |
+| Simulated: 20 validators, 2 MB, 13,000 a second for 15 s | Every block full from 3 to 19 s | 1.35 s | 0 |
 | Real: 4 validators and their clients on 8 shared cores, 8 MB, 52,000 a second for 24 s | 21,600 a second, or **80%** | **2.9 s** | 0 |
 | The same, with the two changes below | 20,800 | 3.0 s | 0 |
 
@@ -29,3 +29,17 @@ Each real run was made once. **They miss the aims of 90% and 2 s.** Every block 
 
 The two changes were to settle a sender's run without walking it, and to forward a new transfer into crowded blocks only if it passes the node's backlog. They took the core thread from 68 to 61%, and **gained nothing in what was paid.**
 Among four, each node holds a quarter of the backlog and leads every fourth round. Among 1,200 a node holds some hundreds. A gateway is in the first position, and for it the pool has to leave the core thread.
+
+## A backlog under `sabotage`
+
+[Entry 133](133-forwarding-by-timetable.md) had cut a node's least allowance from its share of a slot to its share of two blocks. Under `sabotage` honest leaders then lacked much of the backlog.
+These are 40 simulated validators with 13 saboteurs, at 3,000 scattered transfers a second, on seed 2:
+
+| Allowance | Wait's p50 / p99, s | Blocks that the slowest hundredth missed, p50 |
+|---|---|---|
+| A share of two blocks | 9.4 / 30.8 | 11 |
+| That, and given afresh when a block comes. Not kept | 8.5 / 27.0 | 7 |
+| **A share of a slot, unless blocks are crowded** | 5.9 / 21.4 | 5 |
+| A share of two slots. Not kept, since a leader would be sent 32 MB after a stall | 5.8 / 19.8 | 1 |
+
+Seed 1 now has 17.0 s. At 48dd9897 the two had 20.2 and 15.8, so this undoes most of the harm and gains nothing.

@@ -11,6 +11,7 @@ The tests that changed with version 4 of the formats are in [changed-tests/forma
 So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md) and [those of shards](changed-tests/shards.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
+Those that changed with the forwarding are in [changed-tests/forwarding.md](changed-tests/forwarding.md).
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 The check of statements has [one](changed-tests/a-beats-time.md).
@@ -141,6 +142,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
 | [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | Not run yet | |
+| [133](133-forwarding-by-timetable.md) | Which leaders should get a transfer, and when? | The first in reach by its round trip, and the next as a spare. Half the cost, and the same wait | Yes |
+| [134](134-lost-datagrams-of-transfers.md) | What mends a lost datagram, if none is acknowledged? | The leader asks for a skipped number | Yes |
+| [135](135-the-pool-on-the-core-thread.md) | What does the pool cost the core thread? | Little, once blocks are filled ahead. A full pool still takes 100 ms a step | Yes |
+| [136](136-payrolls-and-overload.md) | Who waits when blocks are full? | A payroll lets others pass. Overload among four misses its aims | Yes |
 | [137](137-dealing-shards.md) | Who relays a body, and how fast? | The quorum nearest to the leader, with two thirds of the shards, and at once up to 700 kB | Yes |
 | [138](138-the-cost-of-a-datagram.md) | What does a datagram cost? | Mostly wake-ups, which are now shared. The seal takes a third as long | Yes |
 | [139](139-a-leaner-code.md) | Is another commitment worth it, or voters who relay? | No. The first saves 11%, and the second leaves the tail under attack as it is | Yes |
