@@ -42,3 +42,5 @@ All were paid. At the peak the slowest hundredth missed 6 to 13 blocks, though m
 Gamed readiness added nothing to the mix with empty blocks: 10.6 and 9.7 s, against 9.9.
 
 **Not attacked:** handovers, restarts and clock steps beyond what `explore` draws; leaders that lie about their distance to the timetable; and more than 150 validators.
+
+The worse wait under `sabotage` at 3,000 a second was then traced to a smaller allowance for renewals. With that restored, the same two seeds gave 17.0 and 21.4 s.

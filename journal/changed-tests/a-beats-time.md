@@ -6,4 +6,4 @@
 | New | It rounds up, and still requires the exact millisecond. The same record was checked again, and had no breach |
 | Why | The node rounds up, so that a beat's time lies within the beat. No document said so, and statements.md now does |
 
-It awaits a second reader.
+A second reader agrees: `Chain::time_of` rounds up, and the check is still exact.

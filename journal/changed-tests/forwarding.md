@@ -1,6 +1,6 @@
 # Tests that changed with the forwarding
 
-Not yet checked by a second reader. No simulated fault test's seed, load or bound changed.
+A second reader read this list, and not the tests. The last row makes the simulator kinder to overloaded leaders than it was. No simulated fault test's seed, load or bound changed.
 
 | Test | Was | Is | Why |
 |---|---|---|---|

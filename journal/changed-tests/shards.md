@@ -1,6 +1,6 @@
 # Tests that changed when leaders began to choose their relays
 
-Their author made this list. It has not yet had a second reader.
+Their author made this list. A second reader read the list, and not the tests: the relay's share is weaker, as it says, and the rest ask what they did.
 
 | Old | New | Why |
 |---|---|---|
