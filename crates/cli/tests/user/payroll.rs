@@ -181,7 +181,7 @@ fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
         shell.fails(&scene.line("pay bad.csv"), words);
     }
     shell.write("bad.csv", "id,to,amount,tag\na,dev:1,2,500,\n");
-    shell.fails(&scene.line("pay bad.csv"), "may have a comma");
+    shell.fails(&scene.line("pay bad.csv"), "if text has a comma, quote it");
     shell.fails(&scene.line("send --to dev:1 --amount 2 --id old"), "is for another payment");
 
     shell.write("clean.csv", "é 1,dev:1,5,7\n2,dev:2,6\n");
