@@ -141,7 +141,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
-| [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | Not run yet | |
+| [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | A p99 of 0.99 s at 3,000 a second, and 1.58 s at 10,000. 20,000 is over capacity | Yes. Every target for the wait is missed |
 | [133](133-forwarding-by-timetable.md) | Which leaders should get a transfer, and when? | The first in reach by its round trip, and the next as a spare. Half the cost, and the same wait | Yes |
 | [134](134-lost-datagrams-of-transfers.md) | What mends a lost datagram, if none is acknowledged? | The leader asks for a skipped number | Yes |
 | [135](135-the-pool-on-the-core-thread.md) | What does the pool cost the core thread? | Little, once blocks are filled ahead. A full pool still takes 100 ms a step | Yes |

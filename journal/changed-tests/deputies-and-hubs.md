@@ -17,7 +17,10 @@ By a reader who wrote none of these changes, from the diff.
 - The forks that take turns draw one more number, so an old seed with such a fork now gives another scenario from there on.
 - `l13_askers` is as strict about the new rule. But the old one guarded something that no other test did: a few slow validators that are needed. That was [B324](../B324-a-few-needed-askers.md), and `links` now tests the outcome.
 
-Later, `known_b54` got five new seeds, as its own message asks when the old ones are no longer late. The bug is not mended. That change had no second reader.
+Later, `known_b54` got five new seeds, as its own message asks when the old ones are no longer late. The bug is not mended.
 
 `scenarios/outages/bare` now names four blocks in a slot, which it had by default when it was written. **With twenty it is late, at 20.7 s.** Its limits allow 16 headers in a round trip, for "some 400 blocks", and the new pace
 makes more. We put that down to [B275](../B275-thousands-of-blocks-behind.md), without a trace. It takes 8.5 s with four, and 5.2 s with twenty if its limits grow fivefold, as a real chain's do.
+
+**A second reader of those two,** from the diffs, without running them. `known_b54` keeps its size, its limit and its assertion, and still shows the bug, though no longer after `chaos`.
+`bare` is the test that it was. But it was pinned after it failed at the new default, and so nothing runs this story at twenty beats. A second scenario with twenty beats and fivefold limits would close that gap.
