@@ -137,6 +137,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 | [119](119-deputies.md) | How are dead leaders kept from costing a round? | By each validator's own pings. With hubs, a third down waits 1.5 s for 2.4 | Deputies |
 | [120](120-hubs.md) | Who should collect the votes? | The two recent leaders nearest to a quorum, and one drawn: 0.86 s for 0.98 | Hubs |
+| [121](121-taking-the-body-out-of-the-round.md) | What would carry 10,000 a second within one? | On paper, spreading a draft while its parent is voted on | Not built |
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
