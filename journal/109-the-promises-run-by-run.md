@@ -20,6 +20,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 10 | 4d534cfe | 76 stories and 14 named tests, on 32 cores | 10101, `nemesis-10102`, `nemesis-10103`, `nemesis_quick-10102`, `nemesis_quick-10103`, `nemesis_small-10102`, `nemesis_small-10103`, `slow_restarts-10102`, `slow_restarts-10103` | 7 broken, 66 held, 6 not run, 11 tests pass |
 | 11 | 8491a72c, f6a78687 and 364343ee | 65 stories and 0 named tests, on 7 cores | 745143, `any_call-406305`, `api_flood-858145`, `archive_behind_a_gap-406305`, `archives-406305`, `as_typed-858145`, `bad_files-858145`, `blocked_log-858145`, `empty_record-858145`, `full-406305`, `handed-858145`, `kept_history-406305`, `late_archive-858145`, `late_witnesses-858145`, `lone-858145`, `nemesis-406305`, `outbound_proxy-858145`, `plain-858145`, `power_cuts-858145`, `preflight-858145`, `relapse-406305`, `relocation-858145`, `rotten_halt-858145`, `secrets-858145`, `short-406305`, `slips-858145`, `slow_uplinks-858145`, `slow_witnesses_rebooted-858145`, `snapshots-406305`, `spent_ration-406305`, `upgrade_halted-406305`, `upgrade_stalled-406305` | 11 broken, 68 held, 21 not run |
 | 12 | af2bef64 | 122 stories and 0 named tests, on 32 cores | 485184, `nemesis-485185`, `nemesis-485186`, `nemesis_quick-485185`, `nemesis_quick-485186`, `nemesis_small-485185`, `nemesis_small-485186`, `slow_restarts-485185`, `slow_restarts-485186` | 9 broken, 75 held, 16 not run. The check itself: api_flood-485184, broke. Also failed: checkpoints-485184, was_asked_with_a_hole. The check itself: checkpoints-485184, forgeries_are_noticed. The check itself: crashes-485184, forgeries_are_noticed. The check itself: plain-485184, forgeries_are_noticed |
+| 13 | 8316f049 | 128 stories and 0 named tests, on 32 cores | 878700, `nemesis-878701`, `nemesis-878702`, `nemesis_quick-878701`, `nemesis_quick-878702`, `nemesis_small-878701`, `nemesis_small-878702`, `slow_restarts-878701`, `slow_restarts-878702` | 15 broken, 76 held, 17 not run. The check itself: api_flood-878700, broke. Also failed: checkpoints-878700, was_asked_with_a_hole. The check itself: checkpoints-878700, forgeries_are_noticed. Also failed: clocks-878700, clocks_were_wrong. The check itself: plain-878700, forgeries_are_noticed. The check itself: returns-878700, broke. The check itself: upstream_in_the_past-878700, story_took_hold |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -382,3 +383,18 @@ Four faults of the check itself are not mended:
 
 **Afterwards,** with the same seeds: `far_behind` held with B254 mended, and `api_flood` held unchanged. The changed `any_bit` was played twice, once before its second reading and once after, and 73 and 74 flips sent the follower back.
 The second play held. **The first broke P73 once:** after one flip in the log the follower had its height, and answered 503 for some receipts, but `/health` was 200. That is no wrong answer. It was not traced, and the story's rule stands.
+
+## Run 13, traced
+
+At 8316f049, the first with twenty beats, once, on a release build. An author of the changes ran it. It was stopped after 18 minutes with `full_disk` unfinished, and its verdicts were put together from the stories' own files.
+`upgrade_with_epochs` is left out, since it was given a release that has no epochs.
+
+| Promises | Story | What it was |
+|---|---|---|
+| P49, P50 | `unfinalized`, `slow_uplinks` | **New, and open:** [B267](B267-a-backlog-after-a-long-stretch.md) and [B268](B268-collapse-on-thin-uplinks.md) |
+| P6, P23, P24, P26, P35; P11; P73 | `old_disks_imaged`; `empty_disks`; `any_bit` | As in run 12: B1, B62, and one flip after which some receipts got 503 |
+| P29 | `crashes` | The check's fault, and not mended. It dates a round by its last proposal. A deputy's block was final 20 s before the stall, and the paused leader proposed in that round when it woke, 55 s later |
+| P7, P13, P27, P41, P64 | `disks`, `lone`, `private` | Probably the machine: their clients were up to 7, 17 and 37 s late. In `disks` a node's own log has a final block after 3 s, where the clients saw one after 50 |
+
+`crashes`, `disks` and `lone` held when played again with the same seed and clients under 4 s late. `private` was not played again. The verdicts above stand as they fell.
+`returns` and `api_flood` broke down, and `checkpoints`, `clocks`, `plain` and `upstream_in_the_past` did not show all that they are for.

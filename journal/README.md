@@ -392,6 +392,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B264](B264-a-key-looked-up-as-a-transfer.md) | A key that was given to `tessel receipt` went to the node in a URL | Fixed |
 | [B265](B265-a-login-taken-for-a-host.md) | A proxy's password was printed, and a login was taken for a host | Fixed |
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
+| [B267](B267-a-backlog-after-a-long-stretch.md) | A backlog is paid slowly after a long stretch without finality | Open |
+| [B268](B268-collapse-on-thin-uplinks.md) | Throughput collapses on thin uplinks | Open |
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
 | [B290](B290-a-hub-in-debt.md) | A standing collector would have been in debt for ever | Fixed |
