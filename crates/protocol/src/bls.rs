@@ -223,6 +223,10 @@ impl Scheme for Keys {
         Some(Box::new(Self { transfers: Arc::clone(&self.transfers), ..Self::of(keys) }))
     }
 
+    fn verify_newcomer(&self, entry: &ValidatorEntry, message: &[u8], signature: &Signature) -> bool {
+        entry.vote_key.verify(message, signature) && Self::one_by_one(std::slice::from_ref(entry)).is_ok()
+    }
+
     fn verify_transfers(&self, batch: &[Claim]) -> bool {
         let unknown = self.transfers.sift(batch).into_iter();
         Address::verify_batch(unknown.map(|(from, id, signature)| (from, &id.0[..], signature)))

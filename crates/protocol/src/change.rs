@@ -62,7 +62,7 @@ pub enum ChangeError {
     TooFew { signers: usize, needed: usize },
     #[error("the signature is not that of the listed validators in this epoch")]
     BadSignature,
-    #[error("a block can make only one change")]
+    #[error("a block that makes a change can hold no other operation")]
     Second,
 }
 

@@ -19,6 +19,8 @@ pub struct Epoch {
     /// The state after the origin.
     pub state: StateSummary,
     pub members: Members,
+    /// The members, and the last holder of each vacant number.
+    pub peers: Members,
     pub parameters: Parameters,
 }
 

@@ -192,8 +192,15 @@ impl Evidence {
         self.fork(chain).is_some()
     }
 
-    /// The first offence that proves a fork.
+    /// E13: whether it stops a node or a client that has come as far as `chain`.
+    pub fn halts(&self, chain: &Chain) -> bool {
+        self.proves_fork(chain) && !chain.is_retired(self.epoch_number())
+    }
+
+    /// The first offence that proves a fork. `chain` may be in a later epoch, whose quorum is another.
     pub fn fork(&self, chain: &Chain) -> Option<&Offence> {
+        let own = chain.in_epoch(self.epoch_number());
+        let chain = own.as_ref().unwrap_or(chain);
         self.charges.iter().map(|charge| &charge.offence).find(|offence| offence.is_fork(chain))
     }
 

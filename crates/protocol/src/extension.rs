@@ -48,7 +48,7 @@ impl Chain {
         self.extension_in(Role::Plain {})
     }
 
-    /// E2, E3: the one extension that is valid in a child of `parent` at this beat, unless it makes a change.
+    /// E2, E3: the one extension that is valid in a child of `parent` at this beat, while the registry is empty and no change is made.
     pub fn extension_after(&self, parent: Option<&Header>, beat: Beat) -> Option<Box<Extension>> {
         let role = match self.unless_origin(parent).map_or(Role::Plain {}, Header::role) {
             Role::Plain {} if self.closing_slot().is_some_and(|slot| slot <= self.slot_of(beat)) => {
@@ -84,6 +84,11 @@ impl Header {
 
     pub fn role(&self) -> Role {
         self.extension.as_ref().map_or(Role::Plain {}, |extension| extension.role)
+    }
+
+    /// The hash of the registry after this block.
+    pub fn registry(&self) -> Hash {
+        self.extension.as_ref().map_or(Hash::ZERO, |extension| extension.registry)
     }
 
     pub fn is_trailing(&self) -> bool {

@@ -115,7 +115,7 @@ impl Chain {
         self.slot_of(self.epoch().beat).0.checked_add(slots).map(Slot)
     }
 
-    /// E2: the terms unless a change is made. No key retires, so nothing needs the root in `blocks`.
+    /// E2: the terms unless a change is made or a seat moves. No rules so far fill `blocks` in.
     pub fn next_terms(&self) -> Terms {
         Terms {
             epoch: self.epoch().number.saturating_add(1),
@@ -142,6 +142,7 @@ impl Chain {
             // The first new beat begins no earlier than the closing block's ends, so it is in no slot that is closed.
             beat: self.recount(header.beat, terms.parameters.blocks_per_slot.into()),
             state: header.state,
+            peers: self.peers().with(&terms.seated),
             members,
             parameters: terms.parameters,
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Signers, ValidatorEntry, ValidatorId};
+use crate::{Seat, Signers, ValidatorEntry, ValidatorId, bls};
 
 /// The validators of one epoch, by number. A number may be vacant, so that nobody's changes when another leaves.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,6 +23,15 @@ impl Members {
         Self { everyone: Signers::of(seats.len(), numbers.iter().copied()), seats: seats.into(), numbers }
     }
 
+    /// The same with these at their numbers, which are ascending.
+    pub(crate) fn with(&self, seated: &[Seat]) -> Self {
+        let Some(last) = seated.last() else { return self.clone() };
+        let mut seats = self.seats.to_vec();
+        seats.resize(self.width().max(last.number.index() + 1), None);
+        seated.iter().for_each(|seat| seats[seat.number.index()] = Some(seat.validator.clone()));
+        Self::new(seats)
+    }
+
     /// How many members there are.
     pub fn size(&self) -> usize {
         self.numbers.len()
@@ -35,7 +44,11 @@ impl Members {
 
     /// S1: two thirds, rounded up.
     pub fn quorum(&self) -> usize {
-        (2 * self.size()).div_ceil(3)
+        Self::quorum_of(self.size())
+    }
+
+    pub(crate) fn quorum_of(size: usize) -> usize {
+        (2 * size).div_ceil(3)
     }
 
     /// S1: how many members any two quorums share, and so the fewest that a fork convicts.
@@ -45,6 +58,10 @@ impl Members {
 
     pub fn get(&self, number: ValidatorId) -> Option<&ValidatorEntry> {
         self.seats.get(number.index())?.as_ref()
+    }
+
+    pub fn number_of(&self, vote_key: &bls::PublicKey) -> Option<ValidatorId> {
+        self.iter().find(|(_, entry)| entry.vote_key == *vote_key).map(|(number, _)| number)
     }
 
     pub fn contains(&self, number: ValidatorId) -> bool {

@@ -14,6 +14,8 @@ impl Rules {
     pub const V4: Self = Self(4);
     /// An epoch closes after `epoch_slots`, and hands over to the same validators and parameters.
     pub const V5: Self = Self(5);
+    /// Validators join, leave and change their keys, and lose their seats for an offence or a long absence.
+    pub const V6: Self = Self(6);
     /// The latest that this release can validate under. Verifiers follow any.
     pub const NEWEST: Self = Self::V5;
 
@@ -94,6 +96,11 @@ impl Parameters {
     /// The same with epochs of so many slots, and so under rules that have them. With 0 nothing changes.
     pub fn with_epoch_slots(self, epoch_slots: u32) -> Self {
         if epoch_slots == 0 { self } else { Self { rules: self.rules.max(Rules::V5), epoch_slots, ..self } }
+    }
+
+    /// The same under rules by which the validators can change.
+    pub fn with_seats(self, epoch_slots: u32, deposit: u64, seats: u16) -> Self {
+        Self { rules: self.rules.max(Rules::V6), epoch_slots, deposit, seats, ..self }
     }
 
     /// How many times as many blocks a slot may hold as the four of version 3, rounded up. A window that counts blocks or

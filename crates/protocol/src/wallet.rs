@@ -8,7 +8,7 @@ use ed25519_zebra::VerificationKeyBytes;
 use tessel_ed25519::Claim;
 
 use crate::encoding::{as_text, hex_bytes, is_lower_case};
-use crate::{Hash, ParseError, SignedTransfer, Transfer};
+use crate::{Hash, ParseError, SeatOrder, SeatRequest, SignedTransfer, Transfer};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tsl");
 
@@ -113,5 +113,9 @@ impl Wallet {
     /// Signs the transfer's id, which covers all of its content.
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
         SignedTransfer { signature: WalletSignature(self.0.sign(&transfer.id().0).to_bytes()), transfer }
+    }
+
+    pub fn sign_order(&self, order: SeatOrder) -> SeatRequest {
+        SeatRequest::Order { signature: WalletSignature(self.0.sign(&order.id().0).to_bytes()), order }
     }
 }

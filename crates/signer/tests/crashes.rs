@@ -133,7 +133,12 @@ fn live(chain: &Arc<Chain>, disk: Disk, fuse: usize, requests: &[Statement]) -> 
                 Statement::Proposal(block) => signer.sign_proposal(block).map(drop),
                 // Stands for a validator's first start.
                 Statement::Probe => signer.raise(Marks::default()),
-                Statement::Skip(_) | Statement::Keep(_) | Statement::Enter(_) | Statement::Approve { .. } => {
+                Statement::Skip(_)
+                | Statement::Keep(_)
+                | Statement::Enter(_)
+                | Statement::Approve { .. }
+                | Statement::Present
+                | Statement::Consent(_) => {
                     unreachable!("it is not recorded")
                 }
             };

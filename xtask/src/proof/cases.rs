@@ -158,7 +158,9 @@ impl Language {
             | Statement::Skip(_)
             | Statement::Keep(_)
             | Statement::Enter(_)
-            | Statement::Approve { .. } => {
+            | Statement::Approve { .. }
+            | Statement::Present
+            | Statement::Consent(_) => {
                 unreachable!("no mark covers {message:?}")
             }
         }

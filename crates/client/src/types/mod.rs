@@ -2,6 +2,7 @@
 
 mod feed;
 mod problem;
+mod seats;
 mod statement;
 mod status;
 mod transfer;
@@ -11,6 +12,7 @@ mod validators;
 
 pub use feed::{FeedUpdate, HandoverPage, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
+pub use seats::Seats;
 pub use statement::{
     AccountUpdate, Balances, Entry, EntryBlock, EntryPage, MAX_ADDRESSES, MAX_PAGE_ENTRIES, Neighbours,
     Period, Position, ProvedAccount,

@@ -1,0 +1,142 @@
+//! What a block's operations do: to the registry, to deposits, and to its header's extension.
+
+use std::sync::Arc;
+
+use crate::{Account, Address, Beat, Chain, ChangeError, Extension, Hash, Header, Operation, Parameters};
+use crate::{Registry, Role, Rules, SeatError, SeatRequest, Slot, Transfer};
+
+/// One block's operations so far. Leaders, voters and pools run the same code, so what one admits the others accept.
+#[derive(Clone)]
+pub struct Enactment {
+    /// In the block's epoch.
+    chain: Chain,
+    slot: Slot,
+    /// The block's role if it makes no change and moves no seat.
+    role: Role,
+    registry: Arc<Registry>,
+    /// The registry's hash, for as long as it is the parent's.
+    unchanged: Option<Hash>,
+    payments: Vec<Transfer>,
+    change: Option<Parameters>,
+    is_empty: bool,
+}
+
+impl Enactment {
+    /// For a child of `parent` (`None` for the genesis), whose registry this must be.
+    pub fn new(chain: &Chain, parent: Option<&Header>, registry: Arc<Registry>, beat: Beat) -> Self {
+        Self {
+            chain: chain.clone(),
+            slot: chain.slot_of(beat),
+            role: chain.extension_after(parent, beat).map_or(Role::Plain {}, |it| it.role),
+            registry,
+            unchanged: Some(parent.map_or(Hash::ZERO, Header::registry)),
+            payments: Vec::new(),
+            change: None,
+            is_empty: true,
+        }
+    }
+
+    /// E3: the block must then be empty.
+    pub fn is_trailing(&self) -> bool {
+        self.role == Role::Trailing {}
+    }
+
+    /// The transfers that the block must begin with. Nobody signs them.
+    pub fn payments(&self) -> &[Transfer] {
+        &self.payments
+    }
+
+    /// The same as [`Self::take`], and checks the signatures. Do not go on after an error.
+    pub fn verify(
+        &mut self,
+        operation: &Operation,
+        accounts: impl Fn(&Address) -> Option<Account>,
+    ) -> Result<(), SeatError> {
+        self.take(operation, accounts)?;
+        operation.verify(&self.chain, &self.registry)
+    }
+
+    /// Carries out an operation that has been [verified](Operation::verify), or changes nothing. `accounts` are the parent's.
+    pub fn take(
+        &mut self,
+        operation: &Operation,
+        accounts: impl Fn(&Address) -> Option<Account>,
+    ) -> Result<(), SeatError> {
+        let (chain, slot) = (&self.chain.clone(), self.slot);
+        match operation {
+            _ if self.change.is_some() => return Err(ChangeError::Second.into()),
+            Operation::Change(_) if !self.is_empty => return Err(ChangeError::Second.into()),
+            Operation::Change(certificate) => {
+                certificate.verify(chain, slot)?;
+                self.change = Some(certificate.approval.change.to);
+            }
+            _ if chain.rules() < Rules::V6 => return Err(SeatError::OldRules(chain.rules())),
+            Operation::Request(request) => self.grant(request, accounts)?,
+            Operation::Present { signers, .. } => {
+                if !chain.is_calling(slot) || signers.iter().all(|it| self.registry.present.contains(&it)) {
+                    return Err(SeatError::NotCalled);
+                }
+                self.registry_mut().present.extend(signers.iter());
+            }
+            &Operation::Accuse { epoch, culprit, .. } => {
+                let key = self.registry.suspect(chain, slot, epoch, culprit)?;
+                let mut registry = Registry::clone(&self.registry);
+                let burn =
+                    registry.convict(culprit, key).and_then(|owner| chain.burning(slot, owner, accounts));
+                burn.map_or(Ok(()), |burn| self.pay(burn))?;
+                (self.registry, self.unchanged) = (registry.into(), None);
+            }
+        }
+        self.is_empty = false;
+        Ok(())
+    }
+
+    fn grant(
+        &mut self,
+        request: &SeatRequest,
+        accounts: impl Fn(&Address) -> Option<Account>,
+    ) -> Result<(), SeatError> {
+        match request {
+            SeatRequest::Order { order, .. } => {
+                let payment = order.payment(&self.chain, self.slot, accounts)?;
+                let edit = self.registry.judge(&self.chain, self.slot, order)?;
+                self.pay(payment)?;
+                edit.into_iter().for_each(|edit| self.registry_mut().edit(edit));
+            }
+            SeatRequest::Ready { vote_key, epoch, .. } => {
+                let candidate = self.registry.candidate(vote_key).ok_or(SeatError::NoCandidate)?;
+                if !self.chain.is_calling(self.slot) || *epoch != self.chain.epoch().number || candidate.ready
+                {
+                    return Err(SeatError::NotCalled);
+                }
+                self.registry_mut().note_ready(vote_key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each escrow pays once, and before anyone pays it, so the parent's accounts say what it can.
+    fn pay(&mut self, payment: Transfer) -> Result<(), SeatError> {
+        if self.payments.iter().any(|it| it.from == payment.from) {
+            return Err(SeatError::Busy);
+        }
+        self.payments.push(payment);
+        Ok(())
+    }
+
+    fn registry_mut(&mut self) -> &mut Registry {
+        self.unchanged = None;
+        Arc::make_mut(&mut self.registry)
+    }
+
+    /// E2, E3: the one extension that the header may have, and the registry if it may differ from the parent's.
+    pub fn finish(mut self) -> (Option<Box<Extension>>, Option<Arc<Registry>>) {
+        if !self.is_trailing() && (self.role != Role::Plain {} || self.change.is_some()) {
+            let (chain, slot, change) = (self.chain.clone(), self.slot, self.change);
+            self.role = Role::Closing { terms: self.registry_mut().close(&chain, slot, change).hash() };
+        }
+        let registry = self.unchanged.unwrap_or_else(|| self.registry.hash());
+        let extension = self.chain.extension_in(self.role).map(|it| Extension { registry, ..*it }.into());
+        (extension, (self.unchanged.is_none() && registry != Hash::ZERO).then_some(self.registry))
+    }
+}

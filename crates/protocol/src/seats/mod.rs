@@ -1,0 +1,18 @@
+//! E9 to E13: who owns each seat, who waits for one, and how a closing block's terms follow from that.
+//!
+//! `request` is what owners and candidates sign. `registry` is what the chain remembers, and every header has its hash.
+//! `ordering` and `convicting` change it by a block's operations, and `closing` at the end of an epoch.
+//!
+//! A deposit lies in an ordinary account that has no key, and leaves it only by ordinary transfers that these rules
+//! call for. So nothing that reads balances, receipts or statements needs to know of seats.
+
+mod closing;
+mod convicting;
+mod error;
+mod ordering;
+mod registry;
+mod request;
+
+pub use error::SeatError;
+pub use registry::{Candidate, Departure, Exit, Pending, Registry, Tenure};
+pub use request::{Newcomer, SeatAction, SeatOrder, SeatRequest, escrow};
