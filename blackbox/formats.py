@@ -1,4 +1,4 @@
-"""The bytes that are hashed and signed, as docs/formats.md gives them."""
+"""The bytes that are hashed and signed, as docs/protocol/formats.md gives them."""
 
 from functools import cache
 from hashlib import sha256

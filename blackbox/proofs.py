@@ -1,4 +1,4 @@
-"""A verifier for every proof in docs/formats.md, while the validators stay the same.
+"""A verifier for every proof in docs/protocol/formats.md, while the validators stay the same.
 
 Each method returns, or raises Invalid."""
 
@@ -23,7 +23,7 @@ def require(condition, otherwise):
 
 
 def require_shape(shape, value):
-    require(shape(value), "another kind or version, or a spelling that docs/formats.md forbids")
+    require(shape(value), "another kind or version, or a spelling that docs/protocol/formats.md forbids")
 
 
 def overhear(text):

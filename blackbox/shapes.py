@@ -1,4 +1,4 @@
-"""The one spelling in JSON of each type in docs/formats.md. A shape says whether a value is so spelled."""
+"""The one spelling in JSON of each type in docs/protocol/formats.md. A shape says whether a value is so spelled."""
 
 import re
 from collections.abc import Callable

@@ -122,7 +122,7 @@ def publish(out):
     for row in run["promises"]:
         by_verdict[cell(row)].append(row["number"])
     rows = [f"| {verdict} | {', '.join(numbers)} |\n" for verdict, numbers in sorted(by_verdict.items())]
-    head = (page := ROOT / "docs/results/promises.md").read_text().partition("Commit ")[0]
+    head = (page := ROOT / "journal/runs/promises.md").read_text().partition("Commit ")[0]
     head += f"Commit {run['commit']}, {run['date']}: {what}. {tally(run['promises']).capitalize()}{others}.\n\n"
     page.write_text(head + "| Verdict | Promises |\n|---|---|\n" + "".join(rows))
 

@@ -5,7 +5,7 @@
 **The problem.** The contract of [entry 65](65-a-bridge.md) minted unless a watcher objected within the delay. So whatever blinded a watcher was consent. With a real fork, 5,000 tokens were minted past a watcher whose EVM node
 lagged ([B143](B143-a-lagging-watcher-raised-no-alarm.md)), and past one that was buried in true blocks ([B156](B156-true-blocks-hid-a-forked-one.md)). An EVM node that cuts a range of logs short would do the same. Each fix had made the watcher faster or louder, and none could make silence safe.
 
-**The change.** `pay` now also needs a majority of named watchers to have signed for the block's transfers. [The README](../bridge/README.md) has what that assumes.
+**The change.** `pay` now also needs a majority of named watchers to have signed for the block's transfers. [The README](../docs/use/bridge.md) has what that assumes.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # The promises, run by run
 
 The verdicts of [`blackbox/run`](../blackbox/README.md) on each of [the promises](../blackbox/PROMISES.md). Every whole run is kept, the failed ones too.
-`python3 blackbox/verdicts.py OUT` adds the run in the folder `OUT` to the first table, and puts its verdicts in [the manual](../docs/results/promises.md). The second table has those of the first ten runs.
+`python3 blackbox/verdicts.py OUT` adds the run in the folder `OUT` to the first table, and puts its verdicts in [the manual](runs/promises.md). The second table has those of the first ten runs.
 
 **Held** means that no record showed a breach, among 1 to 31 real validators on one machine. It says nothing of 1,200. **Tests pass** means that no record
 can show the promise, and that its [named tests](../blackbox/also.toml) passed. **Not run** means that those are slow, and were left out. **Open** names the known bugs that broke the promise at that commit, whatever the run showed.
@@ -174,7 +174,7 @@ At f7ea6e4c, with seeds 5101 to 5103, once, and with no other work on the machin
 | P8 | `slow_restarts_rebooted` | 1 of 14 reboots was late, with 36.4 s, which is more than the 34 s known of [B79](B79-a-quick-reboot-on-slow-links.md). It came just after a skip-out, and two rounds were waited out while the validator sat out, as in [B83](B83-restarts-in-a-skip-out.md) |
 | P8 | `lost_vote`, `resumed_leader` | 22.0 and 23.3 s before any restart, as the links turned slow and a third went down. **Not traced.** It looks like [B54](B54-late-with-nobody-byzantine.md), but it came in 2 of 6 such openings, and B54 in 0.25% of simulated recoveries |
 | P87 | `long_stretch` | The feed was at height 960, 60 s after 1,178 was final, on cores that were 6% idle. Most likely it lacked a processor, as in run 4. Not proved |
-| P87 | `long_stretch` | The check's fault, and not yet mended: the one deposit that the books lacked was a transfer from the exchange's address to itself, which the SDK [leaves out](../docs/exchanges.md) on purpose |
+| P87 | `long_stretch` | The check's fault, and not yet mended: the one deposit that the books lacked was a transfer from the exchange's address to itself, which the SDK [leaves out](../docs/use/exchanges.md) on purpose |
 | P55 | `far_behind` | The check's fault, and not yet mended. After a snapshot at height 427, the node closed its stream with `history_unavailable`, and the client asked again from 427. The next block came 10 s later, and so did the stream's. The check still counted from height 3 |
 
 `far_behind` took 1.3 and 17.5 s, `starved` 16.9 s at most, and `backlog` 8.2 s. The three runs of `slow_restarts` held, and so did `lost_vote`'s four restarts. Every story made its fault, and every forgery was noticed.
@@ -268,7 +268,7 @@ Nothing was played again. Each broken verdict is a known bug.
 | P11 | `empty_disks` | [B62](B62-a-third-of-empty-disks.md): nothing was final for 61 s, when the story gave up. The logs say to run `tessel signer init` |
 | P9 | `far_behind_archived` | [B52](B52-seven-minutes-behind.md): 69.2 s, while the archive fetched and executed the 900,000 transfers that it had missed. Its cores were 77% idle |
 
-**Not traced:** that archive reached height 161 of 306 in 15 s, and then stood there for over 10 s, and later at 216 for over 5. That would fit its two peers' [rations of history](../docs/peer-protocol.md), but no log shows it.
+**Not traced:** that archive reached height 161 of 306 in 15 s, and then stood there for over 10 s, and later at 216 for over 5. That would fit its two peers' [rations of history](../docs/protocol/wire.md), but no log shows it.
 B1 and B62 were matched by their stories and breaches, and not vote by vote.
 
 P8 held, but narrowly: one reboot in `slow_restarts_rebooted` took 19.5 s of the 20 allowed, so this run does not clear B79. `far_behind` took 0.7 and 13.5 s, and `backlog` 9.4 s at most.
@@ -295,7 +295,7 @@ Each ran once at each commit, on three cores, beside other work. They are in no 
 |---|---|
 | `checkpoints` failed in run 2 | [The story's fault](changed-tests.md#the-story-checkpoints) |
 | On a full core, a validator with an old disk stayed at height 7 for 140 s | **Not reproduced.** With such a chain on one core, one that was 600 blocks behind was back in 18.2 s at 1f00fe2 and in 11.5 s at fa403f5, in one run each. Two things that could cause it are mended: history had no share of a full core, and a slow snapshot was thrown away ([B57](B57-a-snapshot-thrown-away.md)) |
-| Memory rose from 188 to 245 MB in [two hours](../docs/results/README.md#two-hours) | **No leak was found, and the soak was not run again.** New accounts explain 46 MB by arithmetic. At fa403f5, one validator at 4,000 transfers a second and with no new accounts rose to 135 MB until it began to prune, and stayed at 131 MB for the next three minutes. With new accounts it had 135 to 143 MB. Both runs were then overloaded, and say nothing of hours |
+| Memory rose from 188 to 245 MB in [two hours](runs/README.md#two-hours) | **No leak was found, and the soak was not run again.** New accounts explain 46 MB by arithmetic. At fa403f5, one validator at 4,000 transfers a second and with no new accounts rose to 135 MB until it began to prune, and stayed at 131 MB for the next three minutes. With new accounts it had 135 to 143 MB. Both runs were then overloaded, and say nothing of hours |
 
 ## The later stories, at 1f00fe2
 

@@ -6,7 +6,7 @@
 Verifiers and the bridge's contract fix these bytes for good, so they were to change once, for all that is planned. A chain of version 3 had to carry on.
 
 **The choice.** Version 4 only adds fields, and verifiers take every value of them. Validators take one, in `Header::follows_rules`, until a rule exists. So later rules need new nodes, but no new format.
-[formats.md](../docs/formats.md) has the bytes.
+[formats.md](../docs/protocol/formats.md) has the bytes.
 
 | Among 1,200 validators | Borsh | JSON |
 |---|---|---|

@@ -48,4 +48,4 @@ so everything below can land first, and be tested with made-up handovers.
 | Lab | `epoch_slots`, and `Scheme::reseated` for the simulator's keys once sets change. The checker's `validity`, `room` and `signatures` assume epoch 0, and the first requires a plain extension |
 | Spec | Nothing of this is in it. `Epoch` there is the time of the genesis, and needs another name |
 
-Nothing computes `Terms::blocks` or `registry` yet. [formats.md](../docs/formats.md#epochs-and-handovers) fixes the first. The second is the rules' own affair, since no verifier opens it.
+Nothing computes `Terms::blocks` or `registry` yet. [formats.md](../docs/protocol/formats.md#epochs-and-handovers) fixes the first. The second is the rules' own affair, since no verifier opens it.

@@ -2,7 +2,7 @@
 
 2027-01-08.
 
-Running nodes now close an epoch by time, and hand over to the same validators, by [E1 to E7](../docs/protocol.md#epochs). [112](112-what-nodes-still-need-for-epochs.md) listed the work.
+Running nodes now close an epoch by time, and hand over to the same validators, by [E1 to E7](../docs/protocol/epochs.md#epochs). [112](112-what-nodes-still-need-for-epochs.md) listed the work.
 It takes rules 5 and `epoch_slots`. New chains keep rules 4, since the bridge would lose every deposit after the first handover ([B240](B240-what-cannot-follow-a-handover.md)).
 
 ## What was decided

@@ -47,6 +47,6 @@ The first three faults were tried again on real processes after their fixes, and
 ## A wrong guess
 
 The first run of mishaps seemed to lose 24 blocks. It went on to the next validator as soon as `tessel_lacking_blocks` was 0, and that metric was up to a slot old, so it had taken every
-keeper's copy within 15 s. [history.md](../docs/history.md#what-can-still-be-lost) names that case. Later runs waited until the metric had been 0 for three slots. An operator who replaces disks in turn should wait as well.
+keeper's copy within 15 s. [history.md](../docs/operate/history.md#what-can-still-be-lost) names that case. Later runs waited until the metric had been 0 for three slots. An operator who replaces disks in turn should wait as well.
 
 **Not tried:** power cuts, a full main disk, stores of 1f00fe2, the SDK's cursors and journals across the upgrade, and merges of the index. The stories and the store's own tests are all that cover those.

@@ -10,7 +10,7 @@ with twenty validators on 8 cores, the hosts themselves made the wait four times
 ## The run
 
 Run 37, at 1d7c27c1 with seed 701, once: 28 s at 3,000 a second, 44 s at 10,000 and 16 s at 20,000. The hosts were AMD EPYC with AVX-512, behind tunnels with an MTU of 1,500, and their clocks were first set by one of them.
-It cost 107 core-hours, of which 46 went on starting the hosts. All 844,000 transfers were paid, and every promise held. [Its report](../docs/results/runs/37-first-at-twenty-beats.json) is kept.
+It cost 107 core-hours, of which 46 went on starting the hosts. All 844,000 transfers were paid, and every promise held. [Its report](runs/reports/37-first-at-twenty-beats.json) is kept.
 
 | A second | Wait p50 / p99, ms | Between cuts, p50 | Transfers in a block | Cut to report, p50 | Cores, Mbit/s |
 |---|---|---|---|---|---|

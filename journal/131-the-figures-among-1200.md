@@ -7,7 +7,7 @@ and at 10,000 as Frankfurt dies, stays down and returns? The simulator [is a qua
 
 ## The runs
 
-Runs 38 and 39, at efaa355d in the release profile, once each on one set of hosts, for 218 core-hours. [docs/results](../docs/results/README.md#the-latest-runs) has the figures. The budget allowed 40 s at 3,000 a second and 200 s at 10,000, where the targets name ten and five minutes.
+Runs 38 and 39, at efaa355d in the release profile, once each on one set of hosts, for 218 core-hours. [docs/results](runs/README.md#the-latest-runs) has the figures. The budget allowed 40 s at 3,000 a second and 200 s at 10,000, where the targets name ten and five minutes.
 **Every target for the wait was missed.** Sabotage, slow minorities and wandering wallets were not run.
 
 | p50 / p99, ms, each on its own set of 240 hosts | bc055182 | A prototype of twenty beats | Run 37 | Run 39 |

@@ -31,7 +31,7 @@ Subscriptions need state for every pair, and at 62% they fall off a cliff.
 
 ## What was built
 
-[The rules](../docs/peer-protocol.md#how-a-body-is-spread) are in the manual. The leader chooses the relays, by the answers to a ping that it sends anyway. A header field that says who is up was planned, but it would not say who is near.
+[The rules](../docs/protocol/wire.md#how-a-body-is-spread) are in the manual. The leader chooses the relays, by the answers to a ping that it sends anyway. A header field that says who is up was planned, but it would not say who is near.
 A relay used to check that a shard was its own. Now it only counts, which lets a hostile leader have half as much again relayed: see [entry 140](140-what-larger-slots-let-a-peer-cost.md).
 
 ## Each change by itself

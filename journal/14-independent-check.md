@@ -45,7 +45,7 @@ systemd unit; the specification. Votes travel encrypted, so `no_conflicting_vote
 only in its signer's own trace.
 
 A second reader compared the list with the requirements and the documents at `1856d7c`. It has all five promises. These lesser
-ones are **not tested here** either: the odds in [liveness.md](../docs/liveness.md), and finality on links of 3 s and 6 s; that a lone
+ones are **not tested here** either: the odds in [liveness.md](../docs/protocol/liveness.md), and finality on links of 3 s and 6 s; that a lone
 offence is recorded and spread; forged and replayed datagrams, and false history from a peer; `/ready`, and each error's `retry`.
 S7 and the rules for starting are seen only through their effects.
 
@@ -198,7 +198,7 @@ Each slowest recovery of over 10 s followed one-way cuts that healed to delays o
 
 ## After the last fixes
 
-A sixth reader, who wrote none of the node or the check, compared the lists above with the requirements and [protocol.md](../docs/protocol.md) at d4218b5.
+A sixth reader, who wrote none of the node or the check, compared the lists above with the requirements and [protocol.md](../docs/protocol/safety.md) at d4218b5.
 They have all five promises. The check was run once, unchanged, on 16 cores of a machine with 32, whose load was 16 to 69 when read.
 
 | Node | Seed | Stories | Slowest recovery | Result |

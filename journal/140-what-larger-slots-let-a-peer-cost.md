@@ -1,6 +1,6 @@
 # What larger slots let a leader or a peer cost
 
-[The bounds](../docs/peer-protocol.md) were for a round a second. These changed, for 1,200 validators with twenty beats and 8 MB in a slot. **All are calculated.** No adversary in the lab sends junk of these sizes.
+[The bounds](../docs/protocol/wire.md) were for a round a second. These changed, for 1,200 validators with twenty beats and 8 MB in a slot. **All are calculated.** No adversary in the lab sends junk of these sizes.
 
 | | Four beats, 2 MB | Now | Why |
 |---|---|---|---|

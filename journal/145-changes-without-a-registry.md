@@ -8,7 +8,7 @@
 **Why that plan failed on paper.** A plain header of version 3 has no field that could commit to a registry, so old chains needed a second way in any case.
 And a node's epoch follows finality, not execution ([113](113-handing-over.md)), so it has no state from which to read the terms.
 
-**The choice** is [E8](../docs/protocol.md#epochs): one block carries every approval in one signature, and closes the epoch. That is one mechanism for all rules. No header, proof, snapshot or verifier changed.
+**The choice** is [E8](../docs/protocol/epochs.md#epochs): one block carries every approval in one signature, and closes the epoch. That is one mechanism for all rules. No header, proof, snapshot or verifier changed.
 
 | Question | Chosen | Rejected |
 |---|---|---|

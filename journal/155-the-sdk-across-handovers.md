@@ -24,7 +24,7 @@ A block of a later epoch on the other branch looks forged to a client that alrea
 
 ## Statements
 
-The checks are those of [the guide](../docs/statements.md#what-is-verified). What differs from the Rust client is that the SDK fails over by itself.
+The checks are those of [the guide](../docs/use/statements.md#what-is-verified). What differs from the Rust client is that the SDK fails over by itself.
 
 - An audit of the whole list fails only at its end, and cannot say which node left something out. So a history comes in stretches of 500 entries or more, each from one node and closed by proved balances. That costs one more request for each page.
 - The account is first looked up at every node, so one liar cannot make a history empty. A watch cannot wait for an account to exist, so it turns to the next node after each statement while one is missing, and reads the history of an account that proves to have been denied.

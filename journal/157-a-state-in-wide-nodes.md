@@ -25,7 +25,7 @@ The directory has 16 children a node, and keyed fingerprints of 32 bits. A block
 | 2,000 | 20.8 to 22.8 | 14.4, 16.6 | 12.3 to 14.0 |
 | 25,000 | 151 to 164 | 97, 100 | 90 to 118 |
 
-**The targets for 100 million accounts were missed.** [The results](../docs/results/crowding.md#a-hundred-million-accounts) have the figures. The state takes 7.0 GB for 10.5. But a start took 32 s where we wanted 8, and 9.6 GB where we wanted 8.
+**The targets for 100 million accounts were missed.** [The results](runs/crowding.md#a-hundred-million-accounts) have the figures. The state takes 7.0 GB for 10.5. But a start took 32 s where we wanted 8, and 9.6 GB where we wanted 8.
 One thread reads and expands the snapshot. And the replay copies most leaves while the snapshot's state is kept, to go back to if a body is damaged.
 Reading chunks on all cores, and adding the replay's sums to them before anything is hashed, should mend both.
 

@@ -28,7 +28,7 @@ of 32 cores. "Waited" is how long the victims' core threads were ready and not r
 | dfccc91 | floods | 290 to 750 | 5 to 7 s | 0 | 2.8 s | 20.1 s | 0.23 | 210 | held |
 | 40a181d | floods | 47 to 115 | about 7 s, in a drill beside it | 0 | 0.8 s | 8.5 s | 0.25 | 195 | held |
 
-The four before the last were planned together after the failure before them, with the same program. The last is from [a later series](../docs/results/drills.md). The waits are long even with a silent validator, whose
+The four before the last were planned together after the failure before them, with the same program. The last is from [a later series](runs/drills.md). The waits are long even with a silent validator, whose
 clients must time out and turn to another.
 
 **What this shows, and what it does not.** A flood costs each victim about a tenth of a core, half of it for receiving and opening datagrams, and

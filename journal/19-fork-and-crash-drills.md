@@ -61,7 +61,7 @@ the cap has a floor. It has not recurred since a stalled chain proposes only sma
 
 **`thousand-kills` has kept promise 5 on real processes once, in five runs.** In the gaps that we traced, processes were starting or syncing a
 second or more late, with slots of 0.5 s. The simulator passes the same faults, and so did the one run that had
-[priority over the machine's other work](../docs/results/drills.md#priority): it missed 27 of 1,280 slots, and never two in a row. So we believe that it
+[priority over the machine's other work](runs/drills.md#priority): it missed 27 of 1,280 slots, and never two in a row. So we believe that it
 was the load, though the rules were also corrected in between (9ea47ff). We had wrongly assumed that `nice` kept other work out of a drill's way.
 
 The 184 s run also claimed that validator 1 took no snapshot. Its trace shows one: the check had counted the last report of the

@@ -12,7 +12,7 @@ target/release/tessel-lab drill scenarios/peak --out OUT    # in later commits, 
 
 That is 16 validators on the `world` network, with 3,000 transfers a second among 400,000 wallets, for five minutes.
 
-**Its figures**, from one run with `--seed 1` on 16 cores of [a 32-core machine](../docs/results/one-machine.md), whose other 16 ran
+**Its figures**, from one run with `--seed 1` on 16 cores of [a 32-core machine](runs/one-machine.md), whose other 16 ran
 a later commit:
 
 | | p50 | p99 |

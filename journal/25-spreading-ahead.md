@@ -11,7 +11,7 @@ spreads them, and names them in previews, and the others execute them as they co
 left. A preview promises nothing: if the header differs, the block is executed from the start, and no voting rule changed.
 
 **Measured** with 64 validators on 32 cores, `world`, 3,000 transfers a second, for 40 s. The commits took turns, three times.
-[one-machine.md](../docs/results/one-machine.md) has the commands and the other columns. Times are in ms.
+[one-machine.md](runs/one-machine.md) has the commands and the other columns. Times are in ms.
 
 | | d44d2b1 | 48f43b5, the parent | **64d2919** |
 |---|---|---|---|

@@ -10,7 +10,7 @@ stands out but signatures. Of all samples, the clients' included, workers had 20
 half of the workers' share, and looking accounts up was at least a sixth of the core threads'.
 
 **Measured** with 20 validators on 8 cores, 3,000 transfers a second, for 32 s, with seeds 1 to 3. The network was `lan`, so that
-only the work shows. Four drills ran at once on [the 32-core machine](../docs/results/one-machine.md), and changed cores each round.
+only the work shows. Four drills ran at once on [the 32-core machine](runs/one-machine.md), and changed cores each round.
 Each row adds to those above it. They were stacked on dfccc91, and the hashes are those that they have since landing. Times are in ms.
 
 | | Seen, p50 | Valid, p50 | Final, p50 | Final, p99 |

@@ -2,7 +2,7 @@
 
 *First written on 2027-01-04, in 9789ef5.*
 
-The runs are numbered as in [docs/results](../docs/results/README.md). Each was made once, and with its own seed, which was an
+The runs are numbered as in [docs/results](runs/README.md). Each was made once, and with its own seed, which was an
 oversight. So these are diagnoses with evidence, not controlled comparisons.
 
 ## The proposer choked on its own network's repeats

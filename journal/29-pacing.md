@@ -85,4 +85,4 @@ spread, came 19 and 28 ms later in those two. So we added `lan`, where it does n
   They now wait outside the lane until it has room.
 
 **Left open.** No rate is learned from losses. The simulator drops only what leaves a host, and none of this has run on many real hosts. It has since run
-[behind links that the kernel limits](../docs/results/README.md#since-then).
+[behind links that the kernel limits](runs/README.md#since-then).

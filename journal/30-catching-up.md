@@ -2,7 +2,7 @@
 
 *First written on 2027-01-04, in d700147.*
 
-Two targets were [missed with 1,200 validators](../docs/results/README.md): finality within 20 s of a heal onto links of 1.9 s
+Two targets were [missed with 1,200 validators](runs/README.md): finality within 20 s of a heal onto links of 1.9 s
 (62 and 75 s), and a p99 wait of 10 s while 399 return (14.6 s). **Neither run was repeated on real hosts.** What follows comes
 from the simulator and from small drills on a busy machine. "Before" is fb2a366. Each figure is one run.
 

@@ -36,7 +36,7 @@ and 6.9 s before, and 2,000 random scenarios 162 s against 134. The later figure
 
 ## The meter
 
-The bounds are in [peer-protocol.md](../docs/peer-protocol.md). Blame by cause is not exact: a last shard starts an execution, and each
+The bounds are in [peer-protocol.md](../docs/protocol/wire.md). Blame by cause is not exact: a last shard starts an execution, and each
 execution starts the next. So blame ends after two jobs, and history that a node asked for is blamed on nobody. Finding 10 cannot be
 blamed on a peer at all, since the broadcasts follow an honest steward's certificate, so it has a bound on all validators together.
 

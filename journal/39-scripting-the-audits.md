@@ -3,7 +3,7 @@
 *First written on 2027-01-04, in 649cf8e.*
 
 The audits' reproducers each struck once, with one seed, chosen wallets and knobs. As behaviours they must strike in any scenario, in
-separate processes too. The results are in [docs/results/audits.md](../docs/results/audits.md).
+separate processes too. The results are in [docs/results/audits.md](runs/audits.md).
 
 **Money.** Funding more wallets would have changed every genesis, and so every seed's leaders. An adversary instead takes the last four
 funded wallets that the workload does not name. Colluders that start from the same state sign the same bytes, so `capture` needs no

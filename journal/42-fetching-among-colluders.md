@@ -22,7 +22,7 @@ longer answer was dropped. **The tests missed it** because they asked only wheth
 | Keep taking turns by frame, and evict from whoever was served most | At a 400th of the lane 500 kB take 19 s, and the asker has long asked another |
 | **A virtual clock** | One rule gives the order and the victim. Answers leave whole, so the asker's waits need not change |
 
-It gives a fair share, and no more. Colluders that have saved up go first for a while, and [that is still weak](../docs/peer-protocol.md#where-the-bounds-are-weak).
+It gives a fair share, and no more. Colluders that have saved up go first for a while, and [that is still weak](../docs/protocol/wire.md#where-the-bounds-are-weak).
 The first two drafts of the test wrongly expected every answer to be prompt after half a minute. In one the honest peer took more than a
 400th, and in the other it took just that, and was dropped once in six times. The test now compares its bytes with a 400th at every moment.
 
@@ -50,4 +50,4 @@ could hold the six. A poll's answer has no known length.
 
 They do stay in an archive's index, and a test shows it. Deleting them needs each block's ids kept beside it, and must spare the keys that
 a rival of the same height shares, or a paid transfer would not be found. Indexing only final blocks would put the costliest write before
-the receipt. The [threat model](../docs/threat-model.md#not-promised) has the bound.
+the receipt. The [threat model](../docs/protocol/threat-model.md#not-promised) has the bound.

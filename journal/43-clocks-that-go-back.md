@@ -47,4 +47,4 @@ The certificates in a double proposal are not checked when the offence is, and h
 proposer make its victim distrust them all. So they are compared only once they are in the evidence, and nobody is blamed.
 
 A record that is given up keeps the numbers of the vote that it lacked, and an import must cover them. EIP-3076 has no place for the slots that a start passed
-over, so an export stops short of them. [operators.md](../docs/operators.md#moving-a-validator) says what is still taken on trust.
+over, so an export stops short of them. [operators.md](../docs/operate/runbook.md#moving-a-validator) says what is still taken on trust.

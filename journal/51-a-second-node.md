@@ -9,7 +9,7 @@ a wallet's four nodes frozen, the SDK's p99 was 26 s. The prototype of rounds ha
 
 ## The policy
 
-[docs/api.md](../docs/api.md#calling-a-second-node) states it. `crates/client/src/failover.rs` has it with no IO, for the Rust client, `tessel send`, drills and the simulator. The SDK has its own copy.
+[docs/api.md](../docs/use/api.md#calling-a-second-node) states it. `crates/client/src/failover.rs` has it with no IO, for the Rust client, `tessel send`, drills and the simulator. The SDK has its own copy.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -4,7 +4,7 @@
 a leader can stretch. A third could stop finality for an hour. Too long, and each bad leader costs that much. Too short, and colluders help to skip every honest one.
 
 **The decision.** A round has one deadline, a sum of hops and of time for bodies. The hop is the larger of a measured one and one by strikes, and all three have caps.
-[docs/liveness.md](../docs/liveness.md#what-a-third-can-do-to-the-timers) says how far a third can push each.
+[docs/liveness.md](../docs/protocol/liveness.md#what-a-third-can-do-to-the-timers) says how far a third can push each.
 
 - **The sample is common, and drawn by the beat.** With a private sample each, some of 800 honest validators would always have a bad one, and a skip may need them all.
 - **Repeats go to the beat's sample too.** The prototype repeated to a fixed 16 for each round, so one bad draw was a halt for good.

@@ -3,7 +3,7 @@
 *First written on 2027-01-05.*
 
 **The problem.** Bridges are among Tessel's intended users, and nothing showed that a contract could afford a receipt of 1,200 validators. The limits were
-1.5 million gas for a block and 100,000 for each further deposit in it. [bridge/README.md](../bridge/README.md) has the result, and what it assumes.
+1.5 million gas for a block and 100,000 for each further deposit in it. [bridge/README.md](../docs/use/bridge.md) has the result, and what it assumes.
 
 Figures are measured on anvil, unless they say "reckoned". Only the chosen options were built.
 

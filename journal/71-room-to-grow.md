@@ -5,7 +5,7 @@
 ## The problem
 
 At 4 million accounts a restart took 25 s, and every snapshot wrote 420 MB, on an idle chain too. Now and then a block that opened accounts took
-far longer than its neighbours. [The results](../docs/results/crowding.md#millions-of-accounts) have the figures before and after, and the commands.
+far longer than its neighbours. [The results](runs/crowding.md#millions-of-accounts) have the figures before and after, and the commands.
 
 | Cost | Cause | Now |
 |---|---|---|

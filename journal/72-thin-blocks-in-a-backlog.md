@@ -23,7 +23,7 @@ were final within 0.5 s of the stalled block.
 2. *It has not checked them* (the rest). A leader that is short of processor time and has no clients of its own has been sent plenty, and has checked little.
 
 Without a slowdown, one of nine blocks was thin, and the backlog was gone in 8 s. With a slowdown of 8, three of the first eleven held under 1,000, and it took 19 s.
-A backlog from wallets that keep to one node [filled every slot](../docs/results/crowding.md#crowds), on processors that kept up.
+A backlog from wallets that keep to one node [filled every slot](runs/crowding.md#crowds), on processors that kept up.
 
 **Not changed.** Nothing is lost, and the order holds. The cure would be for a leader to wait while transfers are on their way or unchecked. That is a change to the rules, by which
 anyone who sends transfers could delay a block, and a thin block is at least a quick one. We tried no cure.

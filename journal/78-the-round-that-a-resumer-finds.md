@@ -43,7 +43,7 @@ In the longest, the round's leader had died while sending its block and was back
 ## Wrong guesses
 
 - That sitting out closes the case for honest networks. A power cut can take the only copy of a certificate, and its holder's old disk then leads the next round twice:
-  `scenarios/audits/old-disk-leader`, seed 822. [The protocol](../docs/protocol.md#starting) says exactly what is left, and TLC checks those words.
+  `scenarios/audits/old-disk-leader`, seed 822. [The protocol](../docs/protocol/starting.md#starting) says exactly what is left, and TLC checks those words.
 - That a starter's one skip vote was needed. With a skip at the moment of resuming it is not, and the rule for it is gone.
 
 ## Left

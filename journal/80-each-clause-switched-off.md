@@ -44,7 +44,7 @@ Those that showed nothing here had a run of their own.
 | A call voids skip votes | 2 of 60 take 39 s after a split | Kept |
 | Dating back; large blocks on slow links | At the peak on links of 1.9 s, 81 and 88 s, for 21 | Kept |
 | The rule on dates | [29 s at the peak, for 18](79-room-under-attack.md) | Kept |
-| Tell the leaders; the promise | Nothing that we can measure | Kept: step 2 of [the argument](../docs/liveness.md#why-an-honest-round-succeeds) needs them |
+| Tell the leaders; the promise | Nothing that we can measure | Kept: step 2 of [the argument](../docs/protocol/liveness.md#why-an-honest-round-succeeds) needs them |
 | Time for the body, and to execute | No worse, even on slow processors. `sabotage` falls to 6.7 s without the first | Kept: step 4 needs them, and on real hosts 1 MB takes a second |
 | A clock that is behind holds nobody up | The same with clocks a second off | Kept on the argument alone: without it, a clock that is set back stops a validator's skip votes |
 

@@ -1,6 +1,6 @@
 # Overloaded hosts
 
-Three things that showed only with 1,200 processes on many hosts. [The results](../docs/results/README.md) have the runs.
+Three things that showed only with 1,200 processes on many hosts. [The results](runs/README.md) have the runs.
 
 ## Slow hosts
 

@@ -5,7 +5,7 @@
 **The problem.** After a reboot, an exact image of an old disk looks like a power cut ([B2](B02-one-old-disk.md)). Its validator may have been locked on a block whose certificate nobody
 who answers it has, and may have signed up to nine rounds further than they show. No rule for starting can tell, so the voting rules must leave less to forget.
 
-**The design,** on top of [the mirror](B01-a-third-of-old-disks.md). [protocol.md](../docs/protocol.md) and [liveness.md](../docs/liveness.md) have the rules.
+**The design,** on top of [the mirror](B01-a-third-of-old-disks.md). [protocol.md](../docs/protocol/safety.md) and [liveness.md](../docs/protocol/liveness.md) have the rules.
 
 1. **Keep (S9).** Once its head is synced, a validator says so. Nobody locks on a block until a quorum has. That binds to nothing, so S5, evidence and receipts do not change.
 2. **Sit out (L12).** A validator that resumes with no mirror signs only skips for nine rounds. The others skip those with two certificates, but only once a round is lost anyway (L9).

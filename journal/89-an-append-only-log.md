@@ -3,7 +3,7 @@
 **The problem.** Ten bugs (B6, B12, B13, B14, B16, B75, B86, B87, B105, and the stall of the index) had one cause: data that is written once lived in an engine that is built to rewrite it.
 About 400 lines parsed that engine's private files to find out what it would do with them. Each body was written to the journal, again to a file of blobs, and then moved by compactions, so a transfer of 90 bytes cost about 320.
 
-**What was built** is in [docs/storage.md](../docs/storage.md). The trial of libraries, and the index, have their own entries.
+**What was built** is in [docs/storage.md](../docs/develop/storage.md). The trial of libraries, and the index, have their own entries.
 
 ## The choices
 

@@ -6,7 +6,7 @@
 gave B10, B52, B106, B114, B129, B130, B137, B163, B168, B169 and B174. Each fix added a wait or a fetcher: three fetchers of 861 lines, and
 five places in the router. Three expected failures were left, and one of them lost bodies.
 
-**Choice.** Each era has keepers, nobody else prunes it before most of them have it, and nothing waits. [docs/history.md](../docs/history.md) has the rules.
+**Choice.** Each era has keepers, nobody else prunes it before most of them have it, and nothing waits. [docs/history.md](../docs/operate/history.md) has the rules.
 
 | Option | For each year at 3,000 transfers a second, among 1,200 (calculated) | Why not |
 |---|---|---|

@@ -16,6 +16,6 @@ The signing record does not have the fault, by a reading of its code. It writes 
 **Attacked.** An independent attack ended 173 lives of an archive under load by a kill, ENOSPC or EIO. The program of 1f00fe2 ran 34 of them, on the same store, in between the others.
 It also ended 142 lives of a store alone just after a journal was sealed, and aimed a second fault at the next start. No store was refused or went back. No power was cut.
 
-**Attacked again.** [382 power cuts, ENOSPCs and EIOs](../docs/results/disk.md) at random calls under load, at fa403f5, never left a follower lower than it had reported.
+**Attacked again.** [382 power cuts, ENOSPCs and EIOs](runs/disk.md) at random calls under load, at fa403f5, never left a follower lower than it had reported.
 
 **Found by** the audit of the disk, at 1f00fe2.

@@ -33,14 +33,14 @@ It said that its store was damaged and stopped 2,881 times, and said so and fail
 
 The checks of the trees' seals come after fjall has opened the store. So a store that only they refuse may have been flushed or cut.
 
-**Attacked again.** A second attack read the guards and `inspect.rs` against fjall's recovery, and [repeated the flips and the faults](../docs/results/disk.md). It found no wrong answer and no forgotten fork, but [B75](B75-rot-that-only-a-compaction-reads.md), and this:
+**Attacked again.** A second attack read the guards and `inspect.rs` against fjall's recovery, and [repeated the flips and the faults](runs/disk.md). It found no wrong answer and no forgotten fork, but [B75](B75-rot-that-only-a-compaction-reads.md), and this:
 
 - `tessel state` did not look at the note. A halted node whose store was moved aside stays at height 0, so without `--height` the command wrote the genesis's balances as the node's last. It now refuses.
   The test is the end of `a_halted_nodes_store_gives_the_balances_...`.
 - `any_bit.py` could copy its store after the sealed journal had gone, and then flipped no bit of one. It now keeps that journal.
 - `any_call.py` counted a start that failed with no fault as a plain kill, as long as a later one ran. That now fails it.
 
-**Attacked a third time.** [5,915 fresh flips](../docs/results/disk.md) in stores with a sealed journal, and each file removed, emptied, halved and holed in turn, gave no wrong answer and no forgotten fork.
+**Attacked a third time.** [5,915 fresh flips](runs/disk.md) in stores with a sealed journal, and each file removed, emptied, halved and holed in turn, gave no wrong answer and no forgotten fork.
 Reads that fail had not been tried, and led to [B86](B86-a-failed-read-cuts-the-journal.md).
 
 **Found by** the audit of the disk, at 1f00fe2.

@@ -5,7 +5,7 @@ Later the store was lost, and that backup was restored. `pay(A)` returned B's re
 
 **Cause.** The backup belongs to the history that was lost. Step 1 of the guide deletes such backups, but its paragraph on failovers began at step 3.
 
-**Fix.** That paragraph of [the guide](../docs/exchanges.md#a-journal-that-is-lost-or-from-a-backup) now deletes them too. The guide also has the books refuse one transfer for two orders, and says how to go on if they do.
+**Fix.** That paragraph of [the guide](../docs/use/exchanges.md#a-journal-that-is-lost-or-from-a-backup) now deletes them too. The guide also has the books refuse one transfer for two orders, and says how to go on if they do.
 The SDK is unchanged, and cannot tell: that backup agrees with the chain in everything, and only the books know that the transfer is B's.
 
 **Test.** None in the suites, since only the steps changed. The tester's script pays both orders when the backup is one that the new steps keep.

@@ -7,7 +7,7 @@ a node was current once it was level with the highest *finalize* certificate tha
 
 **Fix.** The rules give a *bar* (`set_bar`, and `SetBar` in the spec): the highest justified round, once a quorum of stores has answered. The node answers when it has reported that round.
 A record that is locked above every certificate in its store now counts as having lost that store, which a later skip certificate used to hide. The status and the log give the reason for waiting, and
-the command to run if the node has no record. [protocol.md](../docs/protocol.md#answering-after-a-start) has the rule.
+the command to run if the node has no record. [protocol.md](../docs/protocol/starting.md#answering-after-a-start) has the rule.
 
 **What was not enough.** Asking that over a third have stores meets every quorum, but perhaps only in a liar. Leaving out only the others' empty disks lets 399 liars and 400 that lag mislead one.
 

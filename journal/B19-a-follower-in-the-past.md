@@ -5,7 +5,7 @@ It also asked only one random upstream in a slot, so dead ones kept it `starting
 
 **Cause.** The first status ended the start. But an upstream that is cut off does not know it.
 
-**Fix.** A follower answers once a random challenge that it drew is in a final block: [the rule](../docs/protocol.md#challenges), and `replica/src/challenges`. Each node on the way hashes its followers'
+**Fix.** A follower answers once a random challenge that it drew is in a final block: [the rule](../docs/protocol/starting.md#challenges), and `replica/src/challenges`. Each node on the way hashes its followers'
 challenges together, and a leader begins its body with the last root. A block cannot hold a hash of what was drawn after it was made. No clock is read, no upstream is believed, and a dead one holds nothing up.
 
 **What was not enough.** Three rules at the follower alone, each of which was broken.

@@ -4,7 +4,7 @@
 
 **Cause.** It asked for `//v1/evidence`, and took any refusal for "no evidence". Nothing told a quiet node from none.
 
-**Fix.** The SDK's requests drop the slash. Any refusal but the route's own is logged, and each node is asked for its chain. The watcher raises [an alarm](../bridge/README.md#running-a-watcher)
+**Fix.** The SDK's requests drop the slash. Any refusal but the route's own is logged, and each node is asked for its chain. The watcher raises [an alarm](../docs/use/bridge.md#running-a-watcher)
 if no node answers, if it cannot read the contract, or if no node confirms an accepted block. A `--from-block` that is no number, which also blinded it, is refused, and one beyond the chain's end raises the alarm.
 
 **Tests.** Those named B22 in `bridge/test/watch.test.ts`.

@@ -6,7 +6,7 @@ A wrong year would stop the chain for a year, and no command helps. One bad time
 **Cause.** A voter bounds a block's beat by its own clock alone (`link_to_justify`), and each later block needs a later beat.
 
 **Fix.** The rules are as they were, and are given another time. The host compares the clock with the time since the boot, which counts suspension, and says when the clock has been set (`Input::ClockSet`).
-`replica/src/reckoning.rs` then goes by the earlier of the clock and the time from before, until [the jump has lasted as long as it is large, or is borne out](../docs/operators.md#the-clock).
+`replica/src/reckoning.rs` then goes by the earlier of the clock and the time from before, until [the jump has lasted as long as it is large, or is borne out](../docs/operate/runbook.md#the-clock).
 So a short error costs nothing. Since [B76](B76-booting-under-a-wrong-clock.md) one that is believed does not stop the chain either, and since [B84](B84-slow-clocks-that-are-put-right.md) a jump is believed sooner. Time that passes is never doubted, so a stall or a pause costs nothing more.
 `data/clock` carries the time over a restart within one boot.
 

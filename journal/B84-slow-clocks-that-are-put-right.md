@@ -9,7 +9,7 @@ with 7 validators, and in one of three with 31.
 **Cause.** It was the price of [B40](B40-clocks-a-day-ahead.md)'s fix. Validators whose right clocks jump ahead together see just the same, and to believe that stopped the chain for the whole jump. So a jump was doubted for as long as it was large.
 
 **Fix.** Since [B76](B76-booting-under-a-wrong-clock.md), a wrong belief stops nothing. So a jump is now doubted for three slots and a sixtieth of its size at most: 17 s for five minutes, 72 s for an hour, and 24 minutes for a day.
-No rule can do without some such wait and still ignore a glitch, since the two differ only in how long they last. An operator can [end it at once](../docs/operators.md#the-clock).
+No rule can do without some such wait and still ignore a glitch, since the two differ only in how long they last. An operator can [end it at once](../docs/operate/runbook.md#the-clock).
 
 **Tests.** `a_quorum_whose_slow_clocks_are_put_right_comes_to_the_present` and `a_larger_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`, in `lab/tests/clocks.rs`.
 

@@ -18,6 +18,36 @@ The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
+## Runs
+
+The current figures are in the manual. These pages keep every run, including the failed ones: [1,200 validators on many hosts](runs/README.md), [one machine](runs/one-machine.md),
+[fault drills](runs/drills.md), [crowds and large states](runs/crowding.md), [failing disks](runs/disk.md), [the siege](runs/siege.md), [the first audits' attacks](runs/audits.md)
+and [the last verdict on each promise](runs/promises.md).
+
+<details><summary>The reports and charts of the runs among 1,200</summary>
+
+[00-started-late.json](runs/reports/00-started-late.json), [01-baseline.json](runs/reports/01-baseline.json), [02-spread-ahead.json](runs/reports/02-spread-ahead.json),
+[03-probe.json](runs/reports/03-probe.json), [04-peak.json](runs/reports/04-peak.json), [04-peak.svg](runs/reports/04-peak.svg),
+[05-double.json](runs/reports/05-double.json), [06-power-loss.json](runs/reports/06-power-loss.json), [06-power-loss.svg](runs/reports/06-power-loss.svg),
+[07-power-loss-paced.json](runs/reports/07-power-loss-paced.json), [08-power-loss-patient.json](runs/reports/08-power-loss-patient.json), [08-power-loss-patient.svg](runs/reports/08-power-loss-patient.svg),
+[09-byzantine.json](runs/reports/09-byzantine.json), [10-byzantine-paced.json](runs/reports/10-byzantine-paced.json), [11-cut-off.json](runs/reports/11-cut-off.json),
+[11-cut-off.svg](runs/reports/11-cut-off.svg), [12-fork.json](runs/reports/12-fork.json), [13-cut-off-patient.json](runs/reports/13-cut-off-patient.json),
+[14-cut-off-one-machine.json](runs/reports/14-cut-off-one-machine.json), [15-cut-off-one-machine.json](runs/reports/15-cut-off-one-machine.json), [16-rounds-crash.json](runs/reports/16-rounds-crash.json),
+[17-rounds-sabotage.json](runs/reports/17-rounds-sabotage.json), [18-rounds-crash.json](runs/reports/18-rounds-crash.json), [19-rounds-one-block.json](runs/reports/19-rounds-one-block.json),
+[20-rounds-healthy.json](runs/reports/20-rounds-healthy.json), [20-rounds-healthy.svg](runs/reports/20-rounds-healthy.svg), [21-rounds-crash.json](runs/reports/21-rounds-crash.json),
+[23-side-by-side-new.json](runs/reports/23-side-by-side-new.json), [23-side-by-side-old.json](runs/reports/23-side-by-side-old.json), [24-busy-wallet.json](runs/reports/24-busy-wallet.json),
+[25-kills.json](runs/reports/25-kills.json), [26-cut-off.json](runs/reports/26-cut-off.json), [27-fork.json](runs/reports/27-fork.json),
+[28-busy-wallet.json](runs/reports/28-busy-wallet.json), [29-crash.json](runs/reports/29-crash.json), [30-power-loss.json](runs/reports/30-power-loss.json),
+[31-cut-off-12-hosts.json](runs/reports/31-cut-off-12-hosts.json), [32-cut-off-30-hosts.json](runs/reports/32-cut-off-30-hosts.json), [33-sabotage.json](runs/reports/33-sabotage.json),
+[34-crash.json](runs/reports/34-crash.json), [34-crash.svg](runs/reports/34-crash.svg), [35-busy-wallet.json](runs/reports/35-busy-wallet.json),
+[36-healthy.json](runs/reports/36-healthy.json), [36-healthy.svg](runs/reports/36-healthy.svg), [37-first-at-twenty-beats.json](runs/reports/37-first-at-twenty-beats.json),
+[38-region.json](runs/reports/38-region.json), [39-ten-thousand.json](runs/reports/39-ten-thousand.json), [39-ten-thousand.svg](runs/reports/39-ten-thousand.svg),
+[soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
+
+</details>
+
+## Decisions
+
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
 | [01](01-what-we-take-from-the-papers.md) | What do Casper FFG, single-slot and three-slot finality give us? | Casper's offences and proof, with a second round of votes in the slot and no fork-choice rule | Yes |
@@ -59,7 +89,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine. The example now uses [66](66-a-withdrawal-queue.md) |
 | [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md), and again in [47](47-old-news.md) |
-| [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
+| [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol/starting.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | At first four. Now thirteen, six of them by checks written for the purpose. It also found three new faults | Yes. A stall behind a bridged partition is mended only in part ([28](28-late-without-an-adversary.md#the-bridge-again)) |
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | No. [53](53-pulling-pieces.md) replaced the virtual clock and the timing of answers |
 | [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | No. [52](52-rounds-or-windows.md) replaced those rules |

@@ -10,7 +10,7 @@ recovery table, the independent check and the tests.
 |---|---|---|
 | `rejoin` went from slots of 1 s to 4 s, after a recovery of 6.2 s at a machine load of 120 | The test was not wrong: five slots are five slots | It is back as it was, and the other is `rejoin-slowly`. Run once each on f0cc1ca: 2.5 s simulated, and 3.8 s as a drill with the seed that failed, at a load of up to 125. `rejoin-slowly`, with the seed that once stalled for 184 s, took 11.4 s |
 | `explore` excused late recovery while a partition was bridged (e826772) | Promise 5 covers a side that makes a quorum with its bridge. The excuse had no limit, so it covered a stall for as long as the partition lasted | Removed. Seeds 30395 and 37797 then failed, until [0ef4ff1](28-late-without-an-adversary.md) fixed the system |
-| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. 34093 and 95388 failed until 0ef4ff1, and the list is gone. Other restarts on slow links are [still late](../docs/liveness.md#after-a-restart) |
+| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. 34093 and 95388 failed until 0ef4ff1, and the list is gone. Other restarts on slow links are [still late](../docs/protocol/liveness.md#after-a-restart) |
 | `explore` gave far-off clocks to at most half, after failures (f62859c) | Right for recovery, since most clocks set the time. But safety assumes nothing of clocks, and lost those runs too | A test gives wrong clocks to most or all in 160 scenarios, and checks all but recovery. Its first run flagged expiries that were early by the true clock. It now allows those only once a final block is past the last valid slot |
 | A restart counts as 1 ms of absence (f62859c, then f7acb18) | Right: a quorum that was restarted was not connected. But one who restarted just as the quorum returned no longer had to recover | It has to, and a doctored record shows the check failing |
 | A drill's test of every kind of row allowed any note but one, where it had allowed none (34cc0bb) | Only the note on a strained host had to be let through | It allows only that |
@@ -188,7 +188,7 @@ checker, `explore`, the scenarios and the specification's checks. No existing sc
 **Not yet read by anyone but its author,** and nor are the four replacements above.
 
 Seeds 207061 and 215655 broke `inclusion`. In each, three clocks of seven are about 3.5 s off, and the quorum needs some of them.
-A validator [signs only](../docs/protocol.md#starting) while a majority of clocks are within 3 s of its own, and promise 5 assumes
+A validator [signs only](../docs/protocol/starting.md#starting) while a majority of clocks are within 3 s of its own, and promise 5 assumes
 clocks that agree. The checker counted a validator as connected up to 4 s. That did no harm while only `recovery` used the notion,
 since it judges no skew of 1 s or more. The cause shows as a step at 3 s:
 
@@ -301,7 +301,7 @@ By someone who made none of these changes. They were read, and nothing was run.
 | `fork` and `halt` pause the three keys until the network is cut | Yes. They could end with no fork | Yes. A run with no fork still fails |
 | `status_is_never_older` passes over a request that was open across a start | Yes. The record cannot tell which process answered | Yes, for every answer whose process is known |
 | Not listed before: a story that breaks, or a forgery with nothing to change, is reported and no longer ends the run; `Stage` has its own file; bodies sent as text are parsed | No | Yes. Both still count as failures, and the deadlines are the same |
-| `ghost` claims a head one slot older | Yes. Its old head is no longer passed over in time, and the test rightly said that nothing was judged | The assertions are the same, and by the rule the new head is passed over at about the same moment. **But no run shows that it still catches finding 1.** The "before" in [the results](../docs/results/audits.md) is of the old behaviour, and nodes from before 47 would pass over the new head at once. It should be run with that fix taken out, as `xtask/refind.toml` does |
+| `ghost` claims a head one slot older | Yes. Its old head is no longer passed over in time, and the test rightly said that nothing was judged | The assertions are the same, and by the rule the new head is passed over at about the same moment. **But no run shows that it still catches finding 1.** The "before" in [the results](runs/audits.md) is of the old behaviour, and nodes from before 47 would pass over the new head at once. It should be run with that fix taken out, as `xtask/refind.toml` does |
 | `capture` must fill two blocks (9134401) | Yes. Idle colluders passed | Stricter |
 | Not listed before: `capture` has a lag, and shows its certificate to each steward just before that one decides (5c1a284) | It had one timing, and missed the later attack | Yes. The old test has a lag of one, with the same holders, filler, seeds and assertions. The later stewards get less warning than before |
 | The joining test in which two peers answer | Yes. It resumed on silence | Yes, as the third reading found. It still waits at 1,199 ms and signs at 1,200 |
@@ -329,7 +329,7 @@ with a figure here were run. The black box, the SDK, the spec and the planted bu
 | Clients in drills and simulations | They leave a disturbed node after 1.75 s, for 6 s, so a second node hides more of what the first holds up. Waits under faults cannot be compared with older ones |
 | A full block, to the checker | 750 kB now excuses a leader that had room for 2 MB, where it took 1.5 MB |
 | The spec's `Progress` | No model checks the five slots, and its bad past is one round for three slots |
-| Not listed before: the spec's `Restarts` | Of four validators with one Byzantine, an old disk used to be safe, given that somebody shows the forgotten vote. Now that is a counterexample, which [the protocol](../docs/protocol.md) admits |
+| Not listed before: the spec's `Restarts` | Of four validators with one Byzantine, an old disk used to be safe, given that somebody shows the forgotten vote. Now that is a counterexample, which [the protocol](../docs/protocol/safety.md) admits |
 | Planted: "leaving the nonce unspent" | The bug was enlarged until `applied_once` named it. Why the first one went unnamed is not known |
 | Not listed before: `blocks_shrink_to_what_can_be_checked_and_grow_back`, deleted | Leaders no longer size blocks by their speed. No test runs `slow-processors`, the scenario of that case |
 | Not listed before: `xtask/refind.toml` | Findings 3, 11 and 12 left with their mechanisms. Findings 2, 4, 6 to 8, 10 and 13 have new edits, and no run is recorded that finds them. That of 7 named a field that is gone, which is mended |
@@ -745,7 +745,7 @@ sequence number, which fjall's checksum leaves out.
 
 | Check | Change | Why |
 |---|---|---|
-| An exchange that saw both sides of a fork has evidence in time | Through a node that prunes, a feed's time now runs from that node's halt. It ran from the conflict, if the node had evidence by the end of the run | In seed 54002277 it asked for proof at 545 s, which no node that the feed calls had until after 607 s. [The lab's page](../docs/lab.md#what-is-checked) already said that none is owed before |
+| An exchange that saw both sides of a fork has evidence in time | Through a node that prunes, a feed's time now runs from that node's halt. It ran from the conflict, if the node had evidence by the end of the run | In seed 54002277 it asked for proof at 545 s, which no node that the feed calls had until after 607 s. [The lab's page](../docs/develop/testing.md#what-is-checked) already said that none is owed before |
 
 A second reader **accepts it. It is looser, and forced.** The seed fails the old check and passes the new one. The feed's only honest node keeps 22 bodies, and halts
 at 617.8 s, when a follower hands it the proof. So the old check excused the feed if the run ended before then, and blamed it for 545 s if the run went on. The page's sentence
@@ -1243,7 +1243,7 @@ These were not listed when they were made. The same reader read them, and ran no
 | Change | Why |
 |---|---|
 | `feed_streams_keep_up` counts from the end of a hole, once the node has told its client of one | The client asks again from there, and the check still counted from its last block. A hole excuses no block that was yet to be final, and a new forgery shows that. Run 5's record passes it |
-| `deposits_are_credited_once` expects no credit for a transfer from the address to itself | [The guide](../docs/exchanges.md) says so. To credit one is now a breach, and each story of the feed makes one on purpose |
+| `deposits_are_credited_once` expects no credit for a transfer from the address to itself | [The guide](../docs/use/exchanges.md) says so. To credit one is now a breach, and each story of the feed makes one on purpose |
 | In `long_stretch` the feed has a core of its own, beside the two that all shared | The story was wrong. Its chain makes nine blocks a second, and the feed verifies 13 with a whole core. At fa403f5 it was 267 blocks behind, had run for 61 s, and had waited 99 s for a processor. With its own core it was in time. The load, the faults and the 60 s are the same, and a late verdict now quotes both times |
 | `old_disk` aims at a block that follows no skip | Since the entry vote, such a block got too few votes through the sieve, and the fault did not take hold. It must still take hold |
 | What a node with a movable clock traces is dated when it is read, up to 50 ms later | Its own date is by that clock. So a clock that was behind made a chain that ran seem to have stopped |

@@ -134,7 +134,7 @@ def ledger_adds_up(record):
 
 
 def failures_are_true(record):
-    """`expired`, `nonce_used`, `paid` and failure proofs mean what docs/api.md says."""
+    """`expired`, `nonce_used`, `paid` and failure proofs mean what docs/use/api.md says."""
     said = list(record.rows("expired", "nonce_used", "history_unavailable"))
     said += [(event, event["number"], event["sent"], event["word"]) for event in record["failure"]]
     is_known = record.top >= record.final.before(inf) - 8
@@ -422,7 +422,7 @@ def a_gigabyte_is_enough(record):
 def deposits_are_credited_once(record):
     """The example's books hold each deposit up to their cursor once, and nothing else. They catch up with the chain.
 
-    By docs/exchanges.md, a transfer from the address to itself is no deposit."""
+    By docs/use/exchanges.md, a transfer from the address to itself is no deposit."""
     for event in record["credited"]:
         paid = (number for number, height in record.paid.items() if height <= event["height"])
         rows = ((str(record.tags.get(number, number)), record.transfers[number]) for number in paid)

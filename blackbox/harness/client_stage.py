@@ -61,7 +61,7 @@ class ClientStage(Stage):
             self.note("forgetful", node=name, since=start)
 
     def import_histories(self, *names):
-        """Step 4 of "A stall" in docs/operators.md."""
+        """Step 4 of "A stall" in docs/operate/runbook.md."""
         self.net.kill(*names)
         self.net.history("import", *names)
         self.net.start(*names)

@@ -21,7 +21,7 @@ STREAM = "/v1/transfers/stream"
 
 
 def as_batch(text, signed, version):
-    """Puts a stream's updates together, as docs/api.md says to, into the answer that a batch would have had."""
+    """Puts a stream's updates together, as docs/use/api.md says to, into the answer that a batch would have had."""
     said = [{"id": f.transfer_id(each["transfer"]), "status": "unknown"} for each in signed]
     for update in map(overhear, text.splitlines()):
         if update["event"] in ("refused", "expired"):
@@ -78,7 +78,7 @@ class Clients:
         return answer
 
     async def complete(self, node, answer):
-        """Puts back, as docs/api.md says to, the descendants that were left out of the proofs in an answer."""
+        """Puts back, as docs/use/api.md says to, the descendants that were left out of the proofs in an answer."""
         for proof in proofs_in(answer):
             end, header = proof["certificate"]["vote"]["target"]["round"], proof["header"]
             is_abridged = not proof["descendants"]
@@ -113,7 +113,7 @@ class Clients:
         return answer
 
     async def settle(self, signed, after=0, rival=None, first=None):
-        """The withdrawal procedure of docs/exchanges.md: go on until there is a receipt or a failure proof."""
+        """The withdrawal procedure of docs/use/exchanges.md: go on until there is a receipt or a failure proof."""
         transfer, id = signed["transfer"], f.transfer_id(signed["transfer"])
         hint = {"rival": f.transfer_id(rival["transfer"])} if rival else {}
         self.note("order", id=id)

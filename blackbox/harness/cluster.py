@@ -1,4 +1,4 @@
-"""A chain of real processes behind a relay, founded as docs/operators.md says, and the harm that can be done to it."""
+"""A chain of real processes behind a relay, founded as docs/operate/install.md says, and the harm that can be done to it."""
 
 import asyncio
 import json
@@ -168,7 +168,7 @@ class Cluster:
         node.configure(peers="peers.txt")
 
     def move(self, name):
-        """Follows "Moving a validator" in docs/operators.md. Only the key and the history go along."""
+        """Follows "Moving a validator" in docs/operate/runbook.md. Only the key and the history go along."""
         node = self.nodes[name]
         self.kill(name)
         self.history("export", name)

@@ -281,7 +281,7 @@ class Crowd:
         return proof
 
     async def settle(self, number):
-        """The withdrawal procedure of docs/exchanges.md. Says whether the transfer was paid."""
+        """The withdrawal procedure of docs/use/exchanges.md. Says whether the transfer was paid."""
         self.open_orders.add(number)
         word = None
         while True:

@@ -16,7 +16,7 @@ WEAK_ADDRESSES = [f.address(f.uint(32, y | sign << 255)) for y in WEAK_YS for si
 # R is the identity and s is 0. ZIP 215 accepts that for any message under any key of low order.
 ANYONES_SIGNATURE = (f.uint(32, 1) + bytes(32)).hex()
 
-# Each turns the text of a transfer or a proof into a spelling that docs/formats.md forbids.
+# Each turns the text of a transfer or a proof into a spelling that docs/protocol/formats.md forbids.
 MISSPELLINGS = {
     "a leading zero": (r'"amount": "', '"amount": "0'),
     "a plus sign": (r'"amount": "', '"amount": "+'),
@@ -43,7 +43,7 @@ def freely_spelt(value):
 
 
 def unpayable(c, wallet):
-    """Transfers that no block may hold now, each with the code that docs/api.md gives it."""
+    """Transfers that no block may hold now, each with the code that docs/use/api.md gives it."""
     least, opening = (int(c.network.genesis["fees"][name]) for name in ("least", "opening"))
     nobody = f.Wallet(2**31).address
 

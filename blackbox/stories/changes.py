@@ -1,4 +1,4 @@
-"""Stories in which operators change the parameters of a running chain, as docs/upgrades.md says."""
+"""Stories in which operators change the parameters of a running chain, as docs/operate/upgrades.md says."""
 
 import asyncio
 import time

@@ -145,7 +145,7 @@ async def secrets(s):
 
 @story(cores=0.5)
 async def slips(s):
-    """Steps of docs/operators.md and docs/forks.md that can cost an operator a key or a safe record."""
+    """Steps of docs/operate/runbook.md and docs/operate/forks.md that can cost an operator a key or a safe record."""
     await one_validator(s)
     net, old = s.net, s.net.nodes["v0"]
     net.tessel("wallet", "new", treasury := net.folder / "treasury.key")

@@ -72,7 +72,7 @@ class Depositor(Program):
 
 
 class Payer(Program):
-    """The queue, and the exchange's own books around it, which are never lost. It follows docs/exchanges.md."""
+    """The queue, and the exchange's own books around it, which are never lost. It follows docs/use/exchanges.md."""
 
     def __init__(self, s, urls, sdk=SDK):
         self.journal, genesis = s.net.folder / "journal", s.net.folder / "network/genesis.json"

@@ -1,4 +1,4 @@
-"""The withdrawal queue prunes its journal, which is then restored as docs/exchanges.md says."""
+"""The withdrawal queue prunes its journal, which is then restored as docs/use/exchanges.md says."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Stories of docs/statements.md: files that are paid, and statements and watches that are read, amid faults."""
+"""Stories of docs/use/statements.md: files that are paid, and statements and watches that are read, amid faults."""
 
 import asyncio
 import json

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: Apache-2.0
 pragma solidity 0.8.39;
 
-// Tessel's encodings, as docs/formats.md gives them. Everything is read from the very bytes that are hashed or
+// Tessel's encodings, as docs/protocol/formats.md gives them. Everything is read from the very bytes that are hashed or
 // signed, so no field can differ from what the validators saw.
 
 library Borsh {

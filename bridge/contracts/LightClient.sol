@@ -6,7 +6,7 @@ import {Genesis, Seal, Validators} from "./Validators.sol";
 import {Roster, Watchers} from "./Watchers.sol";
 
 /// Which of Tessel's transfers are final: those that both a quorum and the watchers have signed for. It stops for
-/// good on proof of a fork. README.md says what it assumes.
+/// good on proof of a fork. docs/use/bridge.md says what it assumes.
 abstract contract LightClient is Validators, Watchers {
     using Headers for bytes;
 

@@ -137,7 +137,7 @@ export class Bridge {
       throw new Error("BRIDGE is for another Tessel chain");
     await this.roster().catch((cause) => {
       if (!isError(cause, "CALL_EXCEPTION")) throw cause;
-      throw new Error("BRIDGE names no watchers: see the README on moving a vault over", { cause });
+      throw new Error("BRIDGE names no watchers: see docs/use/bridge.md on moving a vault over", { cause });
     });
   }
 

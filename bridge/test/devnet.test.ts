@@ -1,4 +1,4 @@
-// The commands of README.md, with real nodes: deposits, watchers, a relayer that is killed, and a fork.
+// The commands of docs/use/bridge.md, with real nodes: deposits, watchers, a relayer that is killed, and a fork.
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";

@@ -34,7 +34,7 @@ if (!genesisFile || !keyFile || !id || urls.length === 0) {
 function onBlocked(block: Block): void {
   if ("orders" in block && !block.orders.includes(id!)) return;
   if (block.reason === "funds") quit(1, "not paid yet: fund the wallet, and run this again");
-  const message = `the queue is blocked (${Object.values(block).join(" ")}): see docs/exchanges.md`;
+  const message = `the queue is blocked (${Object.values(block).join(" ")}): see docs/use/exchanges.md`;
   // These can end by themselves, with the order paid.
   if (["clock", "stalled", "untaken"].includes(block.reason)) console.error(message);
   else quit(1, message);

@@ -1,4 +1,4 @@
-// When to call another node, and which. docs/api.md gives the policy, which the Rust client shares.
+// When to call another node, and which. docs/use/api.md gives the policy, which the Rust client shares.
 
 import type { Chain } from "./chain.js";
 

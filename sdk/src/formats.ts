@@ -1,4 +1,4 @@
-// The types of docs/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
+// The types of docs/protocol/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
 
 import {
   type Json,

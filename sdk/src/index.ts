@@ -1,4 +1,4 @@
-// A client for Tessel that takes no node's word. docs/formats.md specifies all that it encodes and checks.
+// A client for Tessel that takes no node's word. docs/protocol/formats.md specifies all that it encodes and checks.
 
 export * from "./browser.js";
 

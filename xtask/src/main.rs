@@ -128,7 +128,7 @@ enum Task {
     Sdk,
     /// Test the bridge's contract and relayer on a real EVM, against a running chain. Needs Node.js.
     Bridge,
-    /// Run every client through nginx over TLS, as docs/api.md sets it up. Needs nginx, openssl and Node.js.
+    /// Run every client through nginx over TLS, as docs/use/api.md sets it up. Needs nginx, openssl and Node.js.
     Proxy,
     /// Fuzz every decoder with libFuzzer. Needs a C++ compiler.
     Fuzz {

@@ -180,8 +180,8 @@ mod tests {
             "drop, plant a bug for, or refuse a trace by: {whole:#?}"
         );
 
-        let pages = ["docs/protocol.md", "docs/liveness.md"]
-            .map(|page| fs::read_to_string(shell::root().join(page)).unwrap());
+        let pages = ["safety", "liveness", "starting", "epochs"]
+            .map(|page| fs::read_to_string(shell::root().join(format!("docs/protocol/{page}.md"))).unwrap());
         let is_number =
             |word: &&str| word.strip_prefix(['S', 'L']).is_some_and(|rest| rest.parse::<u8>().is_ok());
         let rules =

@@ -1,4 +1,4 @@
-//! The JSON types of a node's HTTP API, and an async client for it. `docs/api.md` describes the API.
+//! The JSON types of a node's HTTP API, and an async client for it. `docs/use/api.md` describes the API.
 //!
 //! - An [`Endpoint`] is one node's URL. What it returns is the node's word.
 //! - A [`Client`] adds a [`Verifier`], and returns no receipt or proof that it has not checked.

@@ -308,7 +308,7 @@ fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
     assert!(
         broken_in_overload(80, 700, 100).contains(&Promise::Inclusion),
-        "B59 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 

@@ -103,7 +103,7 @@ fn known_b275_a_needed_validator_on_a_crowded_host_is_late_after_thousands_of_bl
     assert!(violations.iter().all(|it| it.detail.contains("finality resumed only after")), "{violations:?}");
     assert!(
         !violations.is_empty(),
-        "B275 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B275 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 

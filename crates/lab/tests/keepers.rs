@@ -214,7 +214,7 @@ fn known_b245_a_needed_validator_on_a_thin_link_is_late_after_a_stall_under_load
     };
     assert!(
         (1..=30).any(is_late),
-        "B245 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B245 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 

@@ -20,7 +20,7 @@ use tessel_protocol::{Time, ValidatorId, Vote};
 use tessel_replica::{Message, Output, Recipients, Request};
 
 const FIVE_SLOTS_MS: u64 = 20_000;
-const MENDED: &str = "is mended: make this an ordinary test, and take it out of the README's known issues";
+const MENDED: &str = "is mended: make this an ordinary test, and take it out of docs/known-issues.md";
 
 fn read(name: &str) -> Scenario {
     Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()

@@ -269,6 +269,6 @@ fn known_b324_a_few_needed_validators_on_links_of_a_second_are_not_heeded() {
     let ms = finality_with_two_needed_and_slow(1_000);
     assert!(
         ms > 5 * 1_000,
-        "B324 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B324 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }

@@ -1,4 +1,4 @@
-//! Pins `docs/vectors.json` and `docs/vectors-4.json`, against which other implementations of `docs/formats.md` are tested.
+//! Pins `docs/vectors.json` and `docs/vectors-4.json`, against which other implementations of `docs/protocol/formats.md` are tested.
 //!
 //! A difference means that a format has changed, which needs a new version of it. To add a vector, run
 //! this test with `TESSEL_WRITE_VECTORS=1`.

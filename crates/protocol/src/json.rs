@@ -26,15 +26,15 @@ const SPARE_COMMAS: usize = 2 * MAX_VALIDATORS;
 /// Serde's error quotes the whole of a string that it did not expect, at up to six bytes for each.
 const MAX_STRING_BYTES: usize = 64 << 10;
 
-/// Reads a `T` in the one spelling of `docs/formats.md`. Every struct in `T` must have
+/// Reads a `T` in the one spelling of `docs/protocol/formats.md`. Every struct in `T` must have
 /// `deny_unknown_fields`: its reader is then what refuses unknown and repeated fields, null ones too.
 pub fn read<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Error> {
     check_density(text)?;
     let value: T = serde_json::from_slice(text)?;
     match misspelling(serde_json::from_slice(text)?, &to_raw_value(&value)?) {
-        Some(path) => {
-            Err(Error::custom(format!("the value at ${path} is not spelled as docs/formats.md says")))
-        }
+        Some(path) => Err(Error::custom(format!(
+            "the value at ${path} is not spelled as docs/protocol/formats.md says"
+        ))),
         None => Ok(value),
     }
 }

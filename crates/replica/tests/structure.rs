@@ -92,7 +92,7 @@ fn only_the_router_knows_the_replica_and_only_it_can_change_the_chain() {
 #[test]
 fn each_step_of_the_architecture_page_names_functions_that_are_in_its_file() {
     let crates = src().join("../..");
-    let page = fs::read_to_string(crates.join("../docs/architecture.md")).unwrap();
+    let page = fs::read_to_string(crates.join("../docs/develop/architecture.md")).unwrap();
     let rows = page.lines().map(|line| line.split('|').map(str::trim).collect::<Vec<_>>());
     let steps: Vec<_> =
         rows.filter(|cells| cells.get(1).is_some_and(|it| it.parse::<u8>().is_ok())).collect();
@@ -102,7 +102,7 @@ fn each_step_of_the_architecture_page_names_functions_that_are_in_its_file() {
         let code = fs::read_to_string(crates.join(file)).unwrap_or_else(|_| panic!("there is no {file}"));
         for function in cells[3].split('`').skip(1).step_by(2) {
             let is_there = ['(', '<'].iter().any(|next| code.contains(&format!("fn {function}{next}")));
-            assert!(is_there, "docs/architecture.md names `{function}`, which is not in {file}");
+            assert!(is_there, "docs/develop/architecture.md names `{function}`, which is not in {file}");
         }
     }
 }

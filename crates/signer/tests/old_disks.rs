@@ -327,7 +327,7 @@ fn known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_sea
     assert_eq!(
         signer.marks(),
         after(2),
-        "this part of B1 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "this part of B1 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 

@@ -13,7 +13,7 @@ use tessel_store::fs::{Call, Fs, OsFs};
 use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
 
 const THREADED: Options = Options { is_threaded: true, ..Options::SMALL };
-const MENDED: &str = "is mended: make this an ordinary test, and take it out of the README's known issues";
+const MENDED: &str = "is mended: make this an ordinary test, and take it out of docs/known-issues.md";
 
 fn open(world: &World, disk: &Arc<MemoryFs>, options: Options) -> Store {
     Store::open_on(disk.clone(), "store".as_ref(), world.chain.id(), None, options).unwrap()

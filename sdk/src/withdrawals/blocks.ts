@@ -1,4 +1,4 @@
-// Why a queue cannot go on, and when that is worth telling. docs/exchanges.md says what to do about each.
+// Why a queue cannot go on, and when that is worth telling. docs/use/exchanges.md says what to do about each.
 
 import { warner } from "../trouble.js";
 

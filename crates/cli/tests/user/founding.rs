@@ -101,7 +101,7 @@ fn a_validator_that_the_chain_needs_moves_with_its_history() {
 /// B126 and B136. The guide's own lines are run, with folders for machines, after an earlier try that was called off.
 #[test]
 fn the_guides_move_carries_the_peers_addresses_and_merges_no_stores() {
-    let guide = include_str!("../../../../docs/operators.md");
+    let guide = include_str!("../../../../docs/operate/runbook.md");
     let section = guide.split_once("## Moving a validator").unwrap().1;
     let lines = section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0;
     let shell = Shell::new();
@@ -147,7 +147,7 @@ fn known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts() {
     unlucky.wait_until(|| says("tessel signer init") || says("\"running\""));
     assert!(
         says("it has no signing record"),
-        "B62 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B62 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
     unlucky.stop(Signal::SIGTERM);
     let stalled_at = height();
@@ -423,7 +423,7 @@ fn init_never_announces_an_address_at_which_it_or_its_peers_cannot_listen() {
     listens_on_both(&moved);
 }
 
-/// The end of docs/forks.md.
+/// The end of docs/operate/forks.md.
 #[test]
 fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
     let shell = Shell::new();
@@ -465,7 +465,9 @@ fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
 /// B161. Root does not see the node's mirror, so what it does to the record may be undone at the next start.
 #[test]
 fn the_guides_touch_the_nodes_home_only_as_the_nodes_user() {
-    for guide in [include_str!("../../../../docs/operators.md"), include_str!("../../../../docs/forks.md")] {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operate");
+    for page in fs::read_dir(folder).unwrap() {
+        let guide = fs::read_to_string(page.unwrap().path()).unwrap();
         for line in guide.lines().filter(|line| line.contains("--home /var/lib/tessel")) {
             assert!(!line.trim_start().starts_with("tessel "), "{line}");
         }
@@ -475,7 +477,7 @@ fn the_guides_touch_the_nodes_home_only_as_the_nodes_user() {
 /// B127.
 #[test]
 fn the_guides_last_resort_also_gives_up_the_height_that_was_confirmed() {
-    let guide = include_str!("../../../../docs/operators.md");
+    let guide = include_str!("../../../../docs/operate/runbook.md");
     let step = guide.split_once("agree to give those blocks up").unwrap().1.lines().next().unwrap();
     assert!(step.contains("deletes its record and `data/confirmed`"), "{step}");
 }
@@ -483,7 +485,7 @@ fn the_guides_last_resort_also_gives_up_the_height_that_was_confirmed() {
 /// B164 and B165.
 #[test]
 fn the_guide_stops_the_unit_before_a_store_is_replaced_and_tries_a_followers_before_giving_blocks_up() {
-    let guide = include_str!("../../../../docs/operators.md");
+    let guide = include_str!("../../../../docs/operate/runbook.md");
     let comes_first = |start, first, second| {
         let text = guide.split_once(start).unwrap().1;
         text.split_once(second).unwrap().0.contains(first)

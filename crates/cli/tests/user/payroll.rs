@@ -16,7 +16,7 @@ use crate::shell::{Background, Shell, until};
 #[path = "../../../client/examples/shop.rs"]
 mod shop;
 
-const GUIDE: &str = include_str!("../../../../docs/statements.md");
+const GUIDE: &str = include_str!("../../../../docs/use/statements.md");
 
 struct Scene {
     _devnet: Background,

@@ -1,4 +1,4 @@
-//! docs/upgrades.md, followed to the letter.
+//! docs/operate/upgrades.md, followed to the letter.
 
 use serde_json::json;
 use tessel_node::devnet::free_addresses;
@@ -8,7 +8,7 @@ use crate::shell::{Shell, until};
 
 /// The guide's commands, for this validator.
 fn guide(home: &str, url: &str) -> [String; 3] {
-    let blocks = include_str!("../../../../docs/upgrades.md").split("```sh\ntessel ").skip(1);
+    let blocks = include_str!("../../../../docs/operate/upgrades.md").split("```sh\ntessel ").skip(1);
     let commands =
         blocks.map(|block| block.lines().next().unwrap().replace("HOME", home).replace("URL", url));
     Vec::from_iter(commands).try_into().unwrap()

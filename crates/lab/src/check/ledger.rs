@@ -1,5 +1,5 @@
 //! The checker's own ledger: a list of accounts, and the rules for one payment. It is written from
-//! docs/formats.md, and shares no code with the nodes' ledger.
+//! docs/protocol/formats.md, and shares no code with the nodes' ledger.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,4 @@
-//! Holds honest nodes to what `docs/peer-protocol.md` lets them keep of an attacker's messages.
+//! Holds honest nodes to what `docs/protocol/wire.md` lets them keep of an attacker's messages.
 //!
 //! A node gets a copy of its own of each, so whatever of that copy is still alive, the node keeps.
 //! What the node copies out of a message is not seen.

@@ -1,4 +1,4 @@
-//! The public HTTP API, which `docs/api.md` describes for its users.
+//! The public HTTP API, which `docs/use/api.md` describes for its users.
 //!
 //! A submitted transfer goes through these stages, and leaves at the first that can answer for it:
 //!

@@ -130,7 +130,7 @@ fn known_b37_clients_wait_while_every_block_of_a_stretch_is_executed_again_as_it
     finalize_all(&mut node, &history);
     assert!(
         node.jobs >= 290,
-        "B37 is mended: make this an ordinary test, and take it out of the README's known issues"
+        "B37 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 

@@ -1,4 +1,4 @@
-//! The checker's own reading of a block's body, as docs/formats.md gives it.
+//! The checker's own reading of a block's body, as docs/protocol/formats.md gives it.
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_protocol::{

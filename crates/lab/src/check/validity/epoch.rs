@@ -1,4 +1,4 @@
-//! The checker's own reckoning of when an epoch closes and on what, as docs/protocol.md gives it.
+//! The checker's own reckoning of when an epoch closes and on what, as docs/protocol/epochs.md gives it.
 
 use anyhow::{Result, ensure};
 use tessel_protocol::{Approval, Chain, ChangeCertificate, Extension, Hash, Parameters, Role, Rules};

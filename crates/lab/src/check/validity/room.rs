@@ -1,4 +1,4 @@
-//! The checker's own reckoning of a block's time and room, as docs/protocol.md gives them.
+//! The checker's own reckoning of a block's time and room, as docs/protocol/safety.md gives them.
 
 use anyhow::{Result, ensure};
 use tessel_protocol::{Beat, Chain, Header, Parameters, Slot, encode};

@@ -1,4 +1,4 @@
-//! What a drill measures in order to explain its waits. None of it is checked. `docs/lab.md` lists the gauges.
+//! What a drill measures in order to explain its waits. None of it is checked. `docs/develop/testing.md` lists the gauges.
 
 mod kernel;
 mod node;

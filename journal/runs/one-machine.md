@@ -7,7 +7,7 @@ promise was broken. [README.md](README.md) has the runs on many hosts.
 **The machine** is a virtual one with 32 AMD EPYC cores (Zen 3, so no AVX-512), 125 GB, ext4 and Linux 6.18. It ran nothing else,
 but its host had other tenants. Validators and clients share its cores and its one disk, and the lab adds the delays of `world`.
 
-**The figures** are those of [`report.json`](../lab.md#what-a-run-writes). Times are p50 / p99 in ms: from the slot's start for
+**The figures** are those of [`report.json`](../../docs/develop/testing.md#what-a-run-writes). Times are p50 / p99 in ms: from the slot's start for
 the four stages, and from when a transfer was due for the wait. *Busiest* is the busiest wallet's p99 wait. Cores and Mbit/s are a
 validator's mean, MB is the most that any held, and deliveries are of consensus messages, in a slot. A run of 40 s has only ten
 slots, and where their proposers are moves its medians by tens of milliseconds.
@@ -54,11 +54,11 @@ target/release/tessel-lab drill short --seed 1 --out OUT
 
 | Commit | Is | Final, p50 | Final, p99 | Wait, p99 |
 |---|---|---|---|---|
-| d44d2b1 | [The baseline](../../journal/24-baseline.md) | 1232 | 1312 | 5277 |
+| d44d2b1 | [The baseline](../24-baseline.md) | 1232 | 1312 | 5277 |
 | 48f43b5 | The parent of the next | 1224 | 1308 | 5276 |
-| 64d2919 | [Spreading ahead](../../journal/25-spreading-ahead.md) | 373 | 493 | 4439 |
+| 64d2919 | [Spreading ahead](../25-spreading-ahead.md) | 373 | 493 | 4439 |
 | 0d3582a | The parent of the next four, with all that had landed in between | 354 | 444 | 4409 |
-| 2e25a7f | The last of [four changes to the last part](../../journal/26-the-last-part.md) | 304 | 414 | 4361 |
+| 2e25a7f | The last of [four changes to the last part](../26-the-last-part.md) | 304 | 414 | 4361 |
 
 Those are the medians of these runs:
 

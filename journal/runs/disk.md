@@ -16,7 +16,7 @@ Real processes under scripts that have since become stories of [blackbox](../../
 The second run was stopped for want of time. Two cores could not keep up the script's 6,000 transfers a second, so both stores were filled more slowly.
 The last two had four cores. The third was to make 5,004 flips, and ended when other work filled the machine's disk.
 
-These nodes are idle, and are asked only for their height, and their evidence or 40 receipts. So the runs do not show what a compaction makes of the bit, which was [B75](../../journal/B75-rot-that-only-a-compaction-reads.md).
+These nodes are idle, and are asked only for their height, and their evidence or 40 receipts. So the runs do not show what a compaction makes of the bit, which was [B75](../B75-rot-that-only-a-compaction-reads.md).
 
 ## One file harmed
 
@@ -24,7 +24,7 @@ At 8c0e2a3, each of the 44 files of such a halted store was in turn removed, emp
 
 | Had both | Said that its store had gone back | Said that it was damaged, and had both once the file was put back |
 |---|---|---|
-| 39 | 3, each with the newest journal harmed | 134. One of them had lost only an empty lock file, which was [B87](../../journal/B87-a-missing-lock-file.md) |
+| 39 | 3, each with the newest journal harmed | 134. One of them had lost only an empty lock file, which was [B87](../B87-a-missing-lock-file.md) |
 
 ## A fault at a random call
 
@@ -37,7 +37,7 @@ At 8c0e2a3, each of the 44 files of such a halted store was in turn removed, emp
 | 8c0e2a3 | 108 | 119 | 117 | 96 | 123 | 17 |
 
 A first run at 8c0e2a3 failed after 29 lives, with an ENOSPC that it had not caused, when other work filled the machine's disk.
-`failed_read.py` failed at fa403f5 at its 37th read, which was [B86](../../journal/B86-a-failed-read-cuts-the-journal.md). With that mended it held through all 201.
+`failed_read.py` failed at fa403f5 at its 37th read, which was [B86](../B86-a-failed-read-cuts-the-journal.md). With that mended it held through all 201.
 
 A run at aa2c5ed failed after its ninth power cut, with EIO at every start. The kernel's log shows that the file system which had been shut down was not released until the run ended, so no reboot had taken place.
 Another mount namespace probably held it. The runs above had namespaces of their own.

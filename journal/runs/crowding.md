@@ -5,7 +5,7 @@ All of this ran on four cores of a machine with 32, whose load from other work w
 ## A hundred million accounts
 
 `cargo bench -p tessel-node --bench accounts -- ACCOUNTS` makes a state and a store, and then 1,279 blocks of 2,000 transfers with no signatures. Accounts are drawn evenly, which is the worst case.
-It ran on a Zen 5, and each start had four cores. No whole node has run with 100 million, and [by reading](../../journal/157-a-state-in-wide-nodes.md) a new one could not fetch such a state before its peers drop it.
+It ran on a Zen 5, and each start had four cores. No whole node has run with 100 million, and [by reading](../157-a-state-in-wide-nodes.md) a new one could not fetch such a state before its peers drop it.
 
 | | 10 million | 100 million |
 |---|---|---|
@@ -25,7 +25,7 @@ target/release/tessel-lab growth target/release/tessel --accounts 4000000 --seed
 ```
 
 Four real validators take 3,000 transfers a second for 500 blocks, by Zipf's law over all the accounts. One is then killed, with 245 blocks or more to replay.
-The chain runs on, idle, past a third snapshot. [The journal](../../journal/71-room-to-grow.md) has the design.
+The chain runs on, idle, past a third snapshot. [The journal](../71-room-to-grow.md) has the design.
 
 | | Target at 4 million | 400,000 | 4 million, before | **4 million** | 20 million |
 |---|---|---|---|---|---|
@@ -71,17 +71,17 @@ tessel-lab sim scenarios/crowded/NAME --seed 8101 --out OUT                     
 
 **A long stall takes 267 to 280 MB,** with every pool full and 350,000 requests waiting. It stays near 200 MB until the heal, and peaks while the backlog drains.
 We first reported 319 MB, but reports then ended with the load: with the drain, it took about 360 MB. The other rows' peaks still leave out the drain, and are from before
-[the pool and the allocator were made smaller](../../journal/81-fees-that-are-never-paid.md#memory-in-a-long-stall). The 3,149 transfers that were refused there are sweeps of accounts that the stall had kept from opening.
+[the pool and the allocator were made smaller](../81-fees-that-are-never-paid.md#memory-in-a-long-stall). The 3,149 transfers that were refused there are sweeps of accounts that the stall had kept from opening.
 **An earlier run of it broke promise 5,** on cores that a benchmark with a higher priority and a test were using too. A block was final 0.6 s after the heal and another 5 s later, and
-then none for 20 s. Blocks of 13,600 transfers took 2 to 13 s each, with skipped rounds between. The code was the same in both runs, and the simulator [does the same](../liveness.md#slow-and-lossy-links) once a block takes over a slot to execute.
+then none for 20 s. Blocks of 13,600 transfers took 2 to 13 s each, with skipped rounds between. The code was the same in both runs, and the simulator [does the same](../../docs/protocol/liveness.md#slow-and-lossy-links) once a block takes over a slot to execute.
 
-[Three attacks with fees that are never paid](../../journal/81-fees-that-are-never-paid.md) were found after these runs. That entry has their figures, and most of these again, simulated.
+[Three attacks with fees that are never paid](../81-fees-that-are-never-paid.md) were found after these runs. That entry has their figures, and most of these again, simulated.
 
-[Some blocks are thin in a backlog](../../journal/72-thin-blocks-in-a-backlog.md), if wallets scatter their nonces over nodes or leaders are short of processor time.
+[Some blocks are thin in a backlog](../72-thin-blocks-in-a-backlog.md), if wallets scatter their nonces over nodes or leaders are short of processor time.
 
 ### Hostile clients of the API
 
-`cargo bench -p tessel-node --bench crowd -- $PWD/target/release/tessel`, on two cores. [The journal](../../journal/60-whoever-holds-most.md) describes it. Every honest request was served. These are their p99 waits in ms.
+`cargo bench -p tessel-node --bench crowd -- $PWD/target/release/tessel`, on two cores. [The journal](../60-whoever-holds-most.md) describes it. Every honest request was served. These are their p99 waits in ms.
 
 | Attack | Stream | One payment | Feed | Follower's sync | `/health` | Peak MB |
 |---|---|---|---|---|---|---|

@@ -1,13 +1,13 @@
 # The verdict on each promise
 
-This is the last run of [the black-box check](../../blackbox/README.md), on [the promises](../../blackbox/PROMISES.md). [The journal](../../journal/109-the-promises-run-by-run.md) has every run, the failed ones too.
+This is the last run of [the black-box check](../../blackbox/README.md), on [the promises](../../blackbox/PROMISES.md). [The journal](../109-the-promises-run-by-run.md) has every run, the failed ones too.
 
 **Held** means that no record showed a breach, among 1 to 31 real validators on one machine. It says nothing of 1,200. **Tests pass** means that no record can show the promise, and that
 its [named tests](../../blackbox/also.toml) passed. **Not run** means that the run left out its stories or tests. **Open** names the known bugs that break it, whatever the run showed.
 
 Commit 8316f049, 2027-01-08: 128 stories and 0 named tests, on 32 cores. 15 broken, 76 held, 17 not run. The check itself: api_flood-878700, broke. Also failed: checkpoints-878700, was_asked_with_a_hole. The check itself: checkpoints-878700, forgeries_are_noticed. Also failed: clocks-878700, clocks_were_wrong. The check itself: plain-878700, forgeries_are_noticed. The check itself: returns-878700, broke. The check itself: upstream_in_the_past-878700, story_took_hold.
 
-[The journal](../../journal/109-the-promises-run-by-run.md#run-13-traced) traces each. P49 and P50 are broken by B267 and B268. P29 was the check's fault, and P7, P13, P27, P41 and P64 probably an overloaded machine's.
+[The journal](../109-the-promises-run-by-run.md#run-13-traced) traces each. P49 and P50 are broken by B267 and B268. P29 was the check's fault, and P7, P13, P27, P41 and P64 probably an overloaded machine's.
 
 | Verdict | Promises |
 |---|---|

@@ -1,7 +1,7 @@
 # The first audits' attacks, before and after the fixes
 
 These are the audits' own scenarios, run once each. "Before" is 3d11e99 with the audits' adversaries. "After" is the mended code with
-the lab's [behaviours](../lab.md) of the same names, which attack in every slot that they can and are adapted to the fixes. It was
+the lab's [behaviours](../../docs/develop/testing.md) of the same names, which attack in every slot that they can and are adapted to the fixes. It was
 measured on 1d029e3 with those behaviours added, and `amplify` and `capture-120` on 1fbf2c1. The genesis has changed in between, so a
 seed draws other leaders on each side. The network is `world`, but for the last two drills.
 
@@ -16,7 +16,7 @@ seed draws other leaders on each side. The network is `world`, but for the last 
 | 2 | `starve` | 5 of 16 | Halts for good: 147 of 150 slots missed | 13 missed, all paid, no violation |
 | 2 | `starve-120-tenth` | 12 of 120 | Halts for good: 154 of 375 missed | 1 missed, all paid, no violation |
 | 2 | `starve-1200` | 399 of 1,200 | Not run again | 1 of 50 missed, no violation; 3,997 of 4,000 paid by the end |
-| 3 | `capture-120` | 39 of 120 | None of 4,000 paid, and no slot missed | 766 paid, before [the mend](../../journal/40-forgetting-and-clocks.md). Not measured since |
+| 3 | `capture-120` | 39 of 120 | None of 4,000 paid, and no slot missed | 766 paid, before [the mend](../40-forgetting-and-clocks.md). Not measured since |
 | 3 | `capture-120-tenth` | 12 of 120 | p99 wait 63 s | 92 s, before the mend. Not measured since |
 | 10 | `amplify` | 1 of 1,200 | 1,504,634 deliveries a slot | 96,814. About 84,500 is usual |
 | 12 | `evict-120` | 12 of 120 | Median finality 3,095 ms | 273 ms |
@@ -50,4 +50,4 @@ All shared four cores with simulations, so the times are those of a strained mac
 | `evict` | Median finality is under 500 ms | 1,834 to 2,074 ms | 218 to 275 ms |
 | `backlog` | An honest block is found valid within 600 ms | 1,128 to 1,606 ms | 196 to 224 ms |
 | `capture` | On seeds 1 and 2, no promise is broken and no slot is missed | Nobody is paid | It passes |
-| `late-capture`, from [the third audits](../../journal/47-old-news.md) | On seed 7, no promise is broken | 69 of 160 are paid under the first mend, which breaks `inclusion` | All are paid |
+| `late-capture`, from [the third audits](../47-old-news.md) | On seed 7, no promise is broken | 69 of 160 are paid under the first mend, which breaks `inclusion` | All are paid |

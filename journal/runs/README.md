@@ -1,6 +1,6 @@
 # Results with 1,200 validators on many hosts
 
-Every run that produced a record is here, once each, with its report in [runs/](runs). [one-machine.md](one-machine.md) has the
+Every run that produced a record is here, once each, with its report in [runs/](reports). [one-machine.md](one-machine.md) has the
 repeated comparisons between commits and the cost from 16 validators up, and [drills.md](drills.md) the fault drills at 16.
 [promises.md](promises.md) has the last verdict on each promise, from real nodes under faults.
 [siege.md](siege.md) has what 399 colluders can do to one node, and [disk.md](disk.md) what a failing disk can.
@@ -9,7 +9,7 @@ repeated comparisons between commits and the cost from 16 validators up, and [dr
 ## The latest runs
 
 1,200 processes at efaa355d, on `world`, with 400,000 wallets that keep to their nodes. The 240 virtual hosts had 4 cores (AMD EPYC with AVX-512) and five validators each, and their tunnels, with an MTU of 1,500, used the same cores.
-[Run 39](runs/39-ten-thousand.json) is `full-ten-thousand` with seed 703, and [run 38](runs/38-region.json) is `full-region` with seed 702. Each was made once, by [the commands below](#the-machines). All 3,902,000 transfers were paid, and every promise held.
+[Run 39](reports/39-ten-thousand.json) is `full-ten-thousand` with seed 703, and [run 38](reports/38-region.json) is `full-region` with seed 702. Each was made once, by [the commands below](#the-machines). All 3,902,000 transfers were paid, and every promise held.
 
 | Run | Phase | Wait p50 / p99, ms | Target p99, all **missed** | Between blocks, p50 | Cores, MB, Mbit/s | Vote deliveries in a slot |
 |---|---|---|---|---|---|---|
@@ -23,10 +23,10 @@ repeated comparisons between commits and the cost from 16 validators up, and [dr
 | | They return: the next 42 s | 1,151 / 4,565 | 2,000 | 401 | 0.24, 231, 19.0 | 534,000 |
 
 Offered 20,000 a second, the chain paid about 14,000. Of the validators that returned, half voted after 14.6 s and the last after 43 s, against a target of 10.
-The targets for a healthy validator's cost were met: 0.2 core and 8 Mbit/s at 3,000 a second, and 0.5 and 30 at 10,000. [The journal](../../journal/131-the-figures-among-1200.md) says where the time goes,
-and has [run 37](../../journal/130-what-limits-ten-thousand-a-second.md), of an earlier commit.
+The targets for a healthy validator's cost were met: 0.2 core and 8 Mbit/s at 3,000 a second, and 0.5 and 30 at 10,000. [The journal](../131-the-figures-among-1200.md) says where the time goes,
+and has [run 37](../130-what-limits-ten-thousand-a-second.md), of an earlier commit.
 
-![3,000, 10,000 and 20,000 a second: run 39](runs/39-ten-thousand.svg)
+![3,000, 10,000 and 20,000 a second: run 39](reports/39-ten-thousand.svg)
 
 ### Sixteen validators on one machine
 
@@ -46,7 +46,7 @@ Every transfer was paid, and every promise held. The target of 900 ms at 10,000 
 `--seed` fixed its leaders too. No run gave a wrong answer, or had an honest validator sign a conflict. Each was made once, unless a row gives several.
 All were before 1f00fe2. The code has [changed since](../../CHANGELOG.md#since-1f00fe2).
 
-**These hosts were slow.** [The same work took them a third more processor time](../../journal/83-overloaded-hosts.md#slow-hosts) than those of runs 16 to 21, 23 and 24, whose figures are in the last column.
+**These hosts were slow.** [The same work took them a third more processor time](../83-overloaded-hosts.md#slow-hosts) than those of runs 16 to 21, 23 and 24, whose figures are in the last column.
 
 | Case | Target | Measured, p99 wait unless said | | Run: scenario, commit, seed | On the faster hosts |
 |---|---|---|---|---|---|
@@ -67,9 +67,9 @@ All were before 1f00fe2. The code has [changed since](../../CHANGELOG.md#since-1
 The healthy and Byzantine rows have not yet been run three times. `cargo xtask replay` accepted the sampled traces of runs 24, 25, 27, 30 and 33 to 36. Long traces need more memory than it asks for: set
 `_JAVA_OPTIONS=-Xmx12g`. The fork's eight took 33 minutes.
 
-![Ten minutes at the peak: run 36](runs/36-healthy.svg)
+![Ten minutes at the peak: run 36](reports/36-healthy.svg)
 
-![Twice the peak, a third killed, and their return: run 34](runs/34-crash.svg)
+![Twice the peak, a third killed, and their return: run 34](reports/34-crash.svg)
 
 ### Against the earlier designs, on one machine
 
@@ -90,7 +90,7 @@ Among 16 it takes a third more processor time than they did, and a block takes l
 All 21,600,000 transfers were paid, no slot was missed, and every promise held. The p99 wait was 2.15 s, and did not rise. **Memory rose, from 188 to 245 MB,** though each process lives only minutes.
 The traffic opened about 430,000 accounts, which at 106 bytes would be 46 MB of that. The disk levelled off once bodies were pruned, and then grew by about 30 MB an hour. We did not separate the causes by experiment.
 
-![Two hours at the peak](runs/soak.svg)
+![Two hours at the peak](reports/soak.svg)
 
 ## With rounds
 
@@ -100,8 +100,8 @@ The other runs of these rules, in order, with those that failed.
 |---|---|---|
 | 22 | `full-crash`, a7eeb06, 105 | Slow hosts. p99 waits of 1.91 s healthy, 16.2 at twice the peak, 4.0 with 399 down and 12.3 as they returned. Its report was lost |
 | 23 | 28 s at the peak, d4218b5 and then f3507db, 106 | On the same hosts: 1.84 and 1.82 s, and 0.108 core for both. So run 22 was not the code |
-| 24 | `full-busy-wallet`, f3507db, 107 | The wallet waited 17 s: [leaders dropped its transfers](../../journal/58-a-busy-wallet-among-1200.md) |
-| 26 | `full-cut-off`, f3507db, 108, on 12 hosts | Promise 5 broken: 269 had not caught up after 108 s, [drowned in duplicates](../../journal/83-overloaded-hosts.md#duplicates) |
+| 24 | `full-busy-wallet`, f3507db, 107 | The wallet waited 17 s: [leaders dropped its transfers](../58-a-busy-wallet-among-1200.md) |
+| 26 | `full-cut-off`, f3507db, 108, on 12 hosts | Promise 5 broken: 269 had not caught up after 108 s, [drowned in duplicates](../83-overloaded-hosts.md#duplicates) |
 | 28 | `full-busy-wallet`, 86e8010, 107 | Slow hosts. The wallet waited 15.6 s, and the others 7.3 |
 | 29 | `full-crash`, 86e8010, 105 | Slow hosts. 1.95, 12.0, 4.4 and 12.4 s, as in run 22. The last voted after 36 s. Every promise held |
 | 31 | `full-cut-off`, 86e8010, 108, on 12 hosts | Promise 5 broken: 69 had not caught up after 108 s. Three traced validators of the 800 finalized after 13 s |
@@ -139,13 +139,13 @@ Those, against the targets:
 | Twice the peak: 5 s, and normal 10 s after | Met twice. Run 21 took 5.08 s, counting the busiest wallet, which took 6.3 s. We did not find out why it differs |
 | A third down: 5 s | Met |
 | As they return: 5 s, and all vote within 15 s | The wait was met in run 21. Voting was **missed:** half after 14.5 s there, and the last after 20.5 s |
-| A third Byzantine: 12 s | Met here, where they cannot see honest timers. [**Missed** in the simulator](../liveness.md#the-wait-by-case), where they can |
+| A third Byzantine: 12 s | Met here, where they cannot see honest timers. [**Missed** in the simulator](../../docs/protocol/liveness.md#the-wait-by-case), where they can |
 | 120,000 deliveries when healthy, and 500,000 at worst | Met since run 17 |
 | 0.14 core, 200 MB and 8 Mbit/s when healthy | Met |
 
 Finality is counted for every validator from the block's beat. So in a phase with a third down, its p99 is of those who catch up later, and is left out.
 
-![Ten minutes at the peak](runs/20-rounds-healthy.svg)
+![Ten minutes at the peak](reports/20-rounds-healthy.svg)
 
 **The rest of this page, `one-machine.md` and `drills.md` are of the timetable that the rounds replaced.**
 
@@ -171,7 +171,7 @@ The network is `world`. The peak is 3,000 transfers a second from 400,000 wallet
 | | finality within 5 slots of healing onto 1.9 s links | 62 s, and 75 s on a later commit, until the last validator had caught up | **missed** |
 | 12. 432 on both sides for 20 minutes | both finalize; every honest node convicts 400, and nobody honest | 297 conflicting blocks; all 768 had evidence within 1.6 s, against 432 twins; the file that we checked offline took 1.0 s | met |
 
-![Ten minutes at the peak, and two at twice the peak](runs/04-peak.svg)
+![Ten minutes at the peak, and two at twice the peak](reports/04-peak.svg)
 
 ## The machines
 
@@ -228,7 +228,7 @@ and runs 0 to 2 predate the present rules.
 
 ## Why the misses
 
-[The journal](../../journal/27-at-full-scale.md) has the evidence.
+[The journal](../27-at-full-scale.md) has the evidence.
 
 - **The goal.** The median header arrives after 126 ms and the block is valid after 238, with twenty validators checking it at
   once on eight cores. The two rounds of votes take the other 255.
@@ -238,16 +238,16 @@ and runs 0 to 2 predate the present rules.
 - **Returning.** They check every signature of the 30 blocks that they missed, all at once on the same hosts. Meanwhile they refuse
   transfers. The likely cause of the long waits is that a client tries again only after 4 s, holding up a busy wallet's later nonces.
 - **Byzantine.** The attackers spoil 40 to 50% of the slots, and the backlog grew for as long as the attack lasted. Much of that may have been
-  [proposers checking transfers that they could not use](../../journal/31-checking-by-turn.md).
+  [proposers checking transfers that they could not use](../31-checking-by-turn.md).
 - **Healing.** In run 11 a sampled validator of the 800 finalized again after 21 s. The 400 were 300 blocks behind, which takes
   several round trips of 3.8 s. Asking less often (run 13) cut the traffic to about a third, and made the last of them later.
 
-![399 validators lose power: run 8](runs/08-power-loss-patient.svg)
+![399 validators lose power: run 8](reports/08-power-loss-patient.svg)
 
 ## Since then
 
-The causes above led to [paced relays and mending](../../journal/29-pacing.md), [a new way to catch up](../../journal/30-catching-up.md), [a new order for a
-proposer's checks](../../journal/31-checking-by-turn.md) and [changes to the rules](../../journal/28-late-without-an-adversary.md). **None of that has run on
+The causes above led to [paced relays and mending](../29-pacing.md), [a new way to catch up](../30-catching-up.md), [a new order for a
+proposer's checks](../31-checking-by-turn.md) and [changes to the rules](../28-late-without-an-adversary.md). **None of that has run on
 many hosts,** so the table at the top stands. These runs are of real processes on one machine of 32 cores. Each has the seed of the run that failed, which
 fixes the traffic but not the stewards.
 

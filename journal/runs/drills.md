@@ -2,7 +2,7 @@
 
 Real processes, sockets, disks and signatures on one machine of 32 cores, with `tessel-lab drill scenarios/GROUP/NAME --seed SEED --out OUT`.
 This is every run of this series. Each scenario was run once, and the seeds were random, except that of `blast`. Earlier runs,
-many of which failed, are in the journal: [floods](../../journal/17-floods.md), [forks and kills](../../journal/19-fork-and-crash-drills.md).
+many of which failed, are in the journal: [floods](../17-floods.md), [forks and kills](../19-fork-and-crash-drills.md).
 
 Except where a heading says so, the machine was never idle: other work ran on it, and so did up to four of these drills at once. "Load" is the range of its
 load average during the run. [The drills had priority](#priority), except where the table says otherwise.
@@ -38,7 +38,7 @@ The same seeds, the three at once on 16 cores, at a load of about 80. A seed fix
 | `third-byzantine` | 5.39 / 15.2 s | 0 of 30 | 213 | Both equivocators convicted | Met |
 | `no-quorum` | 17.5 / 73.4 s | 14 of 35 | 315 | Final again after 5.6 s, and on slow links after 7.5 s | Met |
 
-`blast` lost no slot in [nine runs with cores to itself](../../journal/17-floods.md), and `thousand-kills` kept every promise in one such run with the same seed as above.
+`blast` lost no slot in [nine runs with cores to itself](../17-floods.md), and `thousand-kills` kept every promise in one such run with the same seed as above.
 
 What the targets do not show:
 
@@ -50,7 +50,7 @@ What the targets do not show:
 
 ## The peak load and catching up, on an idle machine
 
-Unlike the rest of this page, these ran on an idle virtual machine with 32 cores. [Entry 118](../../journal/118-figures-from-an-idle-machine.md) has every run.
+Unlike the rest of this page, these ran on an idle virtual machine with 32 cores. [Entry 118](../118-figures-from-an-idle-machine.md) has every run.
 `scenarios/load/peak` was cut to 60 s, and run with seeds 1 to 3 on each commit in turn. Every transfer was finalized, no slot was missed, and every promise held.
 
 | Commit | Wait p50 | Wait p99 | A validator's cores | Peak MB |
