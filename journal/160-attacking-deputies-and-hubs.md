@@ -3,7 +3,7 @@
 By a tester who wrote none of the rules, and read the code before the reasons. All figures are simulated on `world` with twenty beats, on one seed unless more are named.
 
 `sabotage` and `snare` abstain and spoil their own rounds, so under them the chain is seldom steady and the hubs are always doubted. The new rules are open only to colluders who keep the chain going.
-So `usurp` votes and leads honestly, and games only these rules. [The manual](../docs/develop/testing.md#tactics-against-the-rounds) lists its tactics.
+So `usurp` votes and leads honestly, and games only these rules. [The manual](../crates/lab/src/scenario/tactics.rs) lists its tactics.
 
 ## Hubs
 

@@ -71,7 +71,7 @@ These stood in the manual, and are from d2da58e.
 With [the present rules](85-the-entry-vote.md), in smaller samples, the three rows were 0.11% (9 of 8,160, up to 27.6 s), none of 340, and 30% (258 of 864, up to 118 s).
 
 `tessel-lab recovery --validators 40 --seeds 500 --first-seed 940000 --faulty crash --out OUT`, and likewise `none`, and `byzantine` with 100 seeds. That was at d2da58e, on seeds that the rules were not
-tuned on. [lab.md](../docs/develop/testing.md#the-recovery-table) explains the rows. Each cell has the runs over five slots, and then the median and the p99 in seconds. The rows of one seed share their leaders, so their failures are not independent.
+tuned on. [lab.md](runs/simulations.md#the-rows-of-the-recovery-table) explains the rows. Each cell has the runs over five slots, and then the median and the p99 in seconds. The rows of one seed share their leaders, so their failures are not independent.
 
 | Faulty | Network | After `healthy` | After `split` | After `swap` | After `chaos` |
 |---|---|---|---|---|---|

@@ -62,7 +62,7 @@ the others wait for the bridge.
 | Also, a steward that was outranked in the first call answers the second 0.5 s later | 0 | **91** |
 
 The last was dropped. If the first steward has crashed on links of 1.9 s, the others' calls then come after the late time, and several propose.
-Delaying only on a fast network would be a second clause to patch the first, so the case is [reported](../docs/protocol/liveness.md#late-in-random-scenarios) instead.
+Delaying only on a fast network would be a second clause to patch the first, so the case is [reported](runs/simulations.md#late-in-random-scenarios) instead.
 
 **The seeds above had stopped testing any of this.** A seed's stewards are drawn from the chain's id, and the genesis had changed. With the overdue rule
 taken out, or its half second, every seed that once failed still passed. The transcripts `unheard_leader` and `distant_leader` did fail. Pinning

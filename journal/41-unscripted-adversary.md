@@ -5,7 +5,7 @@
 **Problem.** 100,000 random scenarios passed with all sixteen findings of the first audits present. Their adversaries were scripts of
 attacks that we had thought of, none made a body of its own, and jobs always finished in order.
 
-**Design.** `mutate` draws a few habits for each seed and keeps them up (swarm testing). See [lab.md](../docs/develop/testing.md#the-unscripted-adversary).
+**Design.** `mutate` draws a few habits for each seed and keeps them up (swarm testing). See [lab.md](206-details-that-left-the-manual.md#the-unscripted-adversary).
 It holds no attack, but it is not innocent: its grammar and its odds were written with the findings in sight, and tuned on seeds below
 12,000 with counters in the old `ahead.rs`. So these figures flatter it. A bug that nobody has described is the better test.
 

@@ -12,7 +12,7 @@ could not run in a drill, and nine older adversaries and three checks had been d
 | One mind for all colluders, as in the prototype | Sees every vote | Only in the simulator, so real hosts would face a weaker attack than the tables claim |
 | **Four roles, and ten choices that they read** | The same code in drills. A behaviour is a constant, and `snare` draws one from the seed | A certificate stays hidden only if a colluder collects its round, or is sent a repeat |
 
-The roles are leading, helping an ally, collecting, and answering pings. [lab.md](../docs/develop/testing.md#tactics-against-the-rounds) lists the choices.
+The roles are leading, helping an ally, collecting, and answering pings. [lab.md](../crates/lab/src/scenario/tactics.rs) lists the choices.
 A withheld body goes from the leader to its allies, who each send a share to the chosen holders. So the leader sends it once, as an
 honest one does, however many validators there are.
 

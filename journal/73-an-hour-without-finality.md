@@ -33,5 +33,5 @@ Holding shards back for the header would cost every block the time to hash its s
 
 ## The disk
 
-`cargo bench -p tessel-store --bench year` fills a real store, with certificates of 1,200 validators. [operators.md](../docs/operate/history.md#the-disk) has the figures.
+`cargo bench -p tessel-store --bench year` fills a real store, with certificates of 1,200 validators. [operators.md](../docs/operate/history.md#sizing-the-disk) has the figures.
 The time that bodies are kept is now set in hours. The windows of catching up still count blocks or rounds, since nodes must agree on heights, and the same page gives each in time.

@@ -30,7 +30,7 @@ Each is one run on a busy machine. Under `sabotage` the two runs take different 
 
 Six attackers cannot keep a core busy, and `explore` cannot afford 1,200 validators. With `stands_for` the inbox is as wide as for 1,200, an attacker's messages and failed checks take
 as long as they would from each of those that it stands for, and it is charged as one of them. Real copies would take hundreds of times as long to simulate, and were not tried.
-The price is that 399 forgeries become one long step. So the meter counts only work that *begins* while a message waits. [Its bounds](../docs/protocol/wire.md#what-the-simulator-checks) are for all colluders together.
+The price is that 399 forgeries become one long step. So the meter counts only work that *begins* while a message waits. [Its bounds](206-details-that-left-the-manual.md#what-the-simulator-checks) are for all colluders together.
 
 ## Shards before signatures
 

@@ -5,7 +5,7 @@ They finalized other blocks. Payments with receipts were gone, and every node ha
 
 **Cause.** Those who are starting say that they are stalled, and a stalled quorum resumes from any record that reads well.
 
-**Fix.** The machine tells an old disk from a restart wherever it can. [forks.md](../docs/operate/runbook.md#the-mirror-and-copies) has the details.
+**Fix.** The machine tells an old disk from a restart wherever it can. [forks.md](../docs/protocol/starting.md#the-mirror) has the details.
 
 - Each write of the record goes first to a mirror on a tmpfs. An old record is raised to it.
 - The record names its file by inode and time of birth. A copy with no mirror is given up, durably, and so its answers do not count.

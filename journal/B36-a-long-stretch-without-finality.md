@@ -18,7 +18,7 @@ There the queue passed 321 descendants, with one answer that was too long and no
 - **Feeds.** `FeedBlock::verify` checks every descendant's certificate again for each block. After half an hour without finality the Rust feed took 2.4 s for each of the first blocks.
   The SDK's remembers the certificates, and still parses and hashes them all: 77 s for the first block, and 0.36 s for each after it.
 
-**Fix, for those.** A node leaves a long run out of a proof, and gives it in pages ([api.md](../docs/use/api.md#long-proofs)). A client fetches them backwards from the certificate, so it keeps
+**Fix, for those.** A node leaves a long run out of a proof, and gives it in pages ([api.md](../docs/use/api.md#completing-a-proof)). A client fetches them backwards from the certificate, so it keeps
 only final headers, and one run for each node. Proofs share that run, and a feed remembers what it has checked of it. The formats are as they were, and so is what a client returns.
 A node searches for a stretch's certificate once. The queue's journal and the relayer's file hold proofs without their runs, and the relayer goes on from the headers that the contract has.
 With no honest answer growing any more, the Rust client takes 16 MB and a sixth as many values ([B34](B34-evidence-that-takes-memory.md)).

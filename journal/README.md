@@ -2,6 +2,7 @@
 
 Why Tessel is as it is. Each entry has a problem, the options with their numbers, the choice, and the wrong guesses. Entries are numbered in the
 order in which they were first committed, and each gives its date. They describe the code of their time: [docs/](../docs) says how it is now.
+[The index by subject](subjects.md) is the quickest way in.
 
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
@@ -20,8 +21,8 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 
 ## Runs
 
-The current figures are in the manual. These pages keep every run, including the failed ones: [1,200 validators on many hosts](runs/README.md), [one machine](runs/one-machine.md),
-[fault drills](runs/drills.md), [crowds and large states](runs/crowding.md), [failing disks](runs/disk.md), [the siege](runs/siege.md), [the first audits' attacks](runs/audits.md)
+The current figures are in [the manual](../docs/performance.md). These pages keep every run, including the failed ones: [1,200 validators on many hosts](runs/README.md), [one machine](runs/one-machine.md),
+[fault drills](runs/drills.md), [simulations and smaller benchmarks](runs/simulations.md), [crowds and large states](runs/crowding.md), [failing disks](runs/disk.md), [the siege](runs/siege.md), [the first audits' attacks](runs/audits.md)
 and [the last verdict on each promise](runs/promises.md).
 
 <details><summary>The reports and charts of the runs among 1,200</summary>
@@ -200,6 +201,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
 | [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
+| [205](205-a-short-manual.md) | How do 87,000 words become a manual? | Rewrite each page for one reader, say each thing once, and move runs and details here | Yes |
+| [206](206-details-that-left-the-manual.md) | Which constants and rare cases did the manual give before? | Its longer sections, word for word | As of 1aeeb25c |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

@@ -10,7 +10,7 @@ recovery table, the independent check and the tests.
 |---|---|---|
 | `rejoin` went from slots of 1 s to 4 s, after a recovery of 6.2 s at a machine load of 120 | The test was not wrong: five slots are five slots | It is back as it was, and the other is `rejoin-slowly`. Run once each on f0cc1ca: 2.5 s simulated, and 3.8 s as a drill with the seed that failed, at a load of up to 125. `rejoin-slowly`, with the seed that once stalled for 184 s, took 11.4 s |
 | `explore` excused late recovery while a partition was bridged (e826772) | Promise 5 covers a side that makes a quorum with its bridge. The excuse had no limit, so it covered a stall for as long as the partition lasted | Removed. Seeds 30395 and 37797 then failed, until [0ef4ff1](28-late-without-an-adversary.md) fixed the system |
-| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. 34093 and 95388 failed until 0ef4ff1, and the list is gone. Other restarts on slow links are [still late](../docs/protocol/liveness.md#after-a-restart) |
+| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. 34093 and 95388 failed until 0ef4ff1, and the list is gone. Other restarts on slow links are [still late](runs/simulations.md#after-a-restart) |
 | `explore` gave far-off clocks to at most half, after failures (f62859c) | Right for recovery, since most clocks set the time. But safety assumes nothing of clocks, and lost those runs too | A test gives wrong clocks to most or all in 160 scenarios, and checks all but recovery. Its first run flagged expiries that were early by the true clock. It now allows those only once a final block is past the last valid slot |
 | A restart counts as 1 ms of absence (f62859c, then f7acb18) | Right: a quorum that was restarted was not connected. But one who restarted just as the quorum returned no longer had to recover | It has to, and a doctored record shows the check failing |
 | A drill's test of every kind of row allowed any note but one, where it had allowed none (34cc0bb) | Only the note on a strained host had to be let through | It allows only that |

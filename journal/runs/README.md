@@ -139,7 +139,7 @@ Those, against the targets:
 | Twice the peak: 5 s, and normal 10 s after | Met twice. Run 21 took 5.08 s, counting the busiest wallet, which took 6.3 s. We did not find out why it differs |
 | A third down: 5 s | Met |
 | As they return: 5 s, and all vote within 15 s | The wait was met in run 21. Voting was **missed:** half after 14.5 s there, and the last after 20.5 s |
-| A third Byzantine: 12 s | Met here, where they cannot see honest timers. [**Missed** in the simulator](../../docs/protocol/liveness.md#the-wait-by-case), where they can |
+| A third Byzantine: 12 s | Met here, where they cannot see honest timers. [**Missed** in the simulator](simulations.md#the-wait-by-case), where they can |
 | 120,000 deliveries when healthy, and 500,000 at worst | Met since run 17 |
 | 0.14 core, 200 MB and 8 Mbit/s when healthy | Met |
 

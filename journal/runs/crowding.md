@@ -73,7 +73,7 @@ tessel-lab sim scenarios/crowded/NAME --seed 8101 --out OUT                     
 We first reported 319 MB, but reports then ended with the load: with the drain, it took about 360 MB. The other rows' peaks still leave out the drain, and are from before
 [the pool and the allocator were made smaller](../81-fees-that-are-never-paid.md#memory-in-a-long-stall). The 3,149 transfers that were refused there are sweeps of accounts that the stall had kept from opening.
 **An earlier run of it broke promise 5,** on cores that a benchmark with a higher priority and a test were using too. A block was final 0.6 s after the heal and another 5 s later, and
-then none for 20 s. Blocks of 13,600 transfers took 2 to 13 s each, with skipped rounds between. The code was the same in both runs, and the simulator [does the same](../../docs/protocol/liveness.md#slow-and-lossy-links) once a block takes over a slot to execute.
+then none for 20 s. Blocks of 13,600 transfers took 2 to 13 s each, with skipped rounds between. The code was the same in both runs, and the simulator [does the same](simulations.md#slow-and-lossy-links) once a block takes over a slot to execute.
 
 [Three attacks with fees that are never paid](../81-fees-that-are-never-paid.md) were found after these runs. That entry has their figures, and most of these again, simulated.
 

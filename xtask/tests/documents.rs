@@ -1,4 +1,4 @@
-//! The documents' links lead somewhere, and the indexes leave nothing out.
+//! The documents' links lead somewhere, the indexes leave nothing out, and the manual is short.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,6 +22,10 @@ fn files_under(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file()).map(DirEntry::into_path)
 }
 
+fn pages() -> impl Iterator<Item = PathBuf> {
+    files_under(&root()).filter(|path| path.extension().is_some_and(|it| it == "md"))
+}
+
 /// The paths that a page links to, outside its blocks of code, and without their fragments.
 fn links(page: &Path) -> BTreeSet<String> {
     let text = fs::read_to_string(page).unwrap();
@@ -42,7 +46,7 @@ fn assert_indexed(folder: &Path, paths: impl Iterator<Item = PathBuf>) {
 #[test]
 fn every_relative_link_leads_to_a_file() {
     let (mut checked, mut broken) = (0, Vec::new());
-    for page in files_under(&root()).filter(|path| path.extension().is_some_and(|it| it == "md")) {
+    for page in pages() {
         for link in links(&page) {
             checked += 1;
             if !page.with_file_name(&link).exists() {
@@ -66,7 +70,7 @@ fn no_two_of_the_journals_entries_have_one_number() {
     for entry in fs::read_dir(root().join("journal")).unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
         // A bug's entry has the bug's number.
-        if !["B", "README.md", "changed-tests"].iter().any(|start| name.starts_with(start)) {
+        if !["B", "README.md", "subjects.md", "changed-tests"].iter().any(|start| name.starts_with(start)) {
             let number = name.split('-').next().and_then(|number| number.parse::<u32>().ok());
             assert!(number.is_some_and(|it| numbers.insert(it)), "journal/{name} needs a number of its own");
         }
@@ -78,4 +82,17 @@ fn the_scenarios_index_lists_every_scenario() {
     let scenarios = root().join("scenarios");
     let files = files_under(&scenarios).filter(|path| path.ends_with("scenario.json"));
     assert_indexed(&scenarios, files.map(|path| path.parent().unwrap().into()));
+}
+
+#[test]
+fn the_manual_stays_short() {
+    const MOST_WORDS: usize = 40_000;
+    // These two only ever grow.
+    let records = ["journal", "blackbox/PROMISES.md"].map(|path| root().join(path));
+    let is_word = |token: &&str| token.chars().any(char::is_alphanumeric);
+    let words: usize = pages()
+        .filter(|page| !records.iter().any(|record| page.starts_with(record)))
+        .map(|page| fs::read_to_string(page).unwrap().split_whitespace().filter(is_word).count())
+        .sum();
+    assert!(words <= MOST_WORDS, "the manual has {words} words: cut repeats, and move history to journal/");
 }

@@ -1,0 +1,316 @@
+# The journal by subject
+
+[The index by number](README.md) sums each entry up, and says whether it still holds.
+
+## Safety, forks and evidence
+
+- [What Tessel takes from the papers](01-what-we-take-from-the-papers.md) (1)
+- [Finding a fork without searching for it](02-finding-forks.md) (2)
+- [Forks and kills on real processes](19-fork-and-crash-drills.md) (19)
+- [Validity, and what an uncertified block may cost](33-validity.md) (33)
+- [What can be held against a steward](47-old-news.md) (47)
+- [A fork that only a client sees](50-a-fork-that-only-a-client-sees.md) (50)
+
+Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md), [B132](B132-evidence-denied-after-a-restart.md),
+[B156](B156-true-blocks-hid-a-forked-one.md), [B160](B160-an-offence-that-stopped-spreading.md), [B241](B241-evidence-without-its-handovers.md),
+[B260](B260-a-block-after-a-known-fork.md).
+
+## Rounds, votes and timers
+
+- [Paired slots](23-paired-slots.md) (23)
+- [Late without an adversary](28-late-without-an-adversary.md) (28)
+- [Forgetting, and clocks](40-forgetting-and-clocks.md) (40)
+- [Rounds, or windows](52-rounds-or-windows.md) (52)
+- [Timers that a third cannot turn](55-timers.md) (55)
+- [Attacking the rounds](64-attacking-the-rounds.md) (64)
+- [The round that a resumer finds](78-the-round-that-a-resumer-finds.md) (78)
+- [Each clause switched off](80-each-clause-switched-off.md) (80)
+- [Dead leaders: deputies, and no list of who is up](119-deputies.md) (119)
+- [Collectors near a quorum, whose claims cannot be checked](120-hubs.md) (120)
+- [Taking the body out of the round](121-taking-the-body-out-of-the-round.md) (121)
+- [Twenty beats and 8 MB for new chains](125-twenty-beats.md) (125)
+- [attacking the deputies and the hubs](160-attacking-deputies-and-hubs.md) (160)
+- [recovery with twenty beats](161-recovery-with-twenty-beats.md) (161)
+
+Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [B54](B54-late-with-nobody-byzantine.md),
+[B55](B55-one-restart-on-slow-links.md), [B56](B56-over-three-slots.md), [B61](B61-colluders-on-slow-links.md),
+[B78](B78-a-leader-that-restarts-in-its-round.md), [B79](B79-a-quick-reboot-on-slow-links.md), [B80](B80-needed-while-sitting-out.md),
+[B81](B81-a-keep-certificate-for-one.md), [B82](B82-a-plea-to-half.md), [B83](B83-restarts-in-a-skip-out.md),
+[B85](B85-overload-sets-off-the-hurry.md), [B100](B100-a-lost-entry-vote.md), [B102](B102-behind-by-turns.md),
+[B103](B103-only-colluders-lead.md), [B134](B134-a-slow-uplink.md), [B162](B162-a-finalize-vote-barred-by-a-skip.md),
+[B187](B187-saboteurs-among-1200.md), [B290](B290-a-hub-in-debt.md), [B291](B291-a-roll-call-on-two-clocks.md),
+[B320](B320-past-leaders-were-kept.md), [B321](B321-hubs-that-please-a-few.md), [B323](B323-a-roll-call-by-two-clocks.md),
+[B324](B324-a-few-needed-askers.md), [B325](B325-a-returning-leader-and-its-deputy.md).
+
+## Signing, starting and old disks
+
+- [A signing record that tells a torn write from rot](07-signing-record.md) (7)
+- [Room without a timetable, and starting without a clock](56-room-and-starting.md) (56)
+- [Keys at rest: cold wallets, and keystores](61-keys-at-rest.md) (61)
+- [The keep vote, sitting out, and the hurry](84-the-keep-vote.md) (84)
+- [The entry vote](85-the-entry-vote.md) (85)
+- [Listening after a reboot](86-listening-after-a-reboot.md) (86)
+
+Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-skip-votes-leave-no-mark.md),
+[B4](B04-a-move-leaves-a-record.md), [B5](B05-killed-as-it-retires.md), [B18](B18-nodes-without-stores.md),
+[B19](B19-a-follower-in-the-past.md), [B32](B32-a-starter-lacks-its-peers-head.md), [B41](B41-a-lock-without-its-certificate.md),
+[B62](B62-a-third-of-empty-disks.md), [B71](B71-an-old-backup-with-no-vote.md), [B101](B101-a-repeated-vote-raises-no-doubt.md),
+[B108](B108-a-far-validator-is-not-ready.md), [B109](B109-a-full-room-for-challenges.md), [B122](B122-a-lost-store-and-restarted-peers.md),
+[B152](B152-locked-on-a-head-that-it-alone-had.md), [B169](B169-raised-marks-taken-for-a-vote.md), [B174](B174-a-lost-store-and-a-restart.md),
+[B183](B183-repeats-after-an-import.md), [B193](B193-late-founders.md).
+
+## Clocks
+
+- [Forgetting, and clocks](40-forgetting-and-clocks.md) (40)
+- [Clocks that go back](43-clocks-that-go-back.md) (43)
+
+Bugs: [B28](B28-ready-with-a-slow-clock.md), [B40](B40-clocks-a-day-ahead.md), [B76](B76-booting-under-a-wrong-clock.md),
+[B77](B77-a-follower-that-sleeps.md), [B84](B84-slow-clocks-that-are-put-right.md), [B88](B88-a-jump-on-a-chain-that-is-ahead.md),
+[B104](B104-clocks-that-flap.md), [B107](B107-nobody-is-told-of-a-chain-ahead.md), [B123](B123-a-clock-before-the-genesis.md),
+[B124](B124-a-transfer-dated-by-a-starting-node.md), [B172](B172-two-more-transfers-dated-by-the-clock.md).
+
+## Epochs and upgrades
+
+- [Versions on the wire, and validators that move](69-versions-and-moves.md) (69)
+- [Version 4 of the formats](110-version-4.md) (110)
+- [Verifying handovers](111-verifying-handovers.md) (111)
+- [What nodes still need for epochs](112-what-nodes-still-need-for-epochs.md) (112)
+- [Handing over](113-handing-over.md) (113)
+- [What epochs still need](114-what-epochs-still-need.md) (114)
+- [Testing handovers](115-testing-handovers.md) (115)
+- [Changes without a registry](145-changes-without-a-registry.md) (145)
+- [What had copied the parameters](146-what-copied-the-parameters.md) (146)
+- [Testing changes](147-testing-changes.md) (147)
+- [What seats still need](148-what-seats-still-need.md) (148)
+
+Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-without-its-handovers.md), [B242](B242-a-record-with-no-witness.md),
+[B243](B243-two-starts-across-a-handover.md), [B333](B333-an-approval-that-came-back.md), [B334](B334-a-fee-capped-by-the-genesis.md),
+[B335](B335-old-fees-just-after-a-handover.md).
+
+## Spreading blocks, and the transport
+
+- [Long messages instead of a second transport](09-long-messages.md) (9)
+- [Sealing datagrams with no handshake](10-sealed-datagrams.md) (10)
+- [How a part is cut into shards, and who relays them](11-shard-layout.md) (11)
+- [One validator's flood](17-floods.md) (17)
+- [Spreading a body ahead of its slot](25-spreading-ahead.md) (25)
+- [From the last cut to the vote](26-the-last-part.md) (26)
+- [Relays that share a link](29-pacing.md) (29)
+- [Testing the replica's parts alone, and keeping the simulator out of them](44-parts-alone.md) (44)
+- [A key that runs twice, and a thin link](70-doubled-keys-and-thin-links.md) (70)
+- [Who relays a body, and how fast](137-dealing-shards.md) (137)
+- [The cost of a datagram](138-the-cost-of-a-datagram.md) (138)
+- [A leaner code, and voters who relay](139-a-leaner-code.md) (139)
+- [What larger slots let a leader or a peer cost](140-what-larger-slots-let-a-peer-cost.md) (140)
+
+Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B39](B39-a-silent-name.md),
+[B49](B49-replays-after-a-restart.md), [B60](B60-honest-peers-in-debt.md), [B72](B72-a-slow-link-that-is-not-waited-for.md),
+[B74](B74-pings-behind-shards.md), [B166](B166-a-name-with-both-kinds-of-address.md), [B167](B167-a-look-up-that-failed-once.md),
+[B185](B185-parity-that-nobody-promised.md), [B268](B268-collapse-on-thin-uplinks.md).
+
+## The pool, fees and forwarding
+
+- [A pool for transfers that arrive in any order](05-pool.md) (5)
+- [When processors are short](16-overload.md) (16)
+- [What a proposer checks first](31-checking-by-turn.md) (31)
+- [Fees in the genesis, and keys that anyone can sign for](34-fees.md) (34)
+- [Transfers go by fee, and then by age](57-by-fee-and-age.md) (57)
+- [Why a busy wallet fell behind among 1,200 validators](58-a-busy-wallet-among-1200.md) (58)
+- [Why some blocks are thin while transfers wait](72-thin-blocks-in-a-backlog.md) (72)
+- [A fee is believed as far as its wallet has lately paid](81-fees-that-are-never-paid.md) (81)
+- [Which leaders should get a transfer, and when?](133-forwarding-by-timetable.md) (133)
+- [What mends a lost datagram, if none is acknowledged?](134-lost-datagrams-of-transfers.md) (134)
+- [What does the pool cost the core thread?](135-the-pool-on-the-core-thread.md) (135)
+- [Who waits when blocks are full?](136-payrolls-and-overload.md) (136)
+
+Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
+[B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
+[B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
+[B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md).
+
+## Execution and the state
+
+- [75 bytes a transfer, and proofs that need no search](04-body-format.md) (4)
+- [A state that can be kept many times](06-state-tree.md) (6)
+- [The allocator](08-allocator.md) (8)
+- [The checker executes every final block again](32-executing-again.md) (32)
+- [Room for millions of accounts](71-room-to-grow.md) (71)
+- [Wallets' signatures in eight lanes](141-signatures-in-eight-lanes.md) (141)
+- [A block on several threads, and no signature twice](142-a-block-on-several-threads.md) (142)
+- [A state in wide nodes](157-a-state-in-wide-nodes.md) (157)
+- [Hashing the state in sixteen lanes](158-hashing-in-sixteen-lanes.md) (158)
+
+Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-for-their-leader.md), [B69](B69-a-format-that-is-too-small.md).
+
+## Catching up
+
+- [Catching up](30-catching-up.md) (30)
+- [Getting unstuck](35-getting-unstuck.md) (35)
+- [Fetching among colluders](42-fetching-among-colluders.md) (42)
+- [Pulling small pieces from many peers](53-pulling-pieces.md) (53)
+- [A junk vote, pooled credit, silent names, and a bystander](54-three-small-mends.md) (54)
+- [An hour without finality, and a year of disk](73-an-hour-without-finality.md) (73)
+- [Trusted checkpoints, and two round trips fewer](74-trusted-checkpoints.md) (74)
+- [Congestion control for catching up](98-congestion-control.md) (98)
+- [What a restart keeps, and what a returning validator skips](99-what-a-restart-keeps.md) (99)
+
+Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind.md), [B57](B57-a-snapshot-thrown-away.md),
+[B58](B58-twenty-minutes-behind.md), [B63](B63-a-crowded-return.md), [B89](B89-a-stretch-read-backwards.md),
+[B90](B90-a-long-wait-for-the-last-state.md), [B135](B135-a-few-blocks-that-nobody-has.md), [B165](B165-blocks-that-only-a-follower-had.md),
+[B188](B188-a-ration-spent-on-repeats.md), [B190](B190-slow-returns-among-1200.md), [B192](B192-a-search-from-height-one.md),
+[B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md).
+
+## The store
+
+- [The storage engine, and the index of transfers](13-storage-engine.md) (13)
+- [An append-only log in place of a database](89-an-append-only-log.md) (89)
+- [Packs of headers](90-packs-of-headers.md) (90)
+- [Snapshots in layers, and why blocks' changes are not logged](91-snapshots-in-layers.md) (91)
+- [An index of sorted runs](92-an-index-of-sorted-runs.md) (92)
+- [Migrating a store without parsing its engine's files](93-migrating-without-parsing.md) (93)
+- [Libraries for the log and the index](94-libraries-for-the-log-and-the-index.md) (94)
+- [Disks, as an operator meets them](116-disks-as-an-operator-meets-them.md) (116)
+
+Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-engine.md),
+[B14](B14-half-a-write.md), [B15](B15-healthy-with-damage.md), [B16](B16-pruned-bodies-stay.md),
+[B64](B64-two-syncs-on-slow-disks.md), [B68](B68-a-crowded-key-in-the-index.md), [B75](B75-rot-that-only-a-compaction-reads.md),
+[B86](B86-a-failed-read-cuts-the-journal.md), [B87](B87-a-missing-lock-file.md), [B105](B105-a-cut-journal-before-a-sealed-one.md),
+[B168](B168-a-restart-just-after-a-snapshot.md), [B186](B186-the-writer-slept-for-good.md), [B252](B252-a-deleted-pack.md),
+[B253](B253-a-hung-disk-of-eras.md), [B276](B276-two-bodies-at-one-offset.md).
+
+## Keeping history
+
+- [No final block is lost](48-no-block-lost.md) (48)
+- [Who keeps a final block?](95-keepers.md) (95)
+- [How is history fetched, when peers may lie about what they have?](96-a-loop-that-liars-cannot-block.md) (96)
+- [History for clients and operators](100-history-for-clients-and-operators.md) (100)
+
+Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
+[B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
+[B130](B130-a-needed-archive-behind-a-pruned-body.md), [B137](B137-an-archive-that-passed-over-and-voted.md), [B163](B163-waiting-for-a-dead-giver.md),
+[B250](B250-an-archive-that-finds-rot.md), [B251](B251-a-deleted-file-counts-as-held.md).
+
+## The API and proofs
+
+- [Getting receipts out, and keeping floods away from votes](12-api.md) (12)
+- [One spelling, and a bound, for all that is read](36-one-spelling.md) (36)
+- [Answers, and what a peer may cost](38-answers-and-their-cost.md) (38)
+- [Whoever holds most gives way](60-whoever-holds-most.md) (60)
+- [A transfer's way in, and its receipt's way out](143-the-way-in-and-out.md) (143)
+- [Keeping each account's transfers](149-keeping-each-accounts-transfers.md) (149)
+- [A statement that adds up](150-a-statement-that-adds-up.md) (150)
+
+Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B36](B36-a-long-stretch-without-finality.md),
+[B65](B65-room-that-a-body-never-uses.md), [B95](B95-an-old-rival.md), [B99](B99-a-short-proof-that-is-abridged.md),
+[B131](B131-a-look-up-that-denied-a-pending-transfer.md), [B139](B139-a-slow-reader-was-cut-off.md), [B141](B141-a-lagging-api-forgot-pending-transfers.md),
+[B142](B142-an-old-refusal-ended-a-wait.md), [B153](B153-a-client-that-reads-last-was-cut-off.md), [B155](B155-a-stop-that-looked-like-a-failure.md),
+[B173](B173-a-404-for-a-kept-transfer.md), [B254](B254-a-stream-that-waited-in-silence.md), [B330](B330-a-statement-that-ended-early.md).
+
+## The command line
+
+- [One order, one transfer](37-paying-once.md) (37)
+- [How does `tessel send` pay once?](104-paying-once.md) (104)
+- [How does a command know which chain it is on?](105-which-chain.md) (105)
+- [How are files, URLs and slips read?](106-what-people-hand-a-command.md) (106)
+- [Paying a file once](151-paying-a-file-once.md) (151)
+
+Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
+[B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),
+[B117](B117-two-copies-of-a-key.md), [B128](B128-a-key-as-its-own-password.md), [B140](B140-unwritten-output-exited-0.md),
+[B159](B159-one-home-and-two-notebooks.md), [B175](B175-a-password-changed-in-silence.md), [B176](B176-a-failure-passed-for-a-receipt.md),
+[B177](B177-a-mark-in-a-passphrase.md), [B178](B178-a-repeated-send-paid-twice.md), [B179](B179-any-chains-word.md),
+[B180](B180-money-lost-with-no-question.md), [B181](B181-secrets-in-errors.md), [B261](B261-a-proxy-for-ones-own-machine.md),
+[B262](B262-an-id-with-a-carriage-return.md), [B263](B263-a-development-wallet-by-its-address.md), [B264](B264-a-key-looked-up-as-a-transfer.md),
+[B265](B265-a-login-taken-for-a-host.md), [B266](B266-accounts-lost-to-a-hash.md), [B331](B331-a-stray-comma-in-a-payroll.md),
+[B332](B332-an-id-with-its-quotes.md).
+
+## The clients and the withdrawal queue
+
+- [When a client calls a second node](51-a-second-node.md) (51)
+- [A withdrawal queue](66-a-withdrawal-queue.md) (66)
+- [Clients at the edges](67-clients-at-the-edges.md) (67)
+- [An SDK that says why, and refuses what loses money](102-an-sdk-that-says-why.md) (102)
+- [How long the SDK's and the bridge's tests take](103-the-typescript-suites.md) (103)
+- [The SDK's speed](153-the-sdks-speed.md) (153)
+- [A payroll through the SDK's queue](154-the-queues-payroll.md) (154)
+- [The SDK across handovers, and its statements](155-the-sdk-across-handovers.md) (155)
+
+Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
+[B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
+[B91](B91-a-feed-leaves-a-checked-proof.md), [B92](B92-two-stretches-in-one-page.md), [B94](B94-a-silent-name-in-the-sdk.md),
+[B98](B98-a-feed-behind-its-clock.md), [B110](B110-equal-orders-through-two-losses.md), [B111](B111-recover-cut-short.md),
+[B112](B112-an-order-below-the-first-nonce.md), [B113](B113-seals-in-vain.md), [B125](B125-a-late-receipt-silenced-the-alarm.md),
+[B133](B133-asking-again-ran-out-of-memory.md), [B144](B144-one-signal-slowed-the-queue.md), [B148](B148-a-backup-of-a-lost-history.md),
+[B149](B149-cancel-before-pay.md), [B170](B170-thousands-of-cancels.md), [B182](B182-the-sdk-hung-in-silence.md).
+
+## The bridge
+
+- [A bridge to an EVM chain](65-a-bridge.md) (65)
+- [A bridge that fails closed](101-a-bridge-that-fails-closed.md) (101)
+
+Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.md), [B23](B23-a-freeze-taken-back.md),
+[B24](B24-check-of-another-contract.md), [B93](B93-a-padded-proof-holds-the-watcher.md), [B120](B120-one-lost-transaction-stopped-the-watcher.md),
+[B121](B121-a-relayer-passed-over-deposits.md), [B143](B143-a-lagging-watcher-raised-no-alarm.md), [B145](B145-a-relayer-replaced-its-own-payment.md),
+[B146](B146-a-lost-answer-sent-a-transaction-twice.md), [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md), [B150](B150-unregistered-tags-held-up-the-relayer.md),
+[B156](B156-true-blocks-hid-a-forked-one.md), [B157](B157-one-failed-request-ended-a-freeze.md), [B158](B158-a-watcher-started-blind-was-silent.md),
+[B171](B171-a-node-behind-the-receipt.md).
+
+## Operating a node
+
+- [Who is alive, and testing what watches it](68-who-is-alive.md) (68)
+- [Do the new defaults hold for someone who did not write them?](117-the-defaults-tried-by-a-stranger.md) (117)
+- [The same program, however it is installed](156-installing.md) (156)
+
+Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-move-to-ipv6.md),
+[B70](B70-two-devnets-on-one-port.md), [B97](B97-status-with-damage.md), [B126](B126-a-move-among-those-who-have-moved.md),
+[B127](B127-giving-blocks-up.md), [B136](B136-a-move-that-is-done-again.md), [B161](B161-a-move-taken-back-as-root.md),
+[B164](B164-a-restore-that-raced-the-unit.md), [B184](B184-what-an-operator-was-not-told.md), [B189](B189-a-log-that-nobody-read.md).
+
+## Speed, as measured
+
+- [The baseline](24-baseline.md) (24)
+- [What only 1,200 validators showed](27-at-full-scale.md) (27)
+- [Overloaded hosts](83-overloaded-hosts.md) (83)
+- [Figures from an idle machine](118-figures-from-an-idle-machine.md) (118)
+- [A drill that explains its wait](128-a-drill-that-explains-its-wait.md) (128)
+- [A rig of stand-ins, and a cost model for shared hosts](129-a-rig-and-a-cost-model.md) (129)
+- [What limits 10,000 a second among 1,200](130-what-limits-ten-thousand-a-second.md) (130)
+- [The figures among 1,200](131-the-figures-among-1200.md) (131)
+
+## The specification
+
+- [Making the model checks finish, and mean something](20-checking-the-spec.md) (20)
+- [Replaying traces against the spec itself](21-replay.md) (21)
+- [The rules as one function, in two languages](62-one-function.md) (62)
+- [Model-checking the function itself](63-models-without-a-clock.md) (63)
+- [A thousand mutants in one build](76-a-thousand-mutants.md) (76)
+- [A model with a clock, and behaviours that drive the code](77-a-model-with-a-clock.md) (77)
+- [Twenty bugs from someone who had not read the spec](82-twenty-bugs.md) (82)
+
+Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md).
+
+## Testing and audits
+
+- [The independent check](14-independent-check.md) (14)
+- [A drill with no controller, judged from outside](15-judging-from-outside.md) (15)
+- [Fuzzing](18-fuzzing.md) (18)
+- [The simulator, and what it found](22-simulator.md) (22)
+- [Scripting the audits' attacks](39-scripting-the-audits.md) (39)
+- [An adversary that nobody scripted](41-unscripted-adversary.md) (41)
+- [The audits, and why the tests had missed what they found](46-audits.md) (46)
+- [Followers and feeds in the simulator](49-exchanges-in-the-simulator.md) (49)
+- [What two audits of the rounds found](59-auditing-the-rounds.md) (59)
+- [A core thread that takes time](75-a-core-thread-that-takes-time.md) (75)
+- [A CI that does not wait](107-a-quicker-ci.md) (107)
+- [One black-box rig](108-one-rig.md) (108)
+- [The promises, run by run](109-the-promises-run-by-run.md) (109)
+- [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
+
+Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-run-only-once.md).
+
+## The shape of the code and the manual
+
+- [One core for the node and the simulator](03-one-core-for-node-and-simulator.md) (3)
+- [A replica made of parts](45-a-replica-of-parts.md) (45)
+- [A short manual](205-a-short-manual.md) (205)
+- [Details that left the manual](206-details-that-left-the-manual.md) (206)
