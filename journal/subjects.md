@@ -24,6 +24,7 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 - [Timers that a third cannot turn](55-timers.md) (55)
 - [Attacking the rounds](64-attacking-the-rounds.md) (64)
 - [The round that a resumer finds](78-the-round-that-a-resumer-finds.md) (78)
+- [Room under attack, and a third that is slow](79-room-under-attack.md) (79)
 - [Each clause switched off](80-each-clause-switched-off.md) (80)
 - [Dead leaders: deputies, and no list of who is up](119-deputies.md) (119)
 - [Collectors near a quorum, whose claims cannot be checked](120-hubs.md) (120)

@@ -70,7 +70,10 @@ fn no_two_of_the_journals_entries_have_one_number() {
     for entry in fs::read_dir(root().join("journal")).unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
         // A bug's entry has the bug's number.
-        if !["B", "README.md", "subjects.md", "changed-tests"].iter().any(|start| name.starts_with(start)) {
+        if !["B", "README.md", "subjects.md", "changed-tests", "runs"]
+            .iter()
+            .any(|start| name.starts_with(start))
+        {
             let number = name.split('-').next().and_then(|number| number.parse::<u32>().ok());
             assert!(number.is_some_and(|it| numbers.insert(it)), "journal/{name} needs a number of its own");
         }
