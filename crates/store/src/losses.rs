@@ -3,14 +3,15 @@
 //! A loss is written down with the next batch. The body's place is kept, and each start looks for it again, since a
 //! disk may fail only for a while and the body may be the last copy.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use tessel_protocol::Height;
 
 use crate::files::ERAS;
 use crate::recent::Recent;
-use crate::record::Place;
-use crate::{Heights, Store, StoreError};
+use crate::record::{Item, Kind, Place};
+use crate::{Heights, Order, Store, StoreError};
 
 impl Recent {
     /// The heights that are held and not lost.
@@ -49,6 +50,27 @@ fn common(first: &Range<Height>, second: &Range<Height>) -> Range<Height> {
 }
 
 impl Store {
+    /// Finds the bodies at these heights whose file has gone or is too short. It reads no other body.
+    pub fn look_over(&self, heights: Range<Height>) -> Result<(), StoreError> {
+        let mut sizes = HashMap::new();
+        for run in self.held()?.overlapping(&heights).map(|run| common(run, &heights)) {
+            let Some(ends) = self.header_at(run.start)?.zip(self.header_at(run.end - 1)?) else { continue };
+            let keys = [ends.0, ends.1].map(|header| self.key(header.round, Kind::Body)).into();
+            let items = self.scan(keys, &[Kind::Body], Order::Ascending, usize::MAX)?;
+            for place in items.iter().filter_map(Item::place) {
+                let file = (self.era_around(place.body.height).start, place.segment, place.is_in_era);
+                let measure = || self.file_of(place).ok()?.file.size().ok();
+                if *sizes.entry(file).or_insert_with(measure) < Some(place.offset + place.body.size())
+                    && let Some(block) = self.header_at(place.body.height)?.map(|it| it.checkpoint())
+                {
+                    // A read tells a loss from a body that has just been moved or pruned.
+                    self.body(&block).and(self.nonces(&block))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Notes that a body could not be read. If its whole file has gone, so have the others in that.
     pub(crate) fn lose(&self, place: &Place, error: &StoreError) -> Result<(), StoreError> {
         let height = place.body.height;

@@ -417,20 +417,18 @@ fn lost_bodies_stay_lost_across_starts_until_they_are_recovered_or_their_files_c
     assert_eq!((lacking(&start()), world.audit(&start(), &blocks).unwrap()), (vec![], 21));
 }
 
+/// B251.
 #[test]
-fn known_b251_the_blocks_of_a_deleted_file_count_as_held_until_one_is_read() {
+fn a_look_over_an_era_finds_a_file_that_is_deleted_or_cut_short() {
     let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
     let (blocks, store) = (Vec::from_iter(world.blocks(2).take(21)), open(&world, &disk, Options::SMALL));
     blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
-    drop(store);
-    let file = find(&disk, &blocks[1].body).0;
-    disk.remove(&file).unwrap();
-    disk.edit(&file.with_extension("other"), |_| ());
+    disk.remove(&find(&disk, &blocks[1].body).0).unwrap();
+    let (file, offset) = find(&disk, &blocks[10].body);
+    disk.edit(&file, |bytes| bytes.truncate(offset + 1));
 
-    let store = open(&world, &disk, Options::SMALL);
-    world.load(&store).unwrap();
-    assert!(store.held().unwrap().contains(&Height(2)), "B251 {MENDED}");
-    assert_eq!(store.body(&blocks[1].header.checkpoint()).unwrap(), None);
+    store.look_over(Height(1)..Height(22)).unwrap();
+    assert_eq!(Vec::from_iter(store.held().unwrap()), [Height(5)..Height(11), Height(13)..Height(22)]);
 }
 
 #[test]

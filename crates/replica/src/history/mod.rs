@@ -14,6 +14,7 @@ mod fetch;
 mod stock;
 mod suppliers;
 mod visits;
+mod vouching;
 mod window;
 
 use std::collections::BTreeMap;
@@ -28,14 +29,14 @@ use self::fetch::{Fetch, Progress};
 use self::stock::Stock;
 use self::suppliers::Suppliers;
 use self::visits::Rest;
+use self::vouching::Vouching;
 use self::window::Window;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::Era;
-use crate::interface::{Fault, HistoryStatus, Recipients, Settings, Step};
-use crate::message::{Holding, Message, Piece, RecordPage};
+use crate::interface::{Fault, HistoryStatus, Settings, Step};
+use crate::message::{Holding, RecordPage};
 use crate::notice::Notice;
-use crate::peers::Answer;
 use crate::work::{Inspected, Inspection, Origin, Task};
 
 /// With one request each, 360 kB of what it should hold are on their way to a validator.
@@ -53,6 +54,7 @@ pub struct History {
     window: Window,
     jobs: BTreeMap<Height, Job>,
     errands: Vec<Pending>,
+    vouching: Vouching,
     /// The slot of the last visit to the eras.
     turn: Option<Slot>,
     /// The last block that was read back to find rot, and the last era whose copies were counted.
@@ -81,6 +83,7 @@ impl History {
             window,
             jobs,
             errands,
+            vouching: Vouching::default(),
             turn: None,
             rechecked: None,
             counted: None,
@@ -165,14 +168,6 @@ impl History {
             self.jobs.insert(height, Job { header, fetch: None, is_errand });
         }
         Ok(())
-    }
-
-    /// Tells a validator what this node has synced of some heights, and whether it keeps them for good.
-    pub fn on_request(&mut self, cx: &mut Context, from: ValidatorId, start: Height, end: Height) {
-        if start < end && cx.peers.may_answer(from, Answer::Holding) {
-            let holding = Holding::of(self.stock.held(), start..end, self.stock.keeps(start..end));
-            cx.send(Recipients::One(from), Message::Pieces(vec![Piece::Holding(holding)]));
-        }
     }
 
     pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, holding: &Holding) {

@@ -1,11 +1,14 @@
 //! Validators fetch old blocks of many pages from each other, for themselves and for clients.
 
 use std::cell::Cell;
+use std::ops::Range;
+use std::path::Path;
 use std::rc::Rc;
 
 use tessel_protocol::{Height, ValidatorId};
-use tessel_replica::{Era, Errand, Found, Input, Limits, Message, Piece, Settings};
+use tessel_replica::{Era, Errand, Found, Input, Limits, Message, Piece, Request, Settings};
 use tessel_store::Batch;
+use tessel_store::fs::Fs;
 
 use crate::harness::{Cluster, MINUTE_MS};
 
@@ -93,4 +96,32 @@ fn a_validator_counts_the_copies_of_each_era_and_sees_them_fall() {
     assert_eq!(cluster.status(0).history.fewest_copies(), Some(3));
     cluster.cut_power(1);
     assert!(cluster.run_until(2 * MINUTE_MS, |it| it.status(0).history.fewest_copies() == Some(2)));
+}
+
+/// B251.
+#[test]
+fn a_keeper_whose_files_have_just_been_deleted_does_not_say_that_it_holds_those_blocks() {
+    let (mut cluster, height, asker) = pruned();
+    let (keeper, claims) = ((asker + 1) % 4, Rc::new(Cell::new(None)));
+    let Range { start, end } = Era::of(&cluster.nodes[keeper].settings.limits, height).heights();
+    let noted = Rc::clone(&claims);
+    cluster.link = Box::new(move |_, _, message| {
+        if let Message::Pieces(pieces) = message
+            && let [Piece::Holding(holding)] = &pieces[..]
+        {
+            noted.set(Some(holding.runs.iter().any(|&(start, end)| (start..end).contains(&height))));
+        }
+        !matches!(message, Message::Ask(Request::Holding { .. }))
+    });
+    // A start moves the log's bodies to the folder of their era.
+    cluster.cut_power(keeper);
+    cluster.start(keeper);
+    cluster.run(10_000);
+    cluster.nodes[keeper].files.remove_folder(Path::new("store/eras/000000000000")).unwrap();
+
+    claims.set(None);
+    let message = Message::Ask(Request::Holding { start, end }).into();
+    cluster.take(keeper, Input::Message { from: ValidatorId(asker as u16), message });
+    assert!(cluster.run_until(1_000, |_| claims.get().is_some()));
+    assert_eq!(claims.get(), Some(false));
 }
