@@ -15,8 +15,13 @@ impl Consensus {
         let now = self.now + clock.since(self.clock);
         let old = std::mem::replace(self, Self::new(chain, self.me, now, highest));
         (self.strikes, self.wary_until, self.clock) = (old.strikes, old.wary_until, clock);
-        (self.measure, self.hurry, self.hubs) = (old.measure, old.hurry, old.hubs);
-        self.deputies = old.deputies.unappointed();
+        (self.measure, self.hurry) = (old.measure, old.hurry);
+        // Another set has other leaders in the coming rounds, and a hub may have left.
+        if self.chain.members() == old.chain.members() {
+            (self.hubs, self.deputies) = (old.hubs, old.deputies.unappointed());
+        } else {
+            self.measure.forget_leaders();
+        }
     }
 
     pub(crate) fn cross(&mut self, origin: Round) {

@@ -19,7 +19,7 @@
 //! leader likes. It moves no money. It shows that the block was made after all that went into that hash.
 //!
 //! The bytes `81 00` spell no number either. They may come next, and begin the **operations**: their count, and then each
-//! one's length and Borsh. No operation moves money yet, so the ledger only reads past them.
+//! one's length and Borsh. Any money that they move is among the transfers, so the ledger only reads past them.
 
 use tessel_protocol::{Account, AccountNumber, Address, ChainId, Hash, Slot, Transfer, WalletSignature};
 use tessel_protocol::{Operation, encode};

@@ -127,7 +127,7 @@ impl Draft {
         Executed { state, transfers: Arc::new(transfers) }
     }
 
-    fn run(
+    pub(crate) fn run(
         mut self,
         body: &[u8],
         signed: impl Fn(&[(Address, TransferId, WalletSignature)]) -> bool + Sync,
@@ -176,7 +176,7 @@ impl Draft {
         self.changes.accounts.get(&number).copied().or_else(|| self.state.get(number))
     }
 
-    fn number_of(&self, address: &Address) -> Option<AccountNumber> {
+    pub(crate) fn number_of(&self, address: &Address) -> Option<AccountNumber> {
         self.changes.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
     }
 

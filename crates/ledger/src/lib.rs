@@ -13,6 +13,7 @@ mod chunk;
 mod compact;
 mod directory;
 mod draft;
+mod escrow;
 mod excerpt;
 mod offers;
 mod pool;

@@ -25,15 +25,27 @@ impl Enactment {
     /// For a child of `parent` (`None` for the genesis), whose registry this must be.
     pub fn new(chain: &Chain, parent: Option<&Header>, registry: Arc<Registry>, beat: Beat) -> Self {
         Self {
-            chain: chain.clone(),
-            slot: chain.slot_of(beat),
             role: chain.extension_after(parent, beat).map_or(Role::Plain {}, |it| it.role),
-            registry,
             unchanged: Some(parent.map_or(Hash::ZERO, Header::registry)),
-            payments: Vec::new(),
-            change: None,
-            is_empty: true,
+            ..Self::plain(chain, chain.slot_of(beat), registry)
         }
+    }
+
+    fn plain(chain: &Chain, slot: Slot, registry: Arc<Registry>) -> Self {
+        let (chain, role, payments) = (chain.clone(), Role::Plain {}, Vec::new());
+        Self { chain, slot, role, registry, unchanged: None, payments, change: None, is_empty: true }
+    }
+
+    /// Whether a block of this slot could begin with this request, if its signatures are good.
+    pub fn allows(
+        chain: &Chain,
+        slot: Slot,
+        registry: &Arc<Registry>,
+        request: &SeatRequest,
+        accounts: impl Fn(&Address) -> Option<Account>,
+    ) -> Result<(), SeatError> {
+        Self::plain(chain, slot, Arc::clone(registry))
+            .take(&Operation::Request(request.clone().into()), accounts)
     }
 
     /// E3: the block must then be empty.

@@ -44,11 +44,7 @@ impl Members {
 
     /// S1: two thirds, rounded up.
     pub fn quorum(&self) -> usize {
-        Self::quorum_of(self.size())
-    }
-
-    pub(crate) fn quorum_of(size: usize) -> usize {
-        (2 * size).div_ceil(3)
+        (2 * self.size()).div_ceil(3)
     }
 
     /// S1: how many members any two quorums share, and so the fewest that a fork convicts.

@@ -17,7 +17,7 @@ impl Rules {
     /// Validators join, leave and change their keys, and lose their seats for an offence or a long absence.
     pub const V6: Self = Self(6);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// The version of the formats that these rules use.
     pub fn format(self) -> u32 {

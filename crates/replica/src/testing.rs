@@ -254,7 +254,9 @@ impl Ledger {
 
     /// Executes a body on the block at height `parent`.
     pub fn finish(&self, parent: usize, beat: Beat, payments: &[Body]) -> Finished {
-        let execution = Execution::start(&self.chain, self.header(parent), self.state(parent), beat).unwrap();
+        let execution =
+            Execution::start(&self.chain, self.header(parent), self.state(parent), Default::default(), beat)
+                .unwrap();
         execution.apply(&self.chain, body_of(payments)).unwrap()
     }
 

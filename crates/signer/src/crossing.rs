@@ -20,6 +20,7 @@ impl Signer {
             return Ok(());
         }
         (self.shares, self.ended, self.chain) = ([None; 2], chain.origin().round, chain);
+        self.me = self.chain.members().number_of(&self.vote_key).unwrap_or(self.me);
         if let Ok(&history) = self.record.history()
             && is_witnessed
             && history.epoch_number() < self.chain.epoch().number

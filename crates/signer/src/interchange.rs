@@ -8,7 +8,7 @@
 //! in which alone the marks hold, and the record's `witness` (E6).
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Chain, Checkpoint, EpochId, Marks, Round, ValidatorId, decimal};
+use tessel_protocol::{Chain, Checkpoint, EpochId, Marks, Round, bls, decimal};
 
 use crate::history::{History, Loss};
 use crate::{Signer, SignerError};
@@ -95,8 +95,8 @@ fn root_of(chain: &Chain) -> String {
     format!("0x{}", chain.id())
 }
 
-fn pubkey_of(chain: &Chain, validator: ValidatorId) -> String {
-    format!("0x{}", chain.members().get(validator).expect("a signer is a member").vote_key)
+fn pubkey_of(vote_key: bls::PublicKey) -> String {
+    format!("0x{vote_key}")
 }
 
 impl Interchange {
@@ -111,7 +111,7 @@ impl Interchange {
     fn history_of(
         &self,
         chain: &Chain,
-        validator: ValidatorId,
+        vote_key: bls::PublicKey,
     ) -> Result<(History, Option<Checkpoint>), InterchangeError> {
         let Metadata { interchange_format_version: version, genesis_validators_root: root } = &self.metadata;
         if version != FORMAT_VERSION {
@@ -120,7 +120,7 @@ impl Interchange {
         if !root.eq_ignore_ascii_case(&root_of(chain)) {
             return Err(InterchangeError::WrongChain(root.clone()));
         }
-        let pubkey = pubkey_of(chain, validator);
+        let pubkey = pubkey_of(vote_key);
         let (mut joined, mut witness) = (None, None);
         for history in self.data.iter().filter(|history| history.pubkey.eq_ignore_ascii_case(&pubkey)) {
             joined = Some(history.read()?.join(joined.unwrap_or_default()));
@@ -173,7 +173,7 @@ impl Signer {
         // A raised source mark can be above the target mark, which other tools would reject.
         let vote = SignedAttestation { source_epoch: source, target_epoch: target.max(source) };
         let history = KeyHistory {
-            pubkey: pubkey_of(self.chain(), self.id()),
+            pubkey: pubkey_of(self.vote_key),
             signed_blocks: Vec::from_iter((block.slot > 0).then_some(block)),
             signed_attestations: Vec::from_iter((vote.target_epoch > 0).then_some(vote)),
             skipped_round: skipped.0.into(),
@@ -191,7 +191,7 @@ impl Signer {
     /// Raises the marks over all that `history` lists for this key, and returns them. It never lowers one.
     /// What the history forbids is not repeated either, since its first signature may never have left this machine.
     pub fn import(&mut self, history: &Interchange) -> Result<Marks, InterchangeError> {
-        let (history @ History { marks, .. }, witness) = history.history_of(self.chain(), self.id())?;
+        let (history @ History { marks, .. }, witness) = history.history_of(self.chain(), self.vote_key)?;
         let own = self.record.salvaged().moved_to(history.epoch);
         if own.epoch != history.epoch {
             return Err(InterchangeError::OtherEpoch {

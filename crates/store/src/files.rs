@@ -20,6 +20,7 @@ pub(crate) const LOG: &str = "log";
 pub(crate) const PACKS: &str = "headers";
 pub(crate) const ERAS: &str = "eras";
 pub(crate) const SNAPSHOTS: &str = "snapshots";
+pub(crate) const REGISTRIES: &str = "registries";
 /// Segments that a node has set aside.
 pub(crate) const DAMAGED: &str = "damaged";
 pub(crate) const INDEX: &str = "index";

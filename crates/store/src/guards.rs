@@ -96,6 +96,7 @@ impl EvidenceFile {
         fs: &dyn Fs,
         stored: Option<Evidence>,
         chain: &Chain,
+        stored_chain: impl FnOnce() -> Result<Chain, StoreError>,
     ) -> Result<(Option<Evidence>, Vec<Arc<Handover>>), StoreError> {
         let Some(copies) = read_copies::<(Evidence, Epochs)>(fs, &self.0, VERSION, chain.id())? else {
             return Ok((stored, Vec::new()));
@@ -103,10 +104,21 @@ impl EvidenceFile {
         let (mut kept, Epochs { handovers, .. }) =
             copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
         if let Some(other) = stored.as_ref().filter(|stored| stored.epoch != kept.epoch) {
-            return Ok(if other.proves_fork(chain) { (stored, Vec::new()) } else { (Some(kept), handovers) });
+            return Ok(if other.proves_fork(&stored_chain()?) {
+                (stored, Vec::new())
+            } else {
+                (Some(kept), handovers)
+            });
         }
-        for charge in stored.into_iter().flat_map(|stored| stored.charges) {
-            kept.add(&Verified::from_own_disk(charge.offence), chain);
+        if let Some(stored) = stored.filter(|stored| *stored != kept) {
+            // Culprits and quorums are those of the evidence's own epoch.
+            let chain = handovers
+                .iter()
+                .try_fold(chain.clone(), |chain, it| chain.after(it))
+                .map_err(StoreError::damaged)?;
+            for charge in stored.charges {
+                kept.add(&Verified::from_own_disk(charge.offence), &chain);
+            }
         }
         Ok((Some(kept), handovers))
     }

@@ -143,7 +143,7 @@ impl Store {
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
-        let (evidence, handovers) = file.join(&*fs, store.evidence()?, chain)?;
+        let (evidence, handovers) = file.join(&*fs, store.evidence()?, chain, || store.follow(chain))?;
         store.shared.guarded_handovers.get_or_init(|| handovers);
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);

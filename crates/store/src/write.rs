@@ -70,6 +70,7 @@ impl Store {
                 Step::Snapshot(height, state) => saved = Some((*height, state.clone())),
                 Step::Foothold(height, state) => foothold = Some((*height, state.clone())),
                 Step::Evidence(new) => evidence = Some(new),
+                Step::Registry(block, registry) => self.save_registry(block, registry)?,
                 _ => {}
             }
         }

@@ -86,7 +86,7 @@ fn edits(writes: bool) -> [Edit; 5] {
     };
     let (version, name) = if writes { (5, "\"next-writer\"") } else { (4, "\"next-reader\"") };
     [
-        edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V5", "NEWEST: Self = Self(6)"),
+        edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V6", "NEWEST: Self = Self(7)"),
         edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
         edit(
             "crates/network/src/version.rs",

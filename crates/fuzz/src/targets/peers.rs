@@ -83,7 +83,7 @@ fn piece(piece: Piece) {
         }
         Piece::Holding(holding) => _ = holding.heights(),
         Piece::Terms(terms) => _ = terms.hash(),
-        Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) => {}
+        Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {}
     }
 }
 

@@ -51,6 +51,8 @@ impl Transcript {
     pub fn note(&mut self, at: Time, node: ValidatorId, output: &Output) {
         let what = match output {
             Output::Send { to, message } => format!("send {to:?} {}", Hash::of("tessel/lab/sent", message)),
+            Output::Linked(number) => format!("linked {number:?}"),
+            Output::Farewell(message) => format!("farewell {}", Hash::of("tessel/lab/sent", message)),
             Output::Work(job) => format!("work {} {}", job.is_urgent(), jobs::cost_us(job)),
             Output::Write(batch) => format!("{batch:?}"),
             Output::Admitted { ticket, results, .. } => format!("admitted {ticket} {results:?}"),

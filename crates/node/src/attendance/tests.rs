@@ -28,6 +28,7 @@ impl Watcher {
         let (chain, now) = (Arc::new(Chain::new(fixture::genesis(validators)).unwrap()), Instant::now());
         assert_eq!(chain.slot_duration(), CALLS_PER_SLOT * CALL);
         let status = Status {
+            registry: Some(Arc::default()),
             stepped: Default::default(),
             distrusted_clock: None,
             phase: Phase::Running,

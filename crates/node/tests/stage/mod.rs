@@ -162,6 +162,7 @@ impl Core {
 
     fn new(chain: Arc<Chain>, state: State) -> Self {
         let status = Status {
+            registry: Some(Arc::default()),
             chain: Arc::clone(&chain),
             stepped: Default::default(),
             distrusted_clock: None,

@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Candidate, Departure, Exit, Pending, Registry, Tenure};
-use crate::{
-    Address, Chain, MAX_VALIDATORS, Members, Parameters, Rules, Seat, Slot, Terms, ValidatorId, bls,
-};
+use crate::{Address, Chain, MAX_VALIDATORS, Parameters, Rules, Seat, Slot, Terms, ValidatorId, bls};
 
 /// A roll call takes the last quarter of its epoch, and at least so many slots.
 const LEAST_CALL_SLOTS: u32 = 8;
@@ -146,7 +144,7 @@ impl<'a> Reseating<'a> {
         let is_allowed = self.left.len() + leaving <= most
             && self.seated.len() + entering <= most
             && size >= LEAST_MEMBERS.min(self.chain.size())
-            && self.registry.present.len() - lost + entering >= Members::quorum_of(size);
+            && 3 * (self.registry.present.len() - lost + entering) >= 2 * size;
         match entrant {
             _ if !is_allowed => return false,
             Some(owner) if let Some(number) = self.free_number() => self.seat(number, owner),

@@ -3,7 +3,7 @@
 //! The anchor stops at the closing block, and the handover goes to the disk in the same batch. Once that is synced, the
 //! trailing blocks and the old certificates leave memory. The root may be epochs behind: final blocks stay in the tree.
 //!
-//! A header has only the hash of its terms. If a change has made them, they come from its body or from a peer, and the
+//! A header has only the hash of its terms. Unless nothing changes, they come from its body, its registry or a peer, and the
 //! block is not taken for final until they have.
 
 use std::ops::Range;
@@ -48,7 +48,13 @@ impl Blocks {
             let body = held.or_else(|| self.store.body(&closing.checkpoint).ok()?)?;
             chain.terms_by(&tessel_ledger::operations(&body).ok()?).filter(|it| is_named(it.hash()))
         };
-        Some(chain.next_terms()).filter(|it| is_named(it.hash())).or_else(offered).or_else(by_body)
+        let by_registry =
+            || self.registry(Some(&closing.header))?.terms.clone().filter(|it| is_named(it.hash()));
+        Some(chain.next_terms())
+            .filter(|it| is_named(it.hash()))
+            .or_else(offered)
+            .or_else(by_registry)
+            .or_else(by_body)
     }
 
     /// The handover that a finalize certificate for this justified block completes, if it closes the epoch or trails, and
@@ -67,8 +73,8 @@ impl Blocks {
 
     /// Anchors the closing block and writes the handover, unless these rules could not have made its terms.
     pub(super) fn close(&mut self, chain: &Chain, handover: Handover) {
-        let is_lawful =
-            handover.terms == Terms { parameters: handover.terms.parameters, ..chain.next_terms() };
+        let is_lawful = chain.rules() >= Rules::V6
+            || handover.terms == Terms { parameters: handover.terms.parameters, ..chain.next_terms() };
         let Some(next) = chain.after(&handover).ok().filter(|_| is_lawful) else {
             return self.ending = Ending::Unknown;
         };

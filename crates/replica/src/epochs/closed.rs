@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessel_protocol::{Certificate, Chain, Evidence, Offence, ValidatorId, Verified};
+use tessel_protocol::{Certificate, Chain, Evidence, Offence, Rules, ValidatorId, Verified};
 use tessel_store::StoreError;
 
 use crate::chain::Blocks;
@@ -15,6 +15,9 @@ use crate::event::Event;
 use crate::interface::{Recipients, Step};
 use crate::message::Message;
 use crate::notice::Notice;
+
+/// An offence that is news is passed to this many peers.
+const FANOUT_PEERS: usize = 4;
 
 #[derive(Default)]
 pub struct Closed {
@@ -32,6 +35,11 @@ fn conflict(blocks: &Blocks, chain: &Chain, theirs: &Certificate) -> Result<Opti
     let near = [store.certificates_before(number, 1)?, store.certificates_from(number, 2)?].concat();
     let ours = near.iter().find(|ours| ours.vote.conflict(&theirs.vote).is_some());
     Ok(ours.map(|ours| Offence::votes(Certificate::clone(ours), theirs.clone())))
+}
+
+/// E13: such a fork is not even kept, since a node that is catching up would be shown it, and halt.
+fn is_by_retired_keys(cx: &Context, chain: &Chain, offence: &Offence) -> bool {
+    offence.is_fork(chain) && cx.chain.is_retired(chain.epoch().number)
 }
 
 impl Closed {
@@ -94,7 +102,9 @@ impl Closed {
         chain: &Chain,
         offence: Offence,
     ) {
-        if self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain)) {
+        if !is_by_retired_keys(cx, chain, &offence)
+            && self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain))
+        {
             match offence.verify(chain) {
                 Ok(offence) => self.add(cx, blocks, chain, &offence),
                 Err(_) => cx.distrust(from),
@@ -105,13 +115,17 @@ impl Closed {
     /// Records an offence that was verified in this epoch, if it is news. The one that halts this node goes to everyone.
     pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
         let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
-        if !Arc::make_mut(&mut evidence).add(offence, chain) {
+        if is_by_retired_keys(cx, chain, offence) || !Arc::make_mut(&mut evidence).add(offence, chain) {
             return;
         }
         let (offence, is_fork) = (Offence::clone(offence), offence.is_fork(chain));
         self.keep(Arc::clone(&evidence));
         if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
             cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));
+        } else if cx.chain.rules() >= Rules::V6 {
+            // E11: some leader must come to hold it.
+            let listeners = Recipients::Some(cx.some_peers(FANOUT_PEERS));
+            cx.send_in(chain.epoch().id(), listeners, Message::Offence(offence.clone()));
         }
         cx.notify(Notice::Accused { evidence, is_fork });
         cx.emit(Event::Accused { culprits: offence.culprits(chain), offence, fork: is_fork });
@@ -126,8 +140,11 @@ impl Closed {
 
     /// Shows the fork to a peer that the `evidence` part does not hear, unless it has shown one.
     pub(super) fn warn(&mut self, cx: &mut Context, peer: ValidatorId, message: &Message) {
+        let forked = || self.fork.as_ref().and_then(|fork| cx.chain.in_epoch(fork.epoch_number()));
         match message {
-            Message::Offence(offence) if offence.is_fork(&cx.chain) => _ = self.aware.insert(peer),
+            Message::Offence(offence) if offence.is_fork(forked().as_ref().unwrap_or(&cx.chain)) => {
+                _ = self.aware.insert(peer)
+            }
             _ => self.show_fork(cx, peer),
         }
     }

@@ -43,6 +43,12 @@ pub struct Epochs {
     has_hurried: bool,
 }
 
+/// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover.
+fn is_heard(cx: &Context, from: ValidatorId, when: &When) -> bool {
+    let was_member = || matches!(when, When::Earlier(then) if then.members().contains(from));
+    cx.peers.me().is_none() || cx.chain.members().contains(from) || was_member()
+}
+
 impl Epochs {
     /// Returns the message without its tag, if it is for the other parts.
     pub fn sort(
@@ -53,6 +59,9 @@ impl Epochs {
         message: Arc<Message>,
     ) -> Result<Option<Arc<Message>>, Fault> {
         let when = if message.is_of_an_epoch() { When::of(&cx.chain, message.tag()) } else { When::Present };
+        if !is_heard(cx, from, &when) {
+            return Ok(None);
+        }
         if matches!(when, When::Present) && !self.closed.has_forked(cx) {
             return Ok(Some(message.into_bare()));
         }

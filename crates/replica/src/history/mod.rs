@@ -91,6 +91,13 @@ impl History {
         }
     }
 
+    /// The node has other peers, so what was known of the keepers no longer holds.
+    pub fn on_other_peers(&mut self) {
+        self.stock.redraw();
+        self.jobs.retain(|_, job| job.fetch.is_none());
+        (self.censuses, self.rests, self.suppliers, self.turn) = Default::default();
+    }
+
     pub fn status(&self) -> Arc<HistoryStatus> {
         Arc::clone(&self.status)
     }

@@ -58,6 +58,13 @@ impl Stock {
         stock
     }
 
+    /// The keepers of each era may be others now. Nothing is spare until its lots have been drawn again.
+    pub fn redraw(&mut self) {
+        if self.window.is_some() {
+            (self.kept, self.spare, self.drawn) = (Heights::new(), Heights::new(), self.floor);
+        }
+    }
+
     /// Reads the store again. Returns the heights that were not lacking before, and now are.
     pub fn refresh(&mut self, cx: &mut Context, blocks: &Blocks) -> Result<Heights, StoreError> {
         let (store, end) = (blocks.store(), blocks.reported().height() + 1);

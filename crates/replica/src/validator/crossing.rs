@@ -34,6 +34,20 @@ impl Validator {
         Ok(())
     }
 
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
+    /// The node goes on as a follower.
+    pub fn into_signer(self) -> Signer {
+        self.signer
+    }
+
+    /// It may have signed in this epoch already, in this very run, so only L12 lets it sign.
+    pub fn forgo_crossing(&mut self) {
+        self.has_started_over = true;
+    }
+
     /// This final block met a challenge of this run.
     pub fn on_witness(&mut self, cx: &mut Context, blocks: &Blocks, witness: Checkpoint) -> Step {
         let is_fresh = witness.round <= cx.chain.origin().round && !self.has_started_over;

@@ -55,6 +55,12 @@ impl Found {
             Self::Busy => return None,
         };
         let Request::Pieces { source: Source::Record { height, .. }, indices } = request else { return None };
-        Some(Message::Pieces(RecordPage::cut(*height, record, RecordPage::STREAM_BYTES, indices)))
+        Some(Message::Pieces(RecordPage::cut(
+            Piece::Record,
+            *height,
+            record,
+            RecordPage::STREAM_BYTES,
+            indices,
+        )))
     }
 }

@@ -44,14 +44,15 @@ impl Leap {
         let (state, read_bytes) = self.store.state_after(chain, self.state, &self.passed).ok()?;
         let base = (Arc::clone(self.passed.last()?), state);
         let (mut parent, mut valid) = (&base.0, Vec::<Valid>::new());
+        let mut registry = self.store.registry(parent.registry())?;
         for header in &self.executed {
             let state = valid.last().map_or(&base.1, |last| &last.executed().state);
             valid.push(
-                Execution::start(chain, Some(parent), state, header.beat)?
+                Execution::start(chain, Some(parent), state, registry, header.beat)?
                     .replay(&self.store, header)
                     .ok()?,
             );
-            parent = header;
+            (parent, registry) = (header, self.store.registry(header.registry())?);
         }
         Some(Landing { base, valid, read_bytes })
     }

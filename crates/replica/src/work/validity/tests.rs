@@ -62,8 +62,15 @@ fn a_header_may_hold_nothing_for_which_there_is_no_rule() {
 fn an_execution_starts_only_from_the_state_that_its_parent_commits_to() {
     let mut ledger = Ledger::new();
     ledger.grow(1, &[Ledger::payment(1)]);
-    let start =
-        |header, state| Execution::start(&ledger.chain, ledger.header(header), ledger.state(state), Beat(8));
+    let start = |header, state| {
+        Execution::start(
+            &ledger.chain,
+            ledger.header(header),
+            ledger.state(state),
+            Default::default(),
+            Beat(8),
+        )
+    };
     assert!(start(1, 1).is_some() && start(0, 0).is_some());
     assert!(start(1, 0).is_none() && start(0, 1).is_none());
 }
@@ -106,13 +113,16 @@ fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
     pool.admit(Wallet::dev(0).sign(transfer).verify(&ledger.chain).unwrap(), Origin::Client, Time(0))
         .unwrap();
     for (most_bytes, stamped, transfers) in [(33, None, 0), (102, stamp, 0), (103, stamp, 1)] {
-        let execution = Execution::start(&ledger.chain, None, ledger.state(0), Beat(8)).unwrap();
+        let execution =
+            Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(8)).unwrap();
         let Cut { execution, bytes } =
             execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
         let cut = execution.draft.finish().transfers;
         assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
     }
-    let start = |beat| Execution::start(&ledger.chain, None, ledger.state(0), Beat(beat)).unwrap();
+    let start = |beat| {
+        Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(beat)).unwrap()
+    };
     for (beat, most_bytes, kept, transfers) in [(9, 103, 1, 1), (9, 102, 0, 0), (12, 103, 0, 1)] {
         let mut begun = start(8);
         begun.fill_ahead(&pool, 1_000);
@@ -132,7 +142,9 @@ fn a_block_closes_its_epoch_exactly_if_it_holds_a_change_that_is_due() {
         let ledger = Ledger::with(old);
         let (chain, new) = (&ledger.chain, Parameters { blocks_per_slot: 20, ..old }.for_a_handover());
         let pool = Pool::new(chain, Default::default(), ledger.state(0).clone(), Slot(0));
-        let start = |header: &Header| Execution::start(chain, None, ledger.state(0), header.beat).unwrap();
+        let start = |header: &Header| {
+            Execution::start(chain, None, ledger.state(0), Default::default(), header.beat).unwrap()
+        };
         let cut = |header: &Header, signers: &[u16], most_bytes| {
             let operation =
                 fixture::approved(chain, Approval::new(fixture::change(chain, new), Slot(0)), signers);

@@ -1,0 +1,64 @@
+//! Whether a node that has a key validates or follows, and the key while it follows.
+//!
+//! It validates while the key has a seat. The exception is a member that is epochs behind and gets nothing from its peers,
+//! since all whom it knows may have left. It then follows its upstreams, for as long as those bring it further.
+
+use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
+use tessel_signer::Signer;
+
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::interface::Step;
+
+/// A member that is behind tries its other link once no header has become final for so long.
+const PATIENCE_SLOTS: u32 = 3;
+
+pub struct Standby {
+    /// `None` while the validator has it, and for a plain follower.
+    pub signer: Option<Signer>,
+    pub upstreams: u16,
+    /// The latest epoch that the host has verified handovers to.
+    horizon: u32,
+    /// The anchor's height, and since when it has been that on the present link.
+    progress: (Height, Time),
+}
+
+impl Standby {
+    pub fn new(signer: Option<Signer>, upstreams: u16, now: Time) -> Self {
+        Self { signer, upstreams, horizon: 0, progress: (Height(0), now) }
+    }
+
+    pub fn on_horizon(&mut self, epoch: u32) {
+        self.horizon = self.horizon.max(epoch);
+    }
+
+    /// The number to validate under from now on, given that of the key in the present epoch.
+    pub fn choose(
+        &mut self,
+        cx: &Context,
+        blocks: &Blocks,
+        seat: Option<ValidatorId>,
+    ) -> Option<ValidatorId> {
+        let height = blocks.anchor().height();
+        let is_stuck = height == self.progress.0
+            && cx.now.distance_to(self.progress.1) >= PATIENCE_SLOTS * cx.chain.slot_duration();
+        let is_behind = self.upstreams > 0 && cx.chain.epoch().number < self.horizon && !blocks.is_halted();
+        if height != self.progress.0 || (is_stuck && is_behind) {
+            self.progress = (height, cx.now);
+        }
+        seat.filter(|_| !is_behind || cx.peers.me().is_some() != is_stuck)
+    }
+
+    /// Whether the key has no seat, and there is nobody to follow.
+    pub fn is_stranded(&self) -> bool {
+        self.signer.is_some() && self.upstreams == 0
+    }
+
+    /// E6: this final block met a challenge of this run.
+    pub fn on_witness(&mut self, witness: Checkpoint) -> Step {
+        match self.signer.as_mut().map(|signer| signer.stand_by(witness)) {
+            Some(Err(error)) if error.is_fatal() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
