@@ -110,6 +110,11 @@ fn split_operations(body: &[u8]) -> Option<(Vec<Operation>, &[u8])> {
     Some(((0..count).map(read).collect::<Option<_>>()?, rest))
 }
 
+/// Malformed operations are left in, and spell no transfer.
+pub(crate) fn transfers_in(body: &[u8]) -> &[u8] {
+    split_operations(body).map_or(body, |(_, transfers)| transfers)
+}
+
 /// Those of a body. Whether its block may hold them is for `Chain::check_operations`.
 pub fn operations(body: &[u8]) -> Result<Vec<Operation>, InvalidBlock> {
     split_operations(body).map(|(operations, _)| operations).ok_or(InvalidBlock::Malformed)
@@ -150,10 +155,13 @@ impl Compact {
 
     /// Every transfer in the body of a block of `slot`. Stop at the first error.
     pub fn read_all(slot: Slot, body: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
-        // Malformed operations are left in, and spell no transfer.
-        let mut body = split_operations(body).map_or(body, |(_, transfers)| transfers);
+        Self::read_row(slot, transfers_in(body))
+    }
+
+    /// The same for bytes that hold nothing but transfers.
+    pub fn read_row(slot: Slot, mut row: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
         let next =
-            move || (!body.is_empty()).then(|| Self::read(slot, &mut body).ok_or(InvalidBlock::Malformed));
+            move || (!row.is_empty()).then(|| Self::read(slot, &mut row).ok_or(InvalidBlock::Malformed));
         std::iter::from_fn(next)
     }
 

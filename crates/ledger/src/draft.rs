@@ -2,11 +2,12 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{Operation, SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
 use crate::compact::{
-    Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, write_operations, write_stamp,
+    Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, transfers_in, write_operations, write_stamp,
 };
 use crate::{InvalidBlock, State, Threads, Transfers};
 
@@ -38,6 +39,8 @@ pub struct Draft {
     senders: Vec<AccountNumber>,
     stamp: Option<Hash>,
     bytes: usize,
+    /// What has been applied ahead of the body.
+    parts: Vec<Bytes>,
     threads: Threads,
 }
 
@@ -71,6 +74,7 @@ impl Draft {
             senders: Vec::new(),
             stamp: None,
             bytes: 0,
+            parts: Vec::new(),
             threads: Threads::ONE,
         }
     }
@@ -80,7 +84,23 @@ impl Draft {
         Self { threads, ..self }
     }
 
-    /// Executes a whole body and checks its signatures.
+    /// Executes the next transfers of a body that is yet to come, checks their signatures, and hashes the state.
+    pub fn apply_part(mut self, part: &Bytes, chain: &Chain) -> Result<Self, InvalidBlock> {
+        self.parts.push(part.clone());
+        self.run_then(part, |batch| chain.scheme().verify_transfers(batch), Self::hashed)
+    }
+
+    pub fn parts(&self) -> &[Bytes] {
+        &self.parts
+    }
+
+    /// A body's transfers after the parts so far, if it has those right after its stamp.
+    pub fn rest_of<'a>(&self, body: &'a [u8]) -> Option<&'a [u8]> {
+        let all = if self.parts.is_empty() { transfers_in(body) } else { split_stamp(body).1 };
+        self.parts.iter().try_fold(all, |rest, part| rest.strip_prefix(&part[..]))
+    }
+
+    /// Executes a body, or what is left of it, and checks its signatures.
     pub fn apply(self, body: &[u8], chain: &Chain) -> Result<Executed, InvalidBlock> {
         self.run(body, |batch| chain.scheme().verify_transfers(batch))
     }
@@ -119,12 +139,17 @@ impl Draft {
 
     /// Hashes the transfers, and the state that they lead to.
     pub fn finish(self) -> Executed {
-        let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
+        let Self { state, slot, stamp, bytes, list, ids, senders, .. } = self.hashed();
+        Executed { state, transfers: Arc::new(Transfers::new(slot, stamp, bytes, list, ids, senders)) }
+    }
+
+    /// Moves the changes so far into the state.
+    fn hashed(mut self) -> Self {
+        let Changes { accounts, burned, .. } = std::mem::take(&mut self.changes);
+        let mut changes = Vec::from_iter(accounts);
         changes.sort_unstable_by_key(|&(number, _)| number);
-        let state =
-            self.state.with(&changes, self.state.summary().burned + self.changes.burned, self.threads);
-        let transfers = Transfers::new(self.slot, self.stamp, self.bytes, self.list, self.ids, self.senders);
-        Executed { state, transfers: Arc::new(transfers) }
+        self.state = self.state.with(&changes, self.state.summary().burned + burned, self.threads);
+        self
     }
 
     pub(crate) fn run(
@@ -136,16 +161,26 @@ impl Draft {
             return Err(InvalidBlock::TooLong);
         }
         (self.stamp, self.bytes) = (split_stamp(body).0, body.len());
+        let rest = self.rest_of(body).ok_or(InvalidBlock::Malformed)?;
+        self.run_then(rest, signed, Self::finish)
+    }
+
+    fn run_then<T>(
+        mut self,
+        transfers: &[u8],
+        signed: impl Fn(&[(Address, TransferId, WalletSignature)]) -> bool + Sync,
+        hash: impl FnOnce(Self) -> T,
+    ) -> Result<T, InvalidBlock> {
         // The other threads take a batch each, or several of one size, while this one moves the money and hashes.
-        let most = body.len() / MIN_BYTES;
+        let most = transfers.len() / MIN_BYTES;
         let threads = self.threads.for_items(most + SIGNATURES_PER_THREAD, SIGNATURES_PER_THREAD);
         let batches = most.div_ceil(BATCH_SIGNATURES).next_multiple_of((threads.count() - 1).max(1));
         let check = |claims: Vec<_>| signed(&claims);
         let (executed, is_signed) = threads.check_beside(check, |hand_in| {
             let (mut claims, batch) = (Vec::new(), most.div_ceil(batches.max(1)));
-            let mut ahead = Compact::read_all(self.slot, body).map_while(Result::ok);
+            let mut ahead = Compact::read_row(self.slot, transfers).map_while(Result::ok);
             self.reserve(most);
-            for compact in Compact::read_all(self.slot, body) {
+            for compact in Compact::read_row(self.slot, transfers) {
                 let compact = compact?;
                 if self.list.len().is_multiple_of(PREFETCHED_TRANSFERS) {
                     self.state
@@ -161,7 +196,7 @@ impl Draft {
             if !claims.is_empty() {
                 hand_in(claims);
             }
-            Ok(self.finish())
+            Ok(hash(self))
         });
         executed.and_then(|executed| is_signed.then_some(executed).ok_or(InvalidBlock::BadSignature))
     }

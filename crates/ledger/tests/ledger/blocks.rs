@@ -179,3 +179,32 @@ fn any_number_of_threads_gives_one_result_and_finds_a_forgery_in_any_batch() {
         }
     }
 }
+
+#[test]
+fn a_body_has_the_same_outcome_in_parts_and_no_part_escapes_a_check() {
+    let mut node = Node::new(4, RICH_BALANCE);
+    // All pay an account that the first opens.
+    (0..6).for_each(|turn| {
+        node.admit(node.transfer(turn % 2, 9, 300, (turn / 2).into()), Origin::Client).unwrap()
+    });
+    let mut leader = node.draft();
+    let stamp = leader.stamp(Hash([1; 32]));
+    let parts = [200, 150, 1_000].map(|bytes| node.pool.fill(&mut leader, bytes));
+    let (body, whole) = ([stamp, parts.concat()].concat(), leader.finish());
+    let after = |count: usize| {
+        parts[..count].iter().fold(node.draft(), |draft, part| draft.apply_part(part, &node.chain).unwrap())
+    };
+    for count in 0..=3 {
+        let block = after(count).apply(&body, &node.chain).unwrap();
+        assert_eq!((block.transfers.len(), block.transfers.stamp()), (6, whole.transfers.stamp()));
+        assert_eq!(
+            (block.transfers.root(), block.state.summary()),
+            (whole.transfers.root(), whole.state.summary())
+        );
+    }
+    let mut forged = parts[1].to_vec();
+    forged[20] ^= 1;
+    assert_eq!(after(1).apply_part(&forged.into(), &node.chain).err(), Some(InvalidBlock::BadSignature));
+    assert_eq!(after(0).apply_part(&body.into(), &node.chain).err(), Some(InvalidBlock::Malformed));
+    assert_eq!(after(2).apply(&parts[0], &node.chain).err(), Some(InvalidBlock::Malformed));
+}
