@@ -9,7 +9,7 @@ order in which they were first committed, and each gives its date. They describe
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
-So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md) and [those of shards](changed-tests/shards.md).
+So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md), [those of parts](changed-tests/parts.md) and [those of shards](changed-tests/shards.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the forwarding are in [changed-tests/forwarding.md](changed-tests/forwarding.md).

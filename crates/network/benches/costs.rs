@@ -41,7 +41,7 @@ fn bodies(chain: &Arc<Chain>) {
             shards
                 .iter()
                 .step_by(2)
-                .find_map(|shard| assembler.receive(ValidatorId(1), shard).gathered)
+                .find_map(|shard| assembler.receive(ValidatorId(1), shard, MAX_BODY_BYTES).gathered)
                 .unwrap()
         };
         let gathered = gather();

@@ -18,7 +18,7 @@ pub struct Versions {
 
 impl Versions {
     /// This build's. Once there has been a release, any change to how a frame or a message is encoded needs a new number.
-    pub const OWN: Self = Self { writes: 4, oldest: 4, newest: 4 };
+    pub const OWN: Self = Self { writes: 5, oldest: 5, newest: 5 };
 
     pub fn reads(self, version: u8) -> bool {
         (self.oldest..=self.newest).contains(&version)

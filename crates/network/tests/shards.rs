@@ -25,7 +25,7 @@ fn rebuild(chain: &Arc<Chain>, body: BodyRef, shards: &[Shard]) -> Option<Result
     let mut assembler = Assembler::new(Arc::clone(chain));
     assert!(assembler.want(ROUND, PROPOSER, body).is_none());
     let gathered: Vec<_> =
-        shards.iter().filter_map(|shard| assembler.receive(RELAY, shard).gathered).collect();
+        shards.iter().filter_map(|shard| assembler.receive(RELAY, shard, MAX_BODY_BYTES).gathered).collect();
     assert!(gathered.len() <= 1);
     gathered.into_iter().next().map(|gathered| gathered.rebuild().map(|body| body.bytes().clone()))
 }
@@ -92,7 +92,7 @@ fn relays_share_evenly_and_accept_all_that_an_honest_proposer_deals() {
                 for Duty { relay, index, audience } in deal.first.into_iter().chain(deal.reserve) {
                     let assembler = relays.entry(relay).or_insert_with(|| Assembler::new(Arc::clone(&chain)));
                     let shard = Shard { audience, ..shards[usize::from(index)].clone() };
-                    assert!(relay != PROPOSER && assembler.receive(PROPOSER, &shard).relay);
+                    assert!(relay != PROPOSER && assembler.receive(PROPOSER, &shard, MAX_BODY_BYTES).relay);
                 }
             }
         }
@@ -175,7 +175,7 @@ fn an_altered_shard_is_invalid() {
     for alter in alterations {
         let mut shard = shards[3].clone();
         alter(&mut shard);
-        let received = Assembler::new(Arc::clone(&chain)).receive(PROPOSER, &shard);
+        let received = Assembler::new(Arc::clone(&chain)).receive(PROPOSER, &shard, MAX_BODY_BYTES);
         assert!(received.invalid && !received.relay);
     }
 }
@@ -185,10 +185,14 @@ fn a_relay_passes_on_only_what_the_proposer_gives_it_and_only_once() {
     let chain = chain("a", 16);
     let mut assembler = Assembler::new(Arc::clone(&chain));
     for shard in spread(&chain, 125_000, 0).1.into_iter().take(10) {
-        assert!(!assembler.receive(RELAY, &shard).relay);
-        assert!(!assembler.receive(PROPOSER, &Shard { audience: Audience::NOBODY, ..shard.clone() }).relay);
-        assert!(assembler.receive(PROPOSER, &shard).relay);
-        assert!(!assembler.receive(PROPOSER, &shard).relay);
+        assert!(!assembler.receive(RELAY, &shard, MAX_BODY_BYTES).relay);
+        assert!(
+            !assembler
+                .receive(PROPOSER, &Shard { audience: Audience::NOBODY, ..shard.clone() }, MAX_BODY_BYTES)
+                .relay
+        );
+        assert!(assembler.receive(PROPOSER, &shard, MAX_BODY_BYTES).relay);
+        assert!(!assembler.receive(PROPOSER, &shard, MAX_BODY_BYTES).relay);
     }
 }
 
@@ -204,7 +208,8 @@ fn no_choice_of_audiences_gets_more_than_one_share_out_of_a_relay() {
             {
                 let audience = Audience { part, parts };
                 for shard in &shards[..15] {
-                    if assembler.receive(PROPOSER, &Shard { audience, ..shard.clone() }).relay {
+                    if assembler.receive(PROPOSER, &Shard { audience, ..shard.clone() }, MAX_BODY_BYTES).relay
+                    {
                         sent += chain.validators().filter(|&to| audience.includes(to)).count();
                     }
                 }
@@ -215,14 +220,21 @@ fn no_choice_of_audiences_gets_more_than_one_share_out_of_a_relay() {
 }
 
 #[test]
-fn a_proposer_gets_one_block_relayed() {
-    let chain = chain("a", 4);
-    for bytes in [100, 900_000] {
-        let mut assembler = Assembler::new(Arc::clone(&chain));
-        let is_relayed = |&seed: &u64| {
-            spread(&chain, bytes, seed).1.iter().any(|shard| assembler.receive(PROPOSER, shard).relay)
+fn a_proposer_gets_no_more_relayed_in_many_bodies_than_in_its_largest() {
+    for chain in [4, 1_200].map(|validators| chain("a", validators)) {
+        let relayed = |bytes, bodies| {
+            let mut assembler = Assembler::new(Arc::clone(&chain));
+            let shards = (0..bodies).flat_map(|seed| spread(&chain, bytes, seed).1);
+            Vec::from_iter(
+                shards.filter(|it| assembler.receive(PROPOSER, it, 800_000).relay).map(|it| it.body),
+            )
         };
-        assert_eq!((0..10).filter(is_relayed).count(), 1);
+        let share = relayed(800_000, 1).len();
+        assert!(share > 0 && relayed(800_001, 1).is_empty());
+        assert_eq!([800_000, 150_000].map(|bytes| relayed(bytes, 10).len()), [share; 2]);
+        let mut small = relayed(100, 10);
+        small.dedup();
+        assert_eq!(small.len(), share.min(shards::MOST_PARTS + 1));
     }
 }
 
@@ -232,10 +244,13 @@ fn invented_bodies_displace_only_their_inventors_shards() {
     let mut assembler = Assembler::new(Arc::clone(&chain));
     let (body, shards) = spread(&chain, 20_000, 0);
     for (relay, shard) in (1..).map(ValidatorId).zip(&shards) {
-        assert!(assembler.receive(relay, shard).gathered.is_none());
+        assert!(assembler.receive(relay, shard, MAX_BODY_BYTES).gathered.is_none());
     }
     let inventions: Vec<_> = (1..100).map(|seed| spread(&chain, 20_000, seed)).collect();
-    inventions.iter().flat_map(|(_, shards)| shards).for_each(|shard| drop(assembler.receive(liar, shard)));
+    inventions
+        .iter()
+        .flat_map(|(_, shards)| shards)
+        .for_each(|shard| drop(assembler.receive(liar, shard, MAX_BODY_BYTES)));
     assert!(inventions.iter().map(|(body, _)| assembler.held(ROUND, body)).sum::<usize>() <= 36);
     assert_eq!(
         assembler.want(ROUND, PROPOSER, body).unwrap().rebuild(),

@@ -7,7 +7,9 @@ use tessel_protocol::fixture::{self, finalize};
 use tessel_protocol::{Account, Extension, Height, INLINE_BODY_BYTES, MAX_BODY_BYTES, Proposal, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, ValidatorId, WalletSignature, encode};
-use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Tag, Trail};
+use tessel_replica::{
+    Carriage, JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Tag, Trail,
+};
 
 const BODY: BodyRef = BodyRef { root: Hash::ZERO, bytes: 1 };
 const ROUND: Round = Round(1);
@@ -77,7 +79,8 @@ fn full_header() -> Header {
 #[test]
 fn a_proposal_with_an_inline_body_fits_one_datagram() {
     let proposal = Proposal { header: full_header(), signature: Signature([0; 96]) }.into();
-    let message = Message::Proposal { proposal, body: Some(vec![0; INLINE_BODY_BYTES].into()) };
+    let message =
+        Message::Proposal { proposal, body: Some(Carriage::Inline(vec![0; INLINE_BODY_BYTES].into())) };
     assert!(encode(&message).len() <= MAX_SHORT_MESSAGE_BYTES);
 }
 

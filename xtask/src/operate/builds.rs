@@ -82,16 +82,16 @@ fn edits(writes: bool) -> [Edit; 5] {
         with: with.into(),
     };
     let backwards = |version| {
-        format!("if {version} == 5 {{ message.iter().rev().copied().collect() }} else {{ message }}")
+        format!("if {version} == 6 {{ message.iter().rev().copied().collect() }} else {{ message }}")
     };
-    let (version, name) = if writes { (5, "\"next-writer\"") } else { (4, "\"next-reader\"") };
+    let (version, name) = if writes { (6, "\"next-writer\"") } else { (5, "\"next-reader\"") };
     [
         edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V6", "NEWEST: Self = Self(7)"),
         edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
         edit(
             "crates/network/src/version.rs",
-            "writes: 4, oldest: 4, newest: 4",
-            &format!("writes: {version}, oldest: 4, newest: 5"),
+            "writes: 5, oldest: 5, newest: 5",
+            &format!("writes: {version}, oldest: 5, newest: 6"),
         ),
         edit(
             "crates/network/src/transport/threads.rs",

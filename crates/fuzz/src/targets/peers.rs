@@ -47,7 +47,7 @@ pub fn message(input: &[u8]) -> bool {
     match message {
         Message::Shard(shard) => {
             let mut assembler = Assembler::new(Arc::clone(chain));
-            assembler.receive(shard.proposer, &shard);
+            assembler.receive(shard.proposer, &shard, tessel_protocol::MAX_BODY_BYTES);
             assembler.want(shard.round, shard.proposer, shard.body).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),

@@ -66,6 +66,7 @@ impl Tactic for Usurp {
                 message,
                 Message::Proposal { .. }
                     | Message::Shard(_)
+                    | Message::Ahead(_)
                     | Message::Transfers { .. }
                     | Message::Received { .. }
             );

@@ -8,7 +8,7 @@ use crate::scenario::Hosts;
 
 /// On a shared host every validator checks the same certificate at the same moment.
 const SHARED_CORE_PERCENT: u64 = 250;
-const SHARED_CUT_BYTE_NS: u64 = 60;
+const SHARED_CUT_BYTE_NS: u64 = 10;
 /// The mean wait of a datagram for the hosts' tunnels, and for the threads that send and receive it.
 const SHARED_LINK_US: f64 = 5_000.0;
 
@@ -16,9 +16,14 @@ impl Hosts {
     /// Roughly how long a job takes.
     pub(super) fn job_us(self, job: &Job) -> u64 {
         let work_us = match (self, job.describe()) {
-            (Self::Shared, Description::Cut { bytes }) => bytes / 20,
-            (Self::Shared, Description::Rebuild { body, .. }) => body.size() / 28,
-            (Self::Shared, Description::Execute { inputs, .. }) => 8_000 + inputs.body.size() * 18 / 100,
+            (Self::Shared, Description::Cut { bytes }) => bytes / 100,
+            (Self::Shared, Description::Build { bytes, is_named }) => bytes / if is_named { 80 } else { 45 },
+            (Self::Shared, Description::Rebuild { body, .. }) => 2_000 + body.size() / 22,
+            (Self::Shared, Description::Join { bytes, .. }) => bytes / 45,
+            (Self::Shared, Description::Begin { bytes, .. }) => 2_000 + bytes * 14 / 100,
+            (Self::Shared, Description::Execute { inputs, bytes, .. }) => {
+                8_000 + bytes / 8 + inputs.body.size() / 100
+            }
             (Self::Shared, Description::CheckTransfers { transfers }) => 150 + 6 * transfers,
             _ => return super::jobs::cost_us(job),
         };

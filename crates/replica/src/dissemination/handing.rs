@@ -25,7 +25,8 @@ pub(super) fn is_returned(index: u16, audience: Audience) -> bool {
 #[derive(Default)]
 pub(super) struct Handing {
     roll: Option<Roll>,
-    reserve: Option<Reserve>,
+    /// One for each part.
+    reserves: Vec<Reserve>,
     /// When a round last waited for shards that did not come.
     shortage: Option<Time>,
 }
@@ -50,11 +51,11 @@ impl Reserve {
 
 impl Handing {
     pub fn deadline(&self) -> Option<Time> {
-        self.reserve.as_ref().map(Reserve::due)
+        self.reserves.iter().map(Reserve::due).min()
     }
 
-    pub fn hear(&mut self, from: ValidatorId, round: Round) {
-        if let Some(reserve) = self.reserve.as_mut().filter(|reserve| reserve.round == round) {
+    pub fn hear(&mut self, from: ValidatorId, round: Round, body: BodyRef) {
+        for reserve in self.reserves.iter_mut().filter(|it| (it.round, it.body) == (round, body)) {
             reserve.unheard.retain(|&(_, relay)| relay != from);
         }
     }
@@ -102,15 +103,17 @@ impl Dissemination {
             let (excused, unheard) = (unheard.len() / MISSED_PART, Vec::from_iter(unheard));
             // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
             let ended_by = back_at(farthest) + 2 * hop + shards::spread_time(&cx.chain, &body);
-            self.handing.reserve = Some(Reserve { round, body, duties: reserve, unheard, excused, ended_by });
+            self.handing.reserves.retain(|earlier| earlier.round == round);
+            self.handing.reserves.iter_mut().for_each(|earlier| earlier.ended_by = ended_by);
+            self.handing.reserves.push(Reserve { round, body, duties: reserve, unheard, excused, ended_by });
         }
     }
 
     /// Hands out the reserve once it is due.
     pub(super) fn top_up(&mut self, cx: &mut Context, outlook: Outlook) {
-        if let Some(Reserve { round, body, duties, .. }) =
-            self.handing.reserve.take_if(|it| it.due() <= cx.now)
-            && round == outlook.blocks.round()
+        let due = Vec::from_iter(self.handing.reserves.extract_if(.., |it| it.due() <= cx.now));
+        for Reserve { round, body, duties, .. } in
+            due.into_iter().filter(|it| it.round >= outlook.blocks.round())
         {
             self.send_duties(cx, round, body, &duties);
         }

@@ -13,6 +13,7 @@ use crate::work::Outcome;
 
 mod handing;
 mod mending;
+mod parts;
 
 const SILENCE_MS: u64 = SILENCE_INTERVAL.as_millis();
 
@@ -227,7 +228,7 @@ fn only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came
     assert!(!rebuilds(rig.shards(rig.leader, &bodies[0]), &bodies[0]));
     assert!(rebuilds(rig.call(|it, cx, outlook| it.admit(cx, outlook, first)), &bodies[0]));
     rig.propose(&second.header);
-    assert!(rig.shards(rig.leader, &bodies[1]).is_empty(), "it is neither gathered nor relayed");
+    assert!(!rebuilds(rig.shards(rig.leader, &bodies[1]), &bodies[1]));
 }
 
 #[test]

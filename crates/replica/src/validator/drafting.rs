@@ -1,32 +1,50 @@
 //! Filling a block while its parent's votes are under way, so that the cut has only the latest transfers left to add.
 //!
-//! That takes transfers as they come, and not by fee. So it is used only if the block turns out to have room for all.
+//! On a busy and steady chain the draft leaves in parts as it grows, and voters execute those before the cut.
+//! A draft takes transfers as they come, and not by fee, so it leaves a quarter of the room for the best at the cut.
+//! One of which nothing has left is used only if the block turns out to have room for all.
 
 use tessel_ledger::Pool;
-use tessel_protocol::{Round, Time};
+use tessel_network::shards::{self, MOST_PARTS};
+use tessel_protocol::{BodyRef, Interval, Round, Time};
 
 use super::Validator;
 use crate::chain::Blocks;
 use crate::context::Context;
+use crate::message::Ahead;
+use crate::notice::Notice;
 use crate::work::Execution;
 
 const PAUSE_MS: u64 = 15;
 /// What is added in one step.
-const PART_BYTES: usize = 100_000;
+const STEP_BYTES: usize = 100_000;
+/// A part takes some 50 spare shards however small it is, so it needs so many bytes, and so long since the last.
+const LEAST_PART_BYTES: usize = 24_000;
+const PART_INTERVAL: Interval = Interval::from_millis(40);
+/// About how long a block's votes take.
+const VOTING_INTERVAL: Interval = Interval::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Drafting {
-    execution: Option<Execution>,
+    draft: Option<Draft>,
     added: Time,
+    /// The round of the last part, and when that left. Peers take only one draft's parts in a round.
+    spread: (Round, Time),
     /// The last round for which a block was cut.
     cut: Round,
 }
 
+struct Draft {
+    execution: Execution,
+    ahead: Ahead,
+}
+
 impl Drafting {
-    /// Hands over the work so far, for this round's cut.
-    pub fn take(&mut self, round: Round) -> Option<Execution> {
+    /// Hands over the work so far and the parts that have left, for this round's cut.
+    pub fn take(&mut self, round: Round) -> Option<(Execution, Vec<BodyRef>)> {
         self.cut = round;
-        self.execution.take()
+        let draft = self.draft.take().filter(|it| it.ahead.parts.is_empty() || it.ahead.round() == round)?;
+        Some((draft.execution, draft.ahead.parts))
     }
 }
 
@@ -37,20 +55,47 @@ impl Validator {
         let round = parent.round + 1;
         let is_next =
             round >= blocks.round() && round > self.drafting.cut && self.rules.leader(round) == self.id();
-        let header = blocks.header(parent).filter(|_| is_next && !pool.is_crowded());
-        let beat = header.map(|it| cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(it)) + 1));
-        let fresh = beat.and_then(|beat| blocks.start_child(&cx.chain, parent, beat));
-        let begun = self.drafting.execution.take();
-        self.drafting.execution = fresh.map(|fresh| begun.filter(|it| it.is_like(&fresh)).unwrap_or(fresh));
+        let begun = self.drafting.draft.take().filter(|it| it.ahead.parent == parent);
+        let is_of_use = is_next && (self.rules.is_steady() || !pool.is_crowded());
+        let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
+        let start = cx.now + u32::from(round > blocks.round()) * cx.chain.duration_of(VOTING_INTERVAL);
+        let beat = cx.chain.beat_at(start).max(cx.chain.beat_of(Some(header)) + 1);
+        self.drafting.draft = blocks.start_child(&cx.chain, parent, beat).map(|execution| {
+            let begun = begun.filter(|it| !it.ahead.parts.is_empty() || it.execution.is_like(&execution));
+            begun.unwrap_or(Draft { execution, ahead: Ahead { parent, beat, parts: Vec::new() } })
+        });
     }
 
-    /// Adds what has come to the pool meanwhile.
-    pub fn add_to_draft(&mut self, cx: &Context, pool: &Pool) {
-        if let Drafting { execution: Some(execution), added, .. } = &mut self.drafting
-            && cx.now.distance_to(*added).as_millis() >= PAUSE_MS.into()
-        {
-            execution.fill_ahead(pool, PART_BYTES);
-            *added = cx.now;
+    /// Adds what has come to the pool meanwhile, and spreads it if that is worth a part.
+    pub fn add_to_draft(&mut self, cx: &mut Context, blocks: &Blocks, pool: &Pool) {
+        let Drafting { draft: Some(Draft { execution, ahead }), added, spread, .. } = &mut self.drafting
+        else {
+            return;
+        };
+        if cx.now.distance_to(*added).as_millis() < PAUSE_MS.into() {
+            return;
+        }
+        *added = cx.now;
+        // The block's beat will be no earlier than this, if its slot was guessed right.
+        let parent_beat = cx.chain.beat_of(blocks.header(ahead.parent));
+        let beat =
+            cx.chain.beat_at(cx.now).min(ahead.beat).max(parent_beat.max(cx.chain.eve_of(ahead.beat)) + 1);
+        let room = cx.chain.room(parent_beat, beat).min(self.speed.most_bytes(&cx.chain, 0));
+        let left = (room * 3 / 4).min(Ahead::MOST_BYTES).saturating_sub(execution.bytes_ahead());
+        execution.fill_ahead(pool, left.min(STEP_BYTES));
+
+        let (round, (last_round, last_left)) = (ahead.round(), *spread);
+        let is_due = match ahead.parts.len() {
+            0 => last_round < round && self.rules.is_steady() && !execution.is_trailing(),
+            count => {
+                count + 1 < MOST_PARTS && cx.now.distance_to(last_left) >= cx.chain.duration_of(PART_INTERVAL)
+            }
+        };
+        if is_due && let Some(part) = execution.take_part(LEAST_PART_BYTES) {
+            let (name, shards) = shards::encode(&cx.chain, round, self.signer.id(), part);
+            ahead.parts.push(name);
+            *spread = (round, cx.now);
+            cx.notify(Notice::Drafted(ahead.clone(), shards));
         }
     }
 }

@@ -11,7 +11,7 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{
     Account, Address, Chain, Genesis, Header, Height, Round, Rules, Time, ValidatorId, Vote,
 };
-use tessel_replica::{Best, Input, Machine, Message, Output, Replica, Role, Settings, Setup};
+use tessel_replica::{Best, Carriage, Input, Machine, Message, Output, Replica, Role, Settings, Setup};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{MemoryFs, Store};
 
@@ -53,7 +53,8 @@ fn a_validator_that_is_far_behind_holds_no_more_new_bodies_than_two_windows() {
         let header = Header { proposer, body: shards::commit(Rules::V4, &body), transfers: 5, ..empty };
         let now = chain.time_of(header.beat);
         let proposal = fixture::proposal(&chain, header.clone()).into();
-        let message = Message::Proposal { proposal, body: parent.is_some().then(|| body.clone()) };
+        let message =
+            Message::Proposal { proposal, body: parent.is_some().then(|| Carriage::Inline(body.clone())) };
         hear(&mut replica, &store, now, proposer, message);
         let votes = [header.link(), Vote::Finalize { target: header.checkpoint() }];
         let [justified, finalized] = votes.map(|vote| Some(fixture::quorum(&chain, vote)));

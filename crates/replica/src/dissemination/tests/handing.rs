@@ -21,8 +21,12 @@ fn lead_with_timers_ahead(rig: &mut Rig, answers: &[u16], by_ms: u64) -> Vec<u16
     relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards)))
 }
 
+fn name() -> BodyRef {
+    shards::commit(Rules::V4, &BODY)
+}
+
 fn spread_time(rig: &Rig) -> std::time::Duration {
-    shards::spread_time(&rig.bench.cx.chain, &shards::commit(Rules::V4, &BODY))
+    shards::spread_time(&rig.bench.cx.chain, &name())
 }
 
 fn relays(effects: &Effects) -> Vec<u16> {
@@ -35,7 +39,7 @@ fn the_quickest_quorum_relays_and_the_rest_do_only_if_the_round_is_late() {
     for (rounds_later, reserve) in [(0, &[2][..]), (1, &[])] {
         let mut rig = Rig::new();
         assert_eq!(lead(&mut rig, &ANSWERS), [1, 3]);
-        [1, 3].into_iter().for_each(|relay| rig.part.handing.hear(ValidatorId(relay), rig.round));
+        [1, 3].into_iter().for_each(|relay| rig.part.handing.hear(ValidatorId(relay), rig.round, name()));
         assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 300 + spread_time(&rig)));
         rig.bench.skip(rig.round.0 - 1 + rounds_later);
         assert_eq!(relays(&rig.review()), reserve);
@@ -46,7 +50,7 @@ fn the_quickest_quorum_relays_and_the_rest_do_only_if_the_round_is_late() {
 fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
     let mut rig = Rig::new();
     lead(&mut rig, &ANSWERS);
-    rig.part.handing.hear(ValidatorId(1), rig.round);
+    rig.part.handing.hear(ValidatorId(1), rig.round, name());
     assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 100));
     assert_eq!(relays(&rig.review()), [2]);
 }

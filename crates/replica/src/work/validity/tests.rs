@@ -115,7 +115,7 @@ fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
     for (most_bytes, stamped, transfers) in [(33, None, 0), (102, stamp, 0), (103, stamp, 1)] {
         let execution =
             Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(8)).unwrap();
-        let Cut { execution, bytes } =
+        let Cut { execution, bytes, .. } =
             execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
         let cut = execution.draft.finish().transfers;
         assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
@@ -128,7 +128,7 @@ fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
         begun.fill_ahead(&pool, 1_000);
         let execution = start(beat).go_on_from(begun, &pool, most_bytes);
         assert_eq!(execution.draft.transfers(), kept, "filled ahead, for beat {beat} and {most_bytes} bytes");
-        let Cut { execution, bytes } =
+        let Cut { execution, bytes, .. } =
             execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
         let (cut, read) = (execution.draft.finish(), start(beat).draft.replay(&bytes).unwrap());
         assert_eq!((read.transfers.stamp(), read.transfers.len()), (stamp, transfers));

@@ -1,0 +1,8 @@
+# Tests that changed when bodies came in parts
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `relays_that_return_their_shards_and_pass_none_on_cost_no_honest_leader_its_turn` | At 3,000 a second some round is short of shards, and no turn is lost | No turn is lost at 3,000 or at 12,000, and some round of the second is short | At 3,000 the attack no longer leaves anyone short, since each part has 48 spare shards |
+| `a_proposer_gets_one_block_relayed` | One body in a round | Up to seven, which together get no more shards relayed than the largest one alone | Parts are bodies to a relay. The bound in bytes is the same |
+| `only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came_first` | A second body is neither gathered nor relayed | It is not gathered | The same |
+| `xtask operate` | Its made-up releases go from wire version 4 to 5 | From 5 to 6 | The wire has version 5 |
