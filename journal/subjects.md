@@ -248,6 +248,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 
 - [A bridge to an EVM chain](65-a-bridge.md) (65)
 - [A bridge that fails closed](101-a-bridge-that-fails-closed.md) (101)
+- [A bridge across handovers](200-a-bridge-across-handovers.md) (200)
 
 Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.md), [B23](B23-a-freeze-taken-back.md),
 [B24](B24-check-of-another-contract.md), [B93](B93-a-padded-proof-holds-the-watcher.md), [B120](B120-one-lost-transaction-stopped-the-watcher.md),

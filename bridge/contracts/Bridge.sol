@@ -5,7 +5,7 @@ import {ERC20} from "@openzeppelin/contracts/token/ERC20/ERC20.sol";
 
 import {Transfer as Deposit, Transfers} from "./Formats.sol";
 import {LightClient} from "./LightClient.sol";
-import {Genesis} from "./Validators.sol";
+import {Start} from "./Validators.sol";
 import {Roster} from "./Watchers.sol";
 
 /// Mints one token for each unit that is paid to the vault on Tessel. It has no owner, and calls no other
@@ -26,8 +26,8 @@ contract Bridge is ERC20("Bridged Tessel", "TSL"), LightClient {
     /// A bit for each sender's nonce. That also stops a deposit's rival on another branch, which an id would not.
     mapping(bytes32 senderAndWord => uint256) private paidNonces;
 
-    constructor(Genesis memory genesis, bytes32 vaultKey, uint32 delay, Roster memory first)
-        LightClient(genesis, delay, first)
+    constructor(Start memory start, bytes32 vaultKey, uint32 delay, Roster memory first)
+        LightClient(start, delay, first)
     {
         vault = vaultKey;
     }

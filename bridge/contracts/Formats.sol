@@ -5,6 +5,10 @@ pragma solidity 0.8.39;
 // signed, so no field can differ from what the validators saw.
 
 library Borsh {
+    function u16(bytes calldata data, uint256 offset) internal pure returns (uint16) {
+        return uint8(data[offset]) | (uint16(uint8(data[offset + 1])) << 8);
+    }
+
     function u32(bytes calldata data, uint256 offset) internal pure returns (uint256) {
         uint256 word = uint32(bytes4(data[offset:offset + 4]));
         word = ((word & 0xff00ff00) >> 8) | ((word & 0x00ff00ff) << 8);
@@ -28,6 +32,7 @@ library Headers {
     error BeatNotLater();
     error BodyOverItsRoom();
     error WrongRole();
+    error AnotherEpoch();
 
     uint256 private constant ROLE_OFFSET = 40;
     bytes1 private constant PLAIN = 0x00;
@@ -41,6 +46,19 @@ library Headers {
 
     function checkpoint(bytes calldata header) internal pure returns (bytes memory) {
         return abi.encodePacked(fields(header)[:4], hash(header));
+    }
+
+    function epoch(bytes calldata header) internal pure returns (uint256) {
+        return isExtended(header) ? Borsh.u32(header, 4) : 0;
+    }
+
+    function round(bytes calldata header) internal pure returns (uint256) {
+        return Borsh.u32(fields(header), 0);
+    }
+
+    /// The hash of the terms on which it closes its epoch, or 0 if it does not.
+    function terms(bytes calldata header) internal pure returns (bytes32) {
+        return role(header) == CLOSING ? bytes32(header[ROLE_OFFSET + 1:]) : bytes32(0);
     }
 
     function height(bytes calldata header) internal pure returns (uint256) {
@@ -62,6 +80,7 @@ library Headers {
         pure
     {
         require((role(header) == TRAILING) == (role(parent) != PLAIN), WrongRole());
+        require(epoch(header) == epoch(parent), AnotherEpoch());
         bytes memory target = checkpoint(parent);
         (header, parent) = (fields(header), fields(parent));
         require(keccak256(header[14:50]) == keccak256(target), NotTheParent());
@@ -119,6 +138,56 @@ library Votes {
         from = 2 * Borsh.u32(vote, 1);
         to = justifies ? 2 * Borsh.u32(vote, 37) : from + 1;
         require(from < to, VoteGoesBack());
+    }
+}
+
+/// A newcomer's number, and its vote key compressed.
+struct Seat {
+    uint16 number;
+    bytes key;
+}
+
+/// What the contract needs of a handover's terms.
+struct Terms {
+    uint256 epoch;
+    bytes32 previousOrigin;
+    uint8 blocksPerSlot;
+    uint32 slotBytes;
+    uint16[] left;
+    Seat[] seated;
+}
+
+library Handovers {
+    error SeatsOutOfOrder();
+
+    uint256 private constant LEFT_OFFSET = 107;
+
+    function hash(bytes calldata borsh) internal pure returns (bytes32) {
+        return sha256(abi.encodePacked(hex"0c000000", "tessel/terms", borsh));
+    }
+
+    function read(bytes calldata borsh) internal pure returns (Terms memory terms) {
+        (terms.epoch, terms.previousOrigin) = (Borsh.u32(borsh, 0), bytes32(borsh[4:]));
+        (terms.blocksPerSlot, terms.slotBytes) = (uint8(borsh[72]), uint32(Borsh.u32(borsh, 73)));
+        // No sum of 32-bit lengths can overflow.
+        unchecked {
+            terms.left = new uint16[](Borsh.u32(borsh, LEFT_OFFSET));
+            uint256 offset = LEFT_OFFSET + 4;
+            for (uint256 i = 0; i < terms.left.length; (i, offset) = (i + 1, offset + 2)) {
+                terms.left[i] = Borsh.u16(borsh, offset);
+                require(i == 0 || terms.left[i - 1] < terms.left[i], SeatsOutOfOrder());
+            }
+            terms.seated = new Seat[](Borsh.u32(borsh, offset));
+            offset += 4;
+            for (uint256 i = 0; i < terms.seated.length; i++) {
+                uint16 number = Borsh.u16(borsh, offset);
+                require(i == 0 || terms.seated[i - 1].number < number, SeatsOutOfOrder());
+                // A name comes before the key, and its proof and a network key after it.
+                offset += 6 + Borsh.u32(borsh, offset + 2);
+                terms.seated[i] = Seat(number, borsh[offset:offset + 48]);
+                offset += 48 + 96 + 32;
+            }
+        }
     }
 }
 

@@ -1,8 +1,9 @@
 // SPDX-License-Identifier: Apache-2.0
 pragma solidity 0.8.39;
 
-import {Headers, Tree, Votes} from "./Formats.sol";
-import {Genesis, Seal, Validators} from "./Validators.sol";
+import {Handovers, Headers, Terms, Tree, Votes} from "./Formats.sol";
+import {Members} from "./Members.sol";
+import {Origin, Seal, Start, Validators} from "./Validators.sol";
 import {Roster, Watchers} from "./Watchers.sol";
 
 /// Which of Tessel's transfers are final: those that both a quorum and the watchers have signed for. It stops for
@@ -10,7 +11,12 @@ import {Roster, Watchers} from "./Watchers.sol";
 abstract contract LightClient is Validators, Watchers {
     using Headers for bytes;
 
+    error OutsideItsEpoch();
+    error ClosingBlockNotAccepted();
+    error NotItsTerms();
+    error NotTheNextEpoch();
     error NoConflict();
+    error Retired();
     error Frozen();
     error NotInAnAcceptedBlock();
     error TooEarly();
@@ -23,42 +29,75 @@ abstract contract LightClient is Validators, Watchers {
         bool isVouched;
     }
 
+    /// What the contract has seen of an epoch.
+    struct Course {
+        uint64 enteredAt;
+        /// The heights of its highest accepted block, and of an accepted one that closes it. 0 if there is none.
+        uint32 highest;
+        uint32 closing;
+    }
+
+    event Entered(uint256 indexed epoch, bytes32 origin);
     event Accepted(uint256 indexed height, bytes32 hash);
     event Vouched(bytes32 indexed root, uint256 count);
-    event Forked();
+    event Halted();
 
     /// How long a block must stand before it is believed, here and at each watcher: the time for a fork to come out.
     uint256 public immutable delaySeconds;
-    uint256 private immutable blocksPerSlot;
-    uint256 private immutable slotBytes;
 
     bool public frozen;
     mapping(uint256 height => bytes32) public hashAt;
     mapping(bytes32 root => mapping(uint256 count => Standing)) public standingOf;
+    /// Final headers that serve only as the end of a run.
+    mapping(bytes32 hash => bool) public isAnchor;
+    mapping(uint256 epoch => Course) private courseOf;
 
-    constructor(Genesis memory genesis, uint32 delay, Roster memory first) Validators(genesis) Watchers(first) {
-        (delaySeconds, blocksPerSlot) = (delay, genesis.blocksPerSlot);
-        slotBytes = genesis.slotBytes;
+    constructor(Start memory start, uint32 delay, Roster memory first) Validators(start) Watchers(first) {
+        delaySeconds = delay;
     }
 
     /// S4. Accepts the first of `headers`, given its descendants and a quorum's finalize vote on the last.
     /// If the last is accepted already, `seal` is not read, so a run of any length can come in parts, from its end.
-    /// Blocks may come in any order, and again. A second final block at one height is a fork.
+    /// Blocks of all known epochs may come in any order, and again. It is a fork if two final blocks have one height,
+    /// or if one is higher than another that closes its epoch.
     function accept(bytes[] calldata headers, Seal calldata seal) external {
-        for (uint256 i = 1; i < headers.length; i++) {
-            headers[i].checkExtends(headers[i - 1], blocksPerSlot, slotBytes);
-        }
-        headers[0].checkProvable();
-        bytes calldata last = headers[headers.length - 1];
-        if (hashAt[last.height()] != last.hash()) checkQuorum(abi.encodePacked(hex"01", last.checkpoint()), seal);
-
-        (uint256 height, bytes32 hash) = (headers[0].height(), headers[0].hash());
+        uint256 epoch = checkRun(headers, seal);
+        bytes calldata header = headers[0];
+        header.checkProvable();
+        (uint32 height, bytes32 hash) = (uint32(header.height()), header.hash());
         if (hashAt[height] == hash) return;
-        if (hashAt[height] != 0) return halt();
+        require(height >= originOf[epoch].height, OutsideItsEpoch());
+        bool isPastTheClose = chart(courseOf[epoch], height, header.terms() != 0);
+        if ((hashAt[height] != 0 || isPastTheClose) && !isRetired(epoch)) return halt();
+        require(epoch == latestEpoch || height <= originOf[epoch + 1].height, OutsideItsEpoch());
+
         hashAt[height] = hash;
-        (bytes32 root, uint256 count) = headers[0].transfers();
-        standingOf[root][count].dueFrom = uint64(block.timestamp + delaySeconds);
+        (bytes32 root, uint256 count) = header.transfers();
+        Standing storage standing = standingOf[root][count];
+        // Retired keys could otherwise put a true block off for ever, by signing others with its transfers.
+        if (standing.dueFrom == 0) standing.dueFrom = uint64(block.timestamp + delaySeconds);
         emit Accepted(height, hash);
+    }
+
+    /// As `accept`, for a part of a long run that begins with a trailing block (E3). It starts no delay.
+    function anchor(bytes[] calldata headers, Seal calldata seal) external {
+        checkRun(headers, seal);
+        isAnchor[headers[0].hash()] = true;
+    }
+
+    /// E4. Enters the epoch that an accepted closing block begins. The watchers are not asked, since they sign for
+    /// each block that pays (journal entry 200).
+    function handOver(bytes calldata header, bytes calldata borsh) external {
+        checkNotFrozen();
+        (uint32 height, bytes32 hash, uint256 old) = (uint32(header.height()), header.hash(), latestEpoch);
+        require(hashAt[height] == hash, ClosingBlockNotAccepted());
+        require(header.terms() == Handovers.hash(borsh), NotItsTerms());
+        Terms memory terms = Handovers.read(borsh);
+        require(header.epoch() == old, NotTheNextEpoch());
+        require(terms.epoch == old + 1 && terms.previousOrigin == originOf[old].hash, NotTheNextEpoch());
+        enter(Origin(hash, uint32(header.round()), height, terms.blocksPerSlot, terms.slotBytes), terms);
+        courseOf[old + 1].enteredAt = uint64(block.timestamp);
+        emit Entered(old + 1, hash);
     }
 
     /// Takes the watchers' word that a block with these transfers has been final at their nodes for the whole delay.
@@ -69,19 +108,41 @@ abstract contract LightClient is Validators, Watchers {
         emit Vouched(root, count);
     }
 
-    /// S5. Takes two quorum certificates whose votes conflict.
-    function freeze(bytes calldata vote, Seal calldata seal, bytes calldata otherVote, Seal calldata otherSeal)
-        external
-    {
-        require(Votes.conflict(vote, otherVote), NoConflict());
-        checkQuorum(vote, seal);
-        checkQuorum(otherVote, otherSeal);
+    /// S5. Takes two quorum certificates of one epoch whose votes conflict.
+    function freeze(uint256 epoch, bytes[2] calldata votes, Seal[2] calldata seals) external {
+        require(Votes.conflict(votes[0], votes[1]), NoConflict());
+        checkKnown(epoch);
+        require(!isRetired(epoch), Retired());
+        checkQuorum(epoch, votes[0], seals[0]);
+        checkQuorum(epoch, votes[1], seals[1]);
         halt();
+    }
+
+    /// Freezes on the watchers' word. They can end all mints by silence anyway, and this lets deposits be refunded.
+    function close(bytes[] calldata signatures) external {
+        checkWatchers("close", abi.encode(generation), signatures);
+        halt();
+    }
+
+    /// Whether so many of this known epoch's keys have left that its certificates prove no fork, as the nodes judge it.
+    /// But a handover counts only after the delay, so a false one cannot shut out the proof against itself.
+    function isRetired(uint256 epoch) public view returns (bool) {
+        (uint256 settled, uint256 last) = (epoch, latestEpoch);
+        while (settled < last) {
+            uint256 middle = (settled + last + 1) / 2;
+            if (block.timestamp - courseOf[middle].enteredAt >= delaySeconds) settled = middle;
+            else last = middle - 1;
+        }
+        if (settled == epoch) return false;
+        (Members memory old, Members memory present) = (membersOf(epoch), membersOf(settled));
+        // With the most liars that the present members may have, those who have left would be a quorum.
+        uint256 gone = old.goneFrom(present);
+        return gone > 0 && gone + present.size / 3 >= old.quorum();
     }
 
     /// Reverts unless the transfer `id` is in a block that has stood its time and is vouched for.
     function checkFinal(bytes32 id, uint256 index, uint256 count, bytes32[] calldata path) internal view {
-        require(!frozen, Frozen());
+        checkNotFrozen();
         Standing storage standing = standingOf[Tree.climb(id, index, count, path)][count];
         (uint256 from, bool isVouched) = (standing.dueFrom, standing.isVouched);
         require(from != 0, NotInAnAcceptedBlock());
@@ -89,8 +150,33 @@ abstract contract LightClient is Validators, Watchers {
         require(isVouched, NotVouched());
     }
 
+    /// Reverts unless each header extends the one before, and the last is final. Returns their epoch.
+    function checkRun(bytes[] calldata headers, Seal calldata seal) private view returns (uint256 epoch) {
+        bytes calldata last = headers[0];
+        epoch = last.epoch();
+        checkKnown(epoch);
+        Origin memory origin = originOf[epoch];
+        for (uint256 i = 1; i < headers.length; i++) {
+            headers[i].checkExtends(last, origin.blocksPerSlot, origin.slotBytes);
+            last = headers[i];
+        }
+        if (hashAt[last.height()] == last.hash() || isAnchor[last.hash()]) return epoch;
+        checkQuorum(epoch, abi.encodePacked(hex"01", last.checkpoint()), seal);
+    }
+
+    /// Notes a final block. Returns whether its epoch now has one that is higher than a closing one.
+    function chart(Course storage course, uint32 height, bool closes) private returns (bool) {
+        if (height > course.highest) course.highest = height;
+        if (closes && (course.closing == 0 || height < course.closing)) course.closing = height;
+        return course.closing != 0 && course.highest > course.closing;
+    }
+
+    function checkNotFrozen() private view {
+        require(!frozen, Frozen());
+    }
+
     function halt() private {
         frozen = true;
-        emit Forked();
+        emit Halted();
     }
 }

@@ -2,15 +2,32 @@
 pragma solidity 0.8.39;
 
 import {Bls} from "./Bls.sol";
+import {Terms} from "./Formats.sol";
+import {Members, Seating} from "./Members.sol";
 
-/// What the contract needs of a genesis.
-struct Genesis {
-    bytes32 chain;
-    uint16 validators;
+/// An epoch's origin, and those of its parameters that bear on finality.
+struct Origin {
+    bytes32 hash;
+    uint32 round;
+    uint32 height;
     uint8 blocksPerSlot;
     uint32 slotBytes;
-    /// Commits to the keys, a page at a time: keccak256(page, the same for the pages after it), ending in 0.
+}
+
+/// The epoch in which a contract starts. It takes this on trust, and verifies all later ones.
+struct Start {
+    bytes32 chain;
+    uint32 epoch;
+    Origin origin;
+    /// All its validators, as in `awaitedKeys`.
     bytes32 keysHash;
+}
+
+/// A validator's number, and its key and proof of possession uncompressed.
+struct Entry {
+    uint16 number;
+    uint256[4] key;
+    uint256[8] proof;
 }
 
 /// A certificate's signers, and their signature uncompressed.
@@ -19,91 +36,103 @@ struct Seal {
     uint256[8] signature;
 }
 
-/// Who may sign for one Tessel chain, and how many make a quorum (S1).
+/// Who may sign for one Tessel chain in each epoch, and how many make a quorum (S1).
 abstract contract Validators {
+    error UnknownEpoch();
+    error NotAMember();
+    error SeatNotFree();
     error NotTheNextKeys();
     error RepeatedKey();
-    error PageNotStored();
     error KeysMissing();
-    error BitmapLength();
-    error SpareBits();
     error NoQuorum();
 
-    /// Enrolling this many fits a transaction under the cap of EIP-7825.
-    uint256 private constant PAGE_KEYS = 64;
+    uint256 private constant MAX_VALIDATORS = 2048;
     bytes private constant POSSESSION_TAG = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
     bytes private constant SIGNATURE_TAG = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 
     bytes32 public immutable chain;
-    uint256 public immutable validators;
-    uint256 public enrolled;
+    uint256 public immutable firstEpoch;
+    uint256 public latestEpoch;
+    /// All zeros for an epoch that is not known.
+    mapping(uint256 epoch => Origin) public originOf;
+    /// The keys that the latest epoch still lacks: keccak256(number, compressed key, the same for the rest), or 0.
+    bytes32 public awaitedKeys;
 
-    bytes32 private awaitedKeysHash;
-    mapping(bytes32 keyHash => bool) private known;
-    /// Each page's keys are the code of an account, where a key is read for 112 gas and not 8,400.
-    address[] private pages;
-    bytes private sumOfAllKeys = Bls.identity();
+    mapping(uint256 epoch => address) private membersAt;
+    mapping(bytes32 keyHash => bool) private isSeated;
 
-    constructor(Genesis memory genesis) {
-        (chain, validators, awaitedKeysHash) = (genesis.chain, genesis.validators, genesis.keysHash);
+    constructor(Start memory start) {
+        (chain, firstEpoch, latestEpoch) = (start.chain, start.epoch, start.epoch);
+        (originOf[start.epoch], awaitedKeys) = (start.origin, start.keysHash);
     }
 
-    /// Takes the next page of keys, with their proofs of possession. Anyone may bring it: the keys are fixed.
-    function enroll(bytes calldata keys, uint256[8][] calldata proofs, bytes32 laterKeysHash) external {
-        require(keccak256(abi.encodePacked(keys, laterKeysHash)) == awaitedKeysHash, NotTheNextKeys());
-        uint256 count = validators - enrolled < PAGE_KEYS ? validators - enrolled : PAGE_KEYS;
-        bytes memory sum = sumOfAllKeys;
-        for (uint256 i = 0; i < count; i++) {
-            bytes memory key = keys[i * Bls.KEY_BYTES:(i + 1) * Bls.KEY_BYTES];
-            Bls.verify(key, POSSESSION_TAG, Bls.compress(key), proofs[i]);
-            require(!known[keccak256(key)], RepeatedKey());
-            known[keccak256(key)] = true;
-            sum = Bls.add(sum, key);
+    /// Takes the next keys, as many as fit a transaction. Anyone may bring them, since they are fixed.
+    function enroll(Entry[] calldata entries, bytes32 laterKeys) external {
+        bytes32 hash = laterKeys;
+        for (uint256 i = entries.length; i > 0; i--) {
+            hash = keysHash(entries[i - 1].number, Bls.compress(abi.encode(entries[i - 1].key)), hash);
         }
-        pages.push(storeAsCode(keys));
-        (sumOfAllKeys, awaitedKeysHash, enrolled) = (sum, laterKeysHash, enrolled + count);
-    }
+        require(hash == awaitedKeys, NotTheNextKeys());
+        awaitedKeys = laterKeys;
 
-    /// Reverts unless a quorum signed `vote`, which is in Borsh.
-    function checkQuorum(bytes memory vote, Seal calldata seal) internal view {
-        require(enrolled == validators, KeysMissing());
-        require(seal.signers.length == (validators + 7) / 8, BitmapLength());
-        require(uint256(uint8(seal.signers[(validators - 1) / 8])) >> ((validators - 1) % 8) <= 1, SpareBits());
-        // At most a third are absent, so it is cheaper to take them away than to add the signers up.
-        (bytes memory sumOfAbsent, uint256 absent) = absentFrom(seal.signers);
-        require(3 * (validators - absent) >= 2 * validators, NoQuorum());
-        bytes memory message = abi.encodePacked(hex"10000000", "tessel/statement", chain, hex"00", vote);
-        Bls.verify(Bls.add(sumOfAllKeys, Bls.negate(sumOfAbsent)), SIGNATURE_TAG, message, seal.signature);
-    }
-
-    function absentFrom(bytes calldata signers) private view returns (bytes memory sum, uint256 count) {
-        sum = new bytes(2 * Bls.KEY_BYTES);
-        unchecked {
-            for (uint256 first = 0; first < validators; first += 8) {
-                uint256 absentees = ~uint8(signers[first / 8]);
-                for (uint256 i = first; absentees != 0 && i < validators; (i, absentees) = (i + 1, absentees >> 1)) {
-                    if (absentees & 1 == 0) continue;
-                    (address page, uint256 offset) = (pages[i / PAGE_KEYS], (i % PAGE_KEYS) * Bls.KEY_BYTES);
-                    assembly ("memory-safe") {
-                        extcodecopy(page, add(sum, 160), offset, 128)
-                    }
-                    Bls.accumulate(sum);
-                    count++;
-                }
+        Members memory members = membersOf(latestEpoch);
+        for (uint256 i = 0; i < entries.length;) {
+            uint256 first = entries[i].number;
+            bytes memory page = members.pageOf(first);
+            for (; i < entries.length && entries[i].number / Seating.PAGE_KEYS == first / Seating.PAGE_KEYS; i++) {
+                members.seat(entries[i].number, admit(entries[i]), page);
             }
+            members.setPage(first, page);
         }
-        assembly ("memory-safe") {
-            mstore(sum, 128)
-        }
+        membersAt[latestEpoch] = members.store();
     }
 
-    /// A key begins with padding, which is STOP, so the page does nothing if it is called.
-    function storeAsCode(bytes calldata keys) private returns (address page) {
-        // PUSH2 length, DUP1, PUSH1 10, PUSH0, CODECOPY, PUSH0, RETURN: returns all after these ten bytes.
-        bytes memory creation = abi.encodePacked(hex"61", uint16(keys.length), hex"80600a5f395ff3", keys);
-        assembly ("memory-safe") {
-            page := create(0, add(creation, 32), mload(creation))
+    /// Begins the next epoch. Its newcomers are then awaited.
+    function enter(Origin memory origin, Terms memory terms) internal {
+        address account = membersAt[latestEpoch];
+        Members memory members = Seating.load(account);
+        for (uint256 i = terms.seated.length; i > 0; i--) {
+            uint16 number = terms.seated[i - 1].number;
+            require(number < MAX_VALIDATORS && !members.has(number), SeatNotFree());
+            awaitedKeys = keysHash(number, terms.seated[i - 1].key, awaitedKeys);
         }
-        require(page != address(0), PageNotStored());
+        for (uint256 i = 0; i < terms.left.length; i++) {
+            require(members.has(terms.left[i]), NotAMember());
+            delete isSeated[keccak256(members.unseat(terms.left[i]))];
+        }
+        latestEpoch++;
+        originOf[latestEpoch] = origin;
+        membersAt[latestEpoch] = terms.left.length > 0 ? members.store() : account;
+    }
+
+    /// Reverts unless the epoch is known, with all its keys.
+    function checkKnown(uint256 epoch) internal view {
+        require(originOf[epoch].hash != 0, UnknownEpoch());
+        require(epoch < latestEpoch || awaitedKeys == 0, KeysMissing());
+    }
+
+    /// E1. Reverts unless a quorum of this known epoch signed `vote`, which is in Borsh.
+    function checkQuorum(uint256 epoch, bytes memory vote, Seal calldata seal) internal view {
+        Members memory members = membersOf(epoch);
+        // At most a third are absent, so it is cheaper to take them away than to add the signers up.
+        (bytes memory sumOfAbsent, uint256 absent) = members.absentFrom(seal.signers);
+        require(members.size - absent >= members.quorum(), NoQuorum());
+        bytes memory message = abi.encodePacked(hex"10000000", "tessel/statement", originOf[epoch].hash, hex"00", vote);
+        Bls.verify(Bls.add(members.sumOfKeys, Bls.negate(sumOfAbsent)), SIGNATURE_TAG, message, seal.signature);
+    }
+
+    function membersOf(uint256 epoch) internal view returns (Members memory) {
+        return Seating.load(membersAt[epoch]);
+    }
+
+    function admit(Entry calldata entry) private returns (bytes memory key) {
+        key = abi.encode(entry.key);
+        Bls.verify(key, POSSESSION_TAG, Bls.compress(key), entry.proof);
+        require(!isSeated[keccak256(key)], RepeatedKey());
+        isSeated[keccak256(key)] = true;
+    }
+
+    function keysHash(uint16 number, bytes memory compressed, bytes32 later) private pure returns (bytes32) {
+        return keccak256(abi.encodePacked(number, compressed, later));
     }
 }

@@ -40,7 +40,6 @@ abstract contract Watchers {
     }
 
     /// Reverts unless enough watchers signed `terms` as a statement of this `kind`, in the order of their addresses.
-    /// A further kind, such as a handover to other validators, needs only a name of its own.
     function checkWatchers(string memory kind, bytes memory terms, bytes[] calldata signatures) internal view {
         require(signatures.length >= current.threshold, TooFewWatchers());
         bytes32 digest = keccak256(abi.encode("tessel/watcher", block.chainid, address(this), kind, terms));

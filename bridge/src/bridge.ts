@@ -13,10 +13,11 @@ import {
   isError,
 } from "ethers";
 import type { Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
-import { type Chain, type Evidence, type Receipt, checkpointOf, type formats, spelled } from "tessel-sdk";
+import type { Chain, Cursor, Evidence, Receipt, formats } from "tessel-sdk";
+import { chainOf, checkpointOf, roleOf, spelled } from "tessel-sdk";
 
-import { type Entry, acceptArguments, allegedFork, entriesOf, freezeArguments } from "./calldata.js";
-import { keyOf, pagesOf, payArguments } from "./calldata.js";
+import { type Entry, acceptArguments, allegedFork, entriesOf, entryOf, freezeArguments } from "./calldata.js";
+import { batchesOf, handOverArguments, keyOf, keysHashes, payArguments, startOf } from "./calldata.js";
 import type { Artifact } from "./compile.js";
 import { transact } from "./evm.js";
 import { type Post, type Roster, type Site, rosterOf } from "./statements.js";
@@ -50,11 +51,9 @@ export class Refused extends Error {
 }
 
 /** The transaction that creates a bridge. Its bytes fix all its terms but the later rosters. */
-export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, bytecode } = BUILT) {
-  const { blocks_per_slot, slot_bytes } = chain.epoch.parameters;
-  const genesis = [`0x${chain.id}`, chain.size, blocks_per_slot, slot_bytes, keysHash];
+export function creation(chain: Chain, terms: Terms, entries: Entry[], { abi, bytecode } = BUILT) {
   return new ContractFactory(abi, bytecode).getDeployTransaction(
-    genesis,
+    startOf(chain, entries),
     keyOf(spelled(terms.vault)),
     terms.delaySeconds,
     terms.roster,
@@ -63,15 +62,15 @@ export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, by
 
 const rosterIn = ([watchers, threshold]: [string[], bigint]) => rosterOf([...watchers], Number(threshold));
 
-/** The first roster, if this transaction has the contract's code. */
-function foundersIn(data = ""): Roster | undefined {
-  if (!data.startsWith(BUILT.bytecode)) return undefined;
+/** The first epoch and roster, if this transaction has the contract's code. */
+function foundingIn(data = ""): { epoch?: number; roster?: Roster } {
+  if (!data.startsWith(BUILT.bytecode)) return {};
   const { inputs } = new Interface(BUILT.abi).deploy;
-  return rosterIn(
-    AbiCoder.defaultAbiCoder()
-      .decode(inputs, `0x${data.slice(BUILT.bytecode.length)}`)
-      .at(-1),
+  const { start, first } = AbiCoder.defaultAbiCoder().decode(
+    inputs,
+    `0x${data.slice(BUILT.bytecode.length)}`,
   );
+  return { epoch: Number(start.epoch), roster: rosterIn(first) };
 }
 
 /** ethers gives this name to any failure of a call or an estimate. Only one with data is surely the contract's. */
@@ -107,9 +106,9 @@ export class Bridge {
     [this.contract, this.provider] = [new Contract(address, BUILT.abi, runner), runner.provider];
   }
 
-  /** Creates the contract, which believes nothing until `enroll` has run. */
+  /** Creates a contract that starts in the chain's epoch. It believes nothing until `enroll` has run. */
   static async create(chain: Chain, signer: Signer, terms: Terms, entries: Entry[], artifact = BUILT) {
-    const request = await creation(chain, terms, pagesOf(entries).keysHash, artifact);
+    const request = await creation(chain, terms, entries, artifact);
     const created = await transact(signer, request).catch((error) => {
       throw refusalIn(error, new Interface(artifact.abi)) ?? error;
     });
@@ -118,11 +117,17 @@ export class Bridge {
     return { bridge, created };
   }
 
-  /** The bridge that transaction `hash` created. Throws unless it is this code, for this chain and these terms. */
+  /**
+   * The bridge that transaction `hash` created. Throws unless it is this code, with these terms, and starts in the
+   * chain's epoch or an earlier one.
+   */
   static async check(chain: Chain, provider: Provider, terms: Terms, hash: string): Promise<Bridge> {
     const [sent, created] = [await provider.getTransaction(hash), await provider.getTransactionReceipt(hash)];
-    const first = { ...terms, roster: foundersIn(sent?.data) ?? terms.roster };
-    const { data } = await creation(chain, first, pagesOf(entriesOf(chain.genesis)).keysHash);
+    const { epoch = 0, roster = terms.roster } = foundingIn(sent?.data);
+    if (epoch > chain.epoch.number)
+      throw new Error(`that contract starts in epoch ${epoch}: give the URL of a node that has reached it`);
+    const first = chain.inEpoch(epoch);
+    const { data } = await creation(first, { ...terms, roster }, entriesOf(first.epoch));
     if (sent?.data !== data || created?.status !== 1 || !created.contractAddress)
       throw new Error("that transaction did not create this contract for this genesis, vault and delay");
     const bridge = new Bridge(chain, created.contractAddress, provider);
@@ -135,9 +140,11 @@ export class Bridge {
   async checkChain(): Promise<void> {
     if ((await this.read("chain")) !== `0x${this.chain.id}`)
       throw new Error("BRIDGE is for another Tessel chain");
-    await this.roster().catch((cause) => {
+    await this.read("latestEpoch").catch((cause) => {
       if (!isError(cause, "CALL_EXCEPTION")) throw cause;
-      throw new Error("BRIDGE names no watchers: see docs/use/bridge.md on moving a vault over", { cause });
+      throw new Error("BRIDGE is of an earlier release: see docs/use/bridge.md on moving a vault over", {
+        cause,
+      });
     });
   }
 
@@ -154,18 +161,36 @@ export class Bridge {
     return rosterIn(await this.read("roster"));
   }
 
-  /** Brings the pages of keys that the contract still lacks. */
+  /** Where the feed begins for the contract's first epoch. */
+  async firstCursor(): Promise<Cursor> {
+    const number = Number(await this.read("firstEpoch"));
+    if (number === 0) return this.chain.firstCursor;
+    const [hash, round, height] = await this.read<[string, bigint, bigint]>("originOf", number);
+    const checkpoint = { round: Number(round), hash: hash.slice(2) };
+    return { height: Number(height), checkpoint, epoch: { number, origin: checkpoint.hash } };
+  }
+
+  /** Whether the contract has entered the chain's epoch, and on the same branch. */
+  async hasEntered({ epoch }: Chain): Promise<boolean> {
+    return (await this.read<string[]>("originOf", epoch.number))[0] === `0x${epoch.origin.hash}`;
+  }
+
+  /** Brings those of the latest epoch's newcomers that the contract still lacks. In its first epoch, all are new. */
   async enroll(entries: Entry[]): Promise<TransactionReceipt[]> {
+    // A node that lacks the new contract would answer with nothing, and estimate next to no gas.
+    const at = async () => ({ blockTag: await this.#currentBlock() });
+    const awaited = await patiently(async () => this.read<string>("awaitedKeys", await at()));
     const sent = [];
-    let through = 0;
-    for (const page of pagesOf(entries).pages) {
-      through += page[1].length;
-      // A node that lacks the new contract would answer with nothing, and estimate next to no gas.
-      const at = { blockTag: this.#minedIn ?? "latest" };
-      if ((await patiently(() => this.read<bigint>("enrolled", at))) < through)
-        sent.push(await patiently(() => this.send("enroll", ...page, at)));
-    }
+    for (const batch of batchesOf(entries.slice(Math.max(0, keysHashes(entries).indexOf(awaited)))))
+      sent.push(await patiently(async () => this.send("enroll", ...batch, await at())));
     return sent;
+  }
+
+  /** Takes the contract from its latest epoch into the next, with all the newcomers' keys. */
+  async handOver(handover: formats.Handover): Promise<TransactionReceipt[]> {
+    const accepted = await this.accept(handover.finality);
+    const entered = await this.send("handOver", ...handOverArguments(handover));
+    return [accepted ?? [], entered, await this.enroll(handover.terms.seated.map(entryOf))].flat();
   }
 
   /** Returns the tag of this address, which must have its checksum. Registers it, unless that has been done. */
@@ -209,17 +234,20 @@ export class Bridge {
       start -= MAX_DESCENDANTS
     ) {
       const stage = { header: descendants[start - 1]!, descendants: descendants.slice(start, end) };
+      const call = roleOf(stage.header) === "trailing" ? "anchor" : "accept";
       if (!(await this.knows(stage.header)))
-        await this.send("accept", ...acceptArguments({ ...finality, ...stage }));
+        await this.send(call, ...acceptArguments({ ...finality, ...stage }));
       end = start;
       if (isOvertaken(end)) return undefined;
     }
     return this.send("accept", ...acceptArguments({ ...finality, descendants: descendants.slice(0, end) }));
   }
 
-  /** Whether the contract has accepted this header. */
+  /** Whether the contract has accepted this header, or anchored it if it is trailing. */
   async knows(header: formats.Header): Promise<boolean> {
-    return (await this.read<string>("hashAt", header.height)) === `0x${checkpointOf(header).hash}`;
+    const hash = `0x${checkpointOf(header).hash}`;
+    if (roleOf(header) === "trailing") return this.read("isAnchor", hash);
+    return (await this.read<string>("hashAt", header.height)) === hash;
   }
 
   pay(proof: Proof): Promise<TransactionReceipt> {
@@ -242,10 +270,12 @@ export class Bridge {
     }
   }
 
-  /** Does nothing if the evidence alleges no fork, or the contract is frozen already. */
+  /** Does nothing if the evidence alleges no fork, or the contract is frozen already. It must know the fork's epoch. */
   async freeze(evidence: Evidence): Promise<void> {
-    const fork = allegedFork(this.chain, evidence);
-    if (fork && !(await this.read("frozen"))) await this.send("freeze", ...freezeArguments(...fork));
+    const chain = chainOf(this.chain.atGenesis, evidence);
+    const fork = allegedFork(chain, evidence);
+    if (fork && !(await this.read("frozen")))
+      await this.send("freeze", ...freezeArguments(...fork, chain.epoch.number));
   }
 
   /** A final EVM block in which it is frozen, if there is one. A later freeze can be taken back by a reorganization. */
@@ -282,6 +312,10 @@ export class Bridge {
     }
   }
 
+  async #currentBlock(): Promise<number> {
+    return Math.max(this.#minedIn ?? 0, await this.provider.getBlockNumber());
+  }
+
   /**
    * A refusal may come from a node that lacks the last transaction sent here, on which this one builds. So it is
    * tried again in a block, named by its number, that is not before that one. Throws the refusal unless it passes.
@@ -290,8 +324,7 @@ export class Bridge {
     // Only a node that has the accepted block says that it is too early.
     if (this.#minedIn === undefined || refused.reason === "TooEarly") throw refused;
     try {
-      const blockTag = Math.max(this.#minedIn, await this.provider.getBlockNumber());
-      await this.provider.call({ ...request, blockTag });
+      await this.provider.call({ ...request, blockTag: await this.#currentBlock() });
     } catch (error) {
       // After a reorganization there may be no such block.
       throw refusalIn(error, this.contract.interface) ?? refused;

@@ -6,9 +6,6 @@ import { type Cursor, type Transfer, readText } from "tessel-sdk";
 
 import type { Bridge, Proof } from "./bridge.js";
 
-/** A deposit that is `late` came after a handover, which the contract cannot follow, so it is never minted. */
-export type Deposit = Transfer & { late?: true };
-
 export interface Progress {
   bridge: string;
   cursor: Cursor;
@@ -18,8 +15,9 @@ export interface Progress {
   unregistered?: Proof[];
 }
 
-export function loadProgress(file: string, { address, chain }: Bridge): Progress {
-  if (!existsSync(file)) return { bridge: address, cursor: chain.firstCursor, waiting: [] };
+export async function loadProgress(file: string, bridge: Bridge): Promise<Progress> {
+  const { address } = bridge;
+  if (!existsSync(file)) return { bridge: address, cursor: await bridge.firstCursor(), waiting: [] };
   const progress = jsonIn(readText(file)) as Progress | undefined;
   if (!progress?.bridge) throw new Error(`${file} is not a relayer's file`);
   if (progress.bridge !== address) throw new Error(`${file} belongs to the bridge ${progress.bridge}`);
@@ -35,15 +33,15 @@ export function saveProgress(file: string, progress: Progress): void {
  * Notes deposits that the relayer will not carry. Anyone can make many, so they are appended to a file of their own.
  * Call it before the progress is saved: a crash then tears or repeats a line, and loses none.
  */
-export function leave(file: string, deposits: Deposit[]): void {
+export function leave(file: string, deposits: Transfer[]): void {
   const lines = deposits.map((deposit) => `\n${JSON.stringify(deposit)}`).join("");
   if (lines) appendFileSync(`${file}.left`, lines, { flush: true });
 }
 
 /** Every deposit up to the cursor that this relayer has not seen paid. Some may be repeated. */
-export function unpaidIn(file: string, { waiting, unregistered = [] }: Progress): Deposit[] {
+export function unpaidIn(file: string, { waiting, unregistered = [] }: Progress): Transfer[] {
   const lines = existsSync(`${file}.left`) ? readFileSync(`${file}.left`, "utf8").split("\n") : [];
-  const left = lines.flatMap((line) => (jsonIn(line) as Deposit | undefined) ?? []);
+  const left = lines.flatMap((line) => (jsonIn(line) as Transfer | undefined) ?? []);
   return left.concat([...waiting, ...unregistered].map(({ transfer }) => transfer));
 }
 

@@ -1,4 +1,4 @@
-// A relayer: follows Tessel's feed, and carries each deposit to the contract.
+// A relayer: follows Tessel's feed, and carries each handover and deposit to the contract.
 //
 // Paying once is the contract's work, so any number of relayers may run, and be killed at any time.
 // A relayer's file only keeps it from missing a deposit, or starting again from the genesis.
@@ -6,12 +6,21 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Block, ZeroAddress, getBytes } from "ethers";
-import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
+import {
+  type Client,
+  type Cursor,
+  type Evidence,
+  type FeedBlock,
+  Forked,
+  chainOf,
+  epochOf,
+} from "tessel-sdk";
 import { type Transfer, type Tree, abridged, addressOf, isAbridged, transferId, treeOf } from "tessel-sdk";
 
 import { type Bridge, type Proof, Refused } from "./bridge.js";
 import { Reverted, wordsOf } from "./evm.js";
-import { type Deposit, type Progress, leave, loadProgress, saveProgress } from "./progress.js";
+import { follow } from "./follow.js";
+import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
@@ -36,10 +45,22 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
     evidence ??= await carry(bridge, client, options);
     // Whoever had the transaction that came first, the next round sees what it did.
     if (evidence)
-      await bridge.freeze(evidence).catch((trouble) => options.log(`cannot freeze: ${wordsOf(trouble)}`));
+      await prove(bridge, evidence).catch((trouble) => options.log(`cannot freeze: ${wordsOf(trouble)}`));
     options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
   }
 }
+
+/** Freezes the contract by saved evidence. It may lack the fork's epoch, or be frozen by the way there. */
+export async function prove(bridge: Bridge, evidence: Evidence): Promise<void> {
+  try {
+    await follow(bridge, chainOf(bridge.chain.atGenesis, evidence));
+    await bridge.freeze(evidence);
+  } catch (error) {
+    if (!isFrozen(error)) throw error;
+  }
+}
+
+const isFrozen = (error: unknown) => error instanceof Refused && error.reason === "Frozen";
 
 /** Carries deposits until the contract is frozen, or until the feed proves a fork. It returns that proof. */
 export async function carry(
@@ -48,32 +69,33 @@ export async function carry(
   options: RelayOptions,
 ): Promise<Evidence | undefined> {
   const { file, leastAmount, log } = options;
-  const [vault, progress] = [await vaultOf(bridge), loadProgress(file, bridge)];
+  const [vault, progress] = [await vaultOf(bridge), await loadProgress(file, bridge)];
 
   const setAside = (deposit: Proof) => {
     log(`set ${transferId(deposit.transfer)} aside: its tag is not registered, as far as EVM_RPC knows`);
     (progress.unregistered ??= []).push(deposit);
   };
   const reviewed = new WeakSet<Proof>();
-  let dueMs = 0;
+  let [dueMs, epoch] = [0, 0];
 
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor)) {
+      if (progress.cursor.epoch && progress.cursor.epoch.number > epoch) {
+        await follow(bridge, client.chainOf(block.finality.header), log);
+        epoch = progress.cursor.epoch.number;
+      }
       const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
       if (head) await review(bridge, client, progress, head, reviewed, options);
 
-      const isWanted = ({ tag, amount }: Transfer) =>
-        Boolean(tag) && BigInt(amount) >= leastAmount && !isLate(block);
+      const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
       const left = depositsIn(block, vault).filter((deposit) => !isWanted(deposit));
       leave(file, left);
-      if (left.some(({ late }) => late))
-        log("ALARM: the chain has handed over, so no new deposit can be minted: run refunds");
       const deposits = [];
       for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
         if (await isRegistered(bridge, deposit)) deposits.push(deposit);
         else setAside(deposit);
       }
-      if (deposits.length > 0) await bridge.accept(block.finality);
+      if (deposits.length > 0) await show(bridge, client, block);
       progress.waiting.push(...deposits);
       for (let next; performance.now() >= dueMs && (next = progress.waiting[0]); progress.waiting.shift()) {
         const startMs = performance.now();
@@ -87,17 +109,17 @@ export async function carry(
     }
   } catch (error) {
     if (error instanceof Forked) return error.evidence as Evidence;
-    if (!(error instanceof Refused && error.reason === "Frozen")) throw error;
+    if (!isFrozen(error)) throw error;
   }
   return undefined;
 }
 
 /** All that was paid to the vault after `cursor`, up to now. */
-export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Deposit[]> {
+export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Transfer[]> {
   const [vault, now, deposits] = [
     await vaultOf(bridge),
     client.chain.timeOf(client.chain.beatNow()),
-    [] as Deposit[],
+    [] as Transfer[],
   ];
   for await (const { block } of client.blocks(cursor)) {
     deposits.push(...depositsIn(block, vault));
@@ -109,12 +131,8 @@ export async function depositsSince(bridge: Bridge, client: Client, cursor: Curs
 
 const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
 const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
-const isLate = ({ finality }: FeedBlock): boolean => (finality.header.extension?.epoch ?? 0) > 0;
-
-function depositsIn(block: FeedBlock, vault: string): Deposit[] {
-  const deposits = block.transfers.filter((transfer) => isDeposit(transfer, vault));
-  return deposits.map((transfer) => (isLate(block) ? { ...transfer, late: true } : transfer));
-}
+const depositsIn = ({ transfers }: FeedBlock, vault: string) =>
+  transfers.filter((each) => isDeposit(each, vault));
 
 function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Proof[] {
   const deposits: Proof[] = [];
@@ -144,10 +162,11 @@ async function review(
   reviewed: WeakSet<Proof>,
   { file, log }: RelayOptions,
 ): Promise<void> {
-  const { genesis, beatMs } = bridge.chain;
   const kept = [];
   for (const deposit of progress.unregistered ?? []) {
-    const ageMs = 1000 * head.timestamp - (genesis.start + deposit.finality.header.beat * beatMs);
+    const { header } = deposit.finality;
+    const chain = epochOf(header) > 0 ? client.chainOf(header) : bridge.chain.atGenesis;
+    const ageMs = 1000 * head.timestamp - chain.timeOf(header.beat).getTime();
     if (ageMs <= (reviewed.has(deposit) ? SKEW_MS : 0)) {
       kept.push(deposit);
       continue;
@@ -168,9 +187,11 @@ async function review(
 }
 
 /** Has the contract accept the deposit's block, which starts its delay. */
-async function show(bridge: Bridge, client: Client, { finality }: Proof): Promise<void> {
-  if (!(await bridge.knows(finality.header)))
-    await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
+async function show(bridge: Bridge, client: Client, { finality }: Proof | FeedBlock): Promise<void> {
+  if (await bridge.knows(finality.header)) return;
+  // A reorganization may have dropped a handover.
+  if (epochOf(finality.header) > 0) await follow(bridge, client.chainOf(finality.header));
+  await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
 }
 
 /** Tries to pay a deposit. It is "paid" also if somebody else did that. */

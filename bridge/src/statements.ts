@@ -46,3 +46,8 @@ export function rosterDigest(site: Site, generation: bigint, next: Roster): stri
   const types = ["uint256", "(address[] watchers, uint8 threshold)"];
   return digestOf(site, "watchers", coder.encode(types, [generation, next]));
 }
+
+/** The roster of this generation freezes the bridge. */
+export function closeDigest(site: Site, generation: bigint): string {
+  return digestOf(site, "close", coder.encode(["uint256"], [generation]));
+}

@@ -31,27 +31,26 @@ const REQUIRES = Object.values(sources).flatMap((text) =>
 /** The checks and effects that are no `require`, and the halves of those that are. */
 const OTHERS = [
   {
-    code: "Bls.verify(key, POSSESSION_TAG, Bls.compress(key), proofs[i]);",
+    code: "Bls.verify(key, POSSESSION_TAG, Bls.compress(key), entry.proof);",
     instead: "",
     error: "BadSignature",
   },
-  { code: "known[keccak256(key)] = true;", instead: "", error: "RepeatedKey" },
-  {
-    code: "(sum, laterKeysHash, enrolled",
-    instead: "(sum, awaitedKeysHash, enrolled",
-    error: "NotTheNextKeys",
-  },
-  { code: ">= 2 * validators", instead: ">= 2 * validators - 2", error: "NoQuorum" },
-  { code: "% 8) <= 1", instead: "% 8) <= 3", error: "SpareBits" },
-  { code: "checkQuorum(vote, seal);", instead: "", error: "BadSignature" },
-  { code: "checkQuorum(otherVote, otherSeal);", instead: "", error: "NoQuorum" },
+  { code: "isSeated[keccak256(key)] = true;", instead: "", error: "RepeatedKey" },
+  { code: "number < MAX_VALIDATORS && ", instead: "", error: "SeatNotFree" },
+  { code: " && terms.previousOrigin == originOf[old].hash", instead: "", error: "NotTheNextEpoch" },
+  { code: " || isPastTheClose", instead: "", error: "Frozen" },
+  { code: " || height < course.closing", instead: "", error: "Frozen" },
+  { code: 'checkWatchers("close", abi.encode(generation), signatures);', instead: "", error: "NotAWatcher" },
+  { code: ">= members.quorum()", instead: ">= members.quorum() - 1", error: "NoQuorum" },
+  { code: "checkQuorum(epoch, votes[0], seals[0]);", instead: "", error: "BadSignature" },
+  { code: "checkQuorum(epoch, votes[1], seals[1]);", instead: "", error: "NoQuorum" },
   { code: "keccak256(one) != keccak256(other)", instead: "true", error: "NoConflict" },
   { code: "? from < otherFrom", instead: "? from <= otherFrom", error: "NoConflict" },
   { code: ": otherFrom < from", instead: ": otherFrom <= from", error: "NoConflict" },
   { code: ": from + 1;", instead: ": from + 2;", error: "NoConflict" },
-  { code: "!= last.hash()", instead: "== 0", error: "BadSignature" },
+  { code: "== last.hash()", instead: "!= 0", error: "BadSignature" },
   { code: "frozen = true;", instead: "", error: "Frozen" },
-  { code: "if (hashAt[height] != 0) return halt();", instead: "", error: "Frozen" },
+  { code: "hashAt[height] != 0 || ", instead: "", error: "Frozen" },
   { code: " + delaySeconds", instead: "", error: "TooEarly" },
   { code: ") > next.watchers.length", instead: ") >= next.watchers.length", error: "NoMajority" },
   { code: "last = signer;", instead: "", error: "SignersOutOfOrder" },
@@ -69,6 +68,7 @@ const FAILS_LATER: Record<string, string> = {
   PrecompileFailed: "BadSignature",
   UnknownTag: "ERC20InvalidReceiver",
   BeatNotLater: "Panic",
+  UnknownEpoch: "BitmapLength",
 };
 
 function mutate(code: string, instead: string): Sources {

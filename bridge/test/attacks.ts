@@ -4,9 +4,10 @@
 import { type HDNodeWallet, concat, getCreateAddress, sha256, toUtf8Bytes } from "ethers";
 import { type Header, type Receipt, type Transfer, checkpointOf, encode, formats } from "tessel-sdk";
 
-import { type Entry, acceptArguments, entriesOf, freezeArguments, pagesOf } from "../src/calldata.js";
-import { payArguments, sealOf, signatureWords, words } from "../src/calldata.js";
+import { type Entry, acceptArguments, batchesOf, entriesOf, freezeArguments } from "../src/calldata.js";
+import { handOverArguments, payArguments, sealOf, signatureWords, words } from "../src/calldata.js";
 import { type Post, type Roster, blockDigest, byAddress, rosterDigest, rosterOf } from "../src/statements.js";
+import { closeDigest } from "../src/statements.js";
 import { funded } from "./evm.js";
 import { Forge, Fr, G1, G2, VAULT, at, finalize, justify, noise, possession, range } from "./forge.js";
 import {
@@ -27,13 +28,13 @@ type Attack = (scene: Scene) => Promise<unknown>;
 
 /** Enrolls the usual validators, with another entry for the last. */
 const enrolling =
-  (last: Entry): Attack =>
+  (last: Omit<Entry, "number">): Attack =>
   async (scene) => {
-    const keys = [...entries.slice(0, -1), last];
+    const keys = [...entries.slice(0, -1), { ...last, number: 9 }];
     return (await scene.create(forge, keys)).enroll(keys);
   };
 
-const entryOf = (key: typeof G1.Point.BASE, secret: bigint): Entry => ({
+const entryOf = (key: typeof G1.Point.BASE, secret: bigint) => ({
   key: words(key.toAffine().x, key.toAffine().y),
   proof: signatureWords(possession(secret, key.toBytes(true))),
 });
@@ -110,7 +111,84 @@ const replacing =
   async ({ bridge }) =>
     bridge.send("replaceWatchers", next, signedBy(signers, rosterDigest(await bridge.site(), 1n, signedFor)));
 
+/** Five of the ten leave at height 2, and that retires epoch 0. After `mild` it is still live. */
+const [sweeping, mild] = [
+  [0, 1, 2, 3, 4],
+  [0, 1, 2],
+].map((left) => forge.handover(forge.terms(left, [10, 17]), genuine.header)) as [
+  formats.Handover,
+  formats.Handover,
+];
+const heirs = forge.after(mild);
+
+/** The attack comes in the epoch that a true handover begins. */
+const after =
+  (handover: formats.Handover, attack: Attack): Attack =>
+  async (scene) => {
+    await scene.first(scene.bridge.handOver(handover));
+    return attack(scene);
+  };
+const handingOver =
+  (handover: formats.Handover): Attack =>
+  ({ bridge }) =>
+    bridge.handOver(handover);
+const closingOn = (...terms: Parameters<Forge["terms"]>) =>
+  handingOver(forge.handover(forge.terms(...terms)));
+const heirsBlock = (changes: Partial<Header> = {}, signers?: number[]) =>
+  accepting(heirs.finality([heirs.header(undefined, [], changes)], signers));
+const foundersBlock = (height: number) =>
+  accepting(forge.finality([forge.header(undefined, [], { height })]));
+
+/** A deposit is ready to be paid, and then these show a fork. */
+const forkedBy =
+  (...steps: Attack[]): Attack =>
+  async (scene) => {
+    const receipt = forge.receipt(scene.deposits());
+    await scene.first(scene.show(receipt.finality));
+    for (const step of steps) await scene.first(step(scene));
+    return scene.bridge.pay(receipt);
+  };
+const closingAt = (height: number) =>
+  accepting(forge.handover(forge.terms(), { ...genuine.header, height: height - 1 }).finality);
+const closing =
+  (signers: HDNodeWallet[]): Attack =>
+  async ({ bridge }) =>
+    bridge.send("close", signedBy(signers, closeDigest(await bridge.site(), 1n)));
+
 export const ATTACKS: Record<string, Record<string, Attack>> = {
+  ClosingBlockNotAccepted: {
+    "nobody signed a handover": ({ bridge }) => bridge.send("handOver", ...handOverArguments(mild)),
+  },
+  NotItsTerms: {
+    "a closing block is given other terms": handingOver({ ...mild, terms: sweeping.terms }),
+    "a plain block is given terms": handingOver({ ...mild, finality: genuine }),
+  },
+  NotTheNextEpoch: {
+    "the terms skip an epoch": closingOn([], [], { epoch: 2 }),
+    "the terms follow another origin": closingOn([], [], { previous_origin: noise(0) }),
+    "retired keys close their heirs' epoch": after(
+      sweeping,
+      handingOver(forge.handover(forge.after(sweeping).terms())),
+    ),
+    "a handover is shown again": after(mild, handingOver(mild)),
+  },
+  SeatsOutOfOrder: {
+    "the leavers descend": closingOn([2, 1]),
+    "the newcomers descend": closingOn([], [11, 10]),
+  },
+  NotAMember: { "a vacant number leaves": closingOn([11]) },
+  SeatNotFree: {
+    "a newcomer takes a member's number": closingOn([], [3]),
+    "a newcomer takes a leaver's number": closingOn([3], [3]),
+    "a newcomer's number is too high": closingOn([], [2048]),
+  },
+  UnknownEpoch: { "a block comes before its handover": heirsBlock() },
+  AnotherEpoch: { "a descendant is of the next epoch": finalThrough(heirs.extension({ kind: "plain" })) },
+  OutsideItsEpoch: {
+    "retired keys take a height of their heirs": after(sweeping, foundersBlock(3)),
+    "heirs take a height of the founders": after(mild, heirsBlock({ height: 1 })),
+  },
+  Retired: { "retired keys sign a fork": after(sweeping, freezing(ours, theirs)) },
   NoMajority: {
     "nobody need sign": founding({ watchers: [], threshold: 0 }),
     "half may sign": founding({ ...USURPERS, threshold: 1 }),
@@ -128,6 +206,7 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
   SignersOutOfOrder: { "one watcher signs twice": vouching([second, second]) },
   NotAWatcher: {
     "strangers vouch": vouching(STRANGERS),
+    "strangers close the bridge": closing(STRANGERS),
     "strangers name themselves": replacing(STRANGERS, USURPERS),
     "they signed for other transfers": vouching([first, second], {}, { transfers_root: noise(0) }),
     "they signed for another count": vouching([first, second], {}, { transfers: 1 }),
@@ -162,9 +241,14 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
   NotTheNextKeys: {
     "a stranger enrolls keys of its own": async (scene) =>
       (await scene.create(forge, entries)).enroll(entriesOf(twoPages.chain.genesis).slice(20, 30)),
-    "a page is enrolled twice": ({ bridge }) => bridge.send("enroll", ...(pagesOf(entries).pages[0] ?? [])),
+    "a page is enrolled twice": ({ bridge }) => bridge.send("enroll", ...(batchesOf(entries)[0] ?? [])),
   },
-  RepeatedKey: { "one key holds two seats": enrolling(entries[0] as Entry) },
+  RepeatedKey: {
+    "one key holds two seats": enrolling(entries[0] as Entry),
+    "a newcomer has a member's key": closingOn([], [], {
+      seated: [{ number: 10, validator: forge.chain.genesis.validators[0]! }],
+    }),
+  },
   PageNotStored: {
     "a page's account cannot be made": async (scene) => {
       const bridge = await scene.create(forge, entries);
@@ -172,18 +256,25 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
         getCreateAddress({ from: bridge.address, nonce: 1 }),
         "0x00",
       ]);
-      return bridge.send("enroll", ...(pagesOf(entries).pages[0] ?? []));
+      return bridge.send("enroll", ...(batchesOf(entries)[0] ?? []));
     },
   },
   KeysMissing: {
+    "those who stay sign for everyone, before the newcomers are in": async (scene) => {
+      await scene.first(scene.bridge.accept(mild.finality));
+      await scene.first(scene.bridge.send("handOver", ...handOverArguments(mild)));
+      const { certificate, ...rest } = heirs.finality([heirs.header(undefined, [])], [3, 4, 5, 6, 7]);
+      return scene.bridge.accept({ ...rest, certificate: { ...certificate, signers: "f800" } });
+    },
     "the first page signs for everyone, before the rest are in": async (scene) => {
       const keys = entriesOf(twoPages.chain.genesis);
       const bridge = await scene.create(twoPages, keys);
-      await scene.first(bridge.send("enroll", ...(pagesOf(keys).pages[0] ?? [])));
-      const finality = twoPages.finality([twoPages.header(undefined, [])], range(64));
+      const batch = batchesOf(keys)[0]!;
+      await scene.first(bridge.send("enroll", ...batch));
+      const finality = twoPages.finality([twoPages.header(undefined, [])], range(batch[0].length));
       return bridge.accept({
         ...finality,
-        certificate: { ...finality.certificate, signers: "ffffffffffffffff03" },
+        certificate: { ...finality.certificate, signers: "ff".repeat(batch[0].length / 8) },
       });
     },
   },
@@ -215,6 +306,11 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
     "a key's negation has its proof, negated": enrolling({
       key: entryOf(G1.Point.BASE.negate(), 1n).key,
       proof: signatureWords(possession(Fr.neg(1n), G1.Point.BASE.toBytes(true))),
+    }),
+    "heirs signed over the old origin": after(mild, ({ bridge }) => {
+      const finality = heirs.finality([heirs.header(undefined, [])]);
+      const { signature } = forge.certify(finality.certificate.vote, heirs.members.slice(0, 6));
+      return bridge.accept({ ...finality, certificate: { ...finality.certificate, signature } });
     }),
     "the signature is the identity": sealedWith(words(0n, 0n, 0n, 0n)),
     "the bitmap claims one who did not sign": certifiedAs({ signers: "ff00" }),
@@ -251,6 +347,7 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
     "the bitmap has a byte too few": certifiedAs({ signers: "7f" }),
   },
   SpareBits: {
+    "a leaver is among the signers": after(mild, heirsBlock({}, range(9).slice(2))),
     "the first spare bit is set": certifiedAs({ signers: "7f04" }),
     "spare bits make up a quorum": certifiedAs({
       ...forge.certify(genuine.certificate.vote, [0]),
@@ -259,6 +356,7 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
   },
   NoQuorum: {
     "one too few signed": certifiedAs(forge.certify(genuine.certificate.vote, range(6))),
+    "one too few heirs signed": after(mild, heirsBlock({}, [3, 4, 5, 10, 17])),
     "nobody signed": certifiedAs(forge.certify(genuine.certificate.vote, [])),
     "a few double voters claim a fork": freezing(ours, forge.certify(theirs.vote, range(6))),
   },
@@ -308,13 +406,8 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
     "a quorum signed a vote with a byte after it": ({ bridge }) => {
       const vote = encode(formats.Vote, ours.vote);
       const longer = Uint8Array.of(...vote, 0);
-      return bridge.send(
-        "freeze",
-        vote,
-        sealOf(ours),
-        longer,
-        sealOf({ ...ours, ...forge.signBytes(longer) }),
-      );
+      const seals = [ours, { ...ours, ...forge.signBytes(longer) }].map(sealOf);
+      return bridge.send("freeze", 0, [vote, longer], seals);
     },
   },
   VoteGoesBack: { "a link ends where it starts": freezingBy(justify(5, 5), justify(1, 9)) },
@@ -391,6 +484,14 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
       paidAgain(scene, scene.deposits({ amount: "9" }), 0, true),
   },
   Frozen: {
+    "the old set goes on after its handover": forkedBy(handingOver(mild), foundersBlock(3)),
+    "a closing block is lower than an accepted one": forkedBy(foundersBlock(3), closingAt(2)),
+    "an epoch is closed twice": forkedBy(closingAt(5), closingAt(2)),
+    "a fork comes out after the handover": forkedBy(handingOver(mild), freezing(ours, theirs)),
+    "the heirs fork": forkedBy(handingOver(mild), ({ bridge }) =>
+      bridge.send("freeze", ...freezeArguments(heirs.certify(ours.vote), heirs.certify(theirs.vote), 1)),
+    ),
+    "the watchers have closed it": forkedBy(closing([first, second])),
     "a block that was accepted before the fork": async (scene) => {
       const receipt = forge.receipt(scene.deposits());
       await scene.first(scene.show(receipt.finality));

@@ -1,16 +1,12 @@
 // The commands of docs/use/bridge.md, with real nodes: deposits, watchers, a relayer that is killed, and a fork.
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { cpSync, existsSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { type TestContext, after, test } from "node:test";
-import { createInterface } from "node:readline";
+import { type ChildProcess, execFileSync, spawnSync } from "node:child_process";
+import { cpSync, existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
 
 import { ZeroHash } from "ethers";
-import { Chain, Client, type Cursor, type FeedBlock, type Receipt, Wallet, checkpointOf } from "tessel-sdk";
+import { type Cursor, type FeedBlock, type Receipt, Wallet, checkpointOf } from "tessel-sdk";
 
 import { Bridge, MAX_DESCENDANTS } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
@@ -18,53 +14,13 @@ import { vouchersAt } from "../src/vouchers.js";
 import { CLI, listen } from "./commands.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
 import { VAULT, noise, range } from "./forge.js";
+import { bounded, depositBy, path, read, start, startDevnet, stop, urlOf } from "./processes.js";
 import { TESSEL, rustVerdict } from "./rust.js";
-import { HANG_MS, ROSTER, WATCHERS, credulous, outcome, termsWith, until } from "./scene.js";
+import { ROSTER, WATCHERS, credulous, outcome, termsWith, until } from "./scene.js";
 
 const RECIPIENT = funded(9).address;
-const bounded = () => ({ signal: AbortSignal.timeout(HANG_MS) });
 
 const evm = await startEvm();
-const dir = mkdtempSync(join(tmpdir(), "tessel-bridge-"));
-const path = (name: string) => join(dir, name);
-const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
-/** Where signers mirror their records. It stands for the machine's memory. */
-const memory = mkdtempSync("/dev/shm/tessel-bridge-");
-const running = new Set<ChildProcess>();
-
-function start(program: string, args: string[], env = process.env): ChildProcess {
-  // A devnet that ends by itself says why.
-  const errors = program === TESSEL ? "inherit" : "ignore";
-  const child = spawn(program, args, {
-    env,
-    stdio: ["ignore", args.includes("watch") ? "pipe" : "ignore", errors],
-  });
-  running.add(child);
-  return child;
-}
-
-async function stop(child: ChildProcess, how: NodeJS.Signals = "SIGTERM"): Promise<void> {
-  if (child.kill(how)) await once(child, "exit");
-}
-
-after(async () => {
-  await Promise.all([...running].map((child) => stop(child)));
-  for (const each of [dir, memory]) rmSync(each, { recursive: true });
-});
-
-/** Starts the devnet, or resumes it from what is on its disks, as after a reboot. */
-async function startDevnet() {
-  rmSync(path("net/nodes.json"), { force: true });
-  const devnet = start(
-    TESSEL,
-    ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", path("net")],
-    { ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) },
-  );
-  await until(() => existsSync(path("net/nodes.json")) || devnet.exitCode !== null);
-  const urls: string[] = read("net/nodes.json");
-  return { devnet, urls, client: new Client(new Chain(read("net/genesis.json")), urls) };
-}
-
 let { devnet, urls, client } = await startDevnet();
 const { chain } = client;
 
@@ -105,10 +61,6 @@ async function startWatchers(t: TestContext, bridge: string, lists: string[][]):
     }),
   );
   t.after(() => Promise.all(watchers.map((watcher) => stop(watcher))));
-  const urlOf = async ({ stdout }: ChildProcess) => {
-    const [line] = await once(createInterface(stdout!), "line", bounded());
-    return `http://127.0.0.1:${line.split(" ").at(-1)}`;
-  };
   watcherUrls = await Promise.all(watchers.map(urlOf));
   return watchers;
 }
@@ -132,13 +84,8 @@ async function passDelay(): Promise<void> {
   await evm.provider.send("evm_mine", []);
 }
 
-async function deposit(wallet: number, amount: number, tag: string | null): Promise<Receipt> {
-  const payment = { chain: chain.id, to: VAULT, amount: String(amount), fee: "1", nonce: "0", tag };
-  const signed = Wallet.dev(wallet).sign({ ...payment, last_valid_slot: chain.slotNow() + 1000 });
-  const settlement = await client.send(signed, bounded());
-  assert.ok(settlement.paid);
-  return settlement.receipt;
-}
+const deposit = (wallet: number, amount: number, tag: string | null) =>
+  depositBy(client, wallet, amount, tag);
 
 /**
  * The chain grows with the clock, and on a starved machine faster than a feed can check it. So each feed starts

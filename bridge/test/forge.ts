@@ -6,7 +6,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { x25519 } from "@noble/curves/ed25519.js";
 import { concat, getBytes, hexlify, sha256, toBeHex, toUtf8Bytes } from "ethers";
 import { Chain, type Header, type Receipt, type Transfer, Wallet, treeOf } from "tessel-sdk";
-import { checkpointOf, encode, formats, linkOf } from "tessel-sdk";
+import { chainOf, checkpointOf, encode, formats, linkOf } from "tessel-sdk";
 
 export const vectors = JSON.parse(
   readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"),
@@ -49,6 +49,19 @@ export function unchecked(genesis: formats.Genesis): Chain {
   return new Chain(genesis, { checkedId: id.slice(2) });
 }
 
+export function validatorOf(secret: bigint, name: number): formats.Validator {
+  const key = G1.Point.BASE.multiplyUnsafe(secret).toBytes(true);
+  return {
+    name: `validator ${name}`,
+    vote_key: hexlify(key).slice(2),
+    proof_of_possession: possession(secret, key),
+    network_key: hexlify(x25519.getPublicKey(getBytes(`0x${noise(name)}`))).slice(2),
+  };
+}
+
+type Role = NonNullable<Header["extension"]>["role"];
+
+/** A chain in one epoch. */
 export class Forge {
   readonly chain: Chain;
 
@@ -60,29 +73,71 @@ export class Forge {
     );
   }
 
+  /** `secrets` are by the validators' numbers. */
   constructor(
     readonly secrets: bigint[],
-    changes: Partial<formats.Genesis> = {},
+    chainOrChanges: Chain | Partial<formats.Genesis> = {},
   ) {
-    const validators = secrets.map((secret, i) => {
-      const key = G1.Point.BASE.multiplyUnsafe(secret).toBytes(true);
-      return {
-        name: `validator ${i}`,
-        vote_key: hexlify(key).slice(2),
-        proof_of_possession: possession(secret, key),
-        network_key: hexlify(x25519.getPublicKey(getBytes(`0x${noise(i)}`))).slice(2),
-      };
-    });
-    this.chain = unchecked({ ...vectors.genesis, validators, ...changes });
+    this.chain =
+      chainOrChanges instanceof Chain
+        ? chainOrChanges
+        : unchecked({ ...vectors.genesis, validators: secrets.map(validatorOf), ...chainOrChanges });
+  }
+
+  get members(): number[] {
+    return [...this.chain.epoch.validators.keys()];
+  }
+
+  /** These numbers leave, and those get fresh keys. */
+  terms(left: number[] = [], joined: number[] = [], changes: Partial<formats.Terms> = {}): formats.Terms {
+    const { number, origin, parameters } = this.chain.epoch;
+    const seatOf = (number: number) => {
+      const secret = this.#freshSecret(number);
+      return { number, validator: validatorOf(secret, Number(secret)) };
+    };
+    const usual = { epoch: number + 1, previous_origin: origin.hash, blocks: noise("blocks") };
+    return {
+      ...usual,
+      parameters: { ...parameters, rules: 5 },
+      left,
+      seated: joined.map(seatOf),
+      ...changes,
+    };
+  }
+
+  extension(role: Role): Pick<Header, "extension"> {
+    return { extension: { epoch: this.chain.epoch.number, registry: noise("registry"), role } };
+  }
+
+  /** An empty child of `parent`, or of the origin, closes the epoch. */
+  handover(terms = this.terms(), parent?: Header, signers?: number[]): formats.Handover {
+    const hash = sha256(concat(["0x0c000000", toUtf8Bytes("tessel/terms"), encode(formats.Terms, terms)]));
+    const header = this.header(parent, [], this.extension({ kind: "closing", terms: hash.slice(2) }));
+    return { finality: this.finality([header], signers), terms };
+  }
+
+  /** The next epoch, as the SDK verifies it. */
+  after(handover: formats.Handover): Forge {
+    const secrets = [...this.secrets];
+    for (const { number } of handover.terms.seated) secrets[number] = this.#freshSecret(number);
+    return new Forge(secrets, chainOf(this.chain, { handovers: [...this.chain.handovers, handover] }));
+  }
+
+  next(left: number[] = [], joined: number[] = [], parent?: Header): Forge {
+    return this.after(this.handover(this.terms(left, joined), parent));
+  }
+
+  #freshSecret(number: number): bigint {
+    return BigInt(10_000_000 + 10_000 * this.chain.epoch.number + number);
   }
 
   /** The signers' bitmap, and their signature of a vote in Borsh, which need be no true vote. */
-  signBytes(vote: Uint8Array, signers = range(this.chain.quorum)) {
-    const prefix = ["0x10000000", toUtf8Bytes("tessel/statement"), `0x${this.chain.id}`, "0x00"];
+  signBytes(vote: Uint8Array, signers = this.members.slice(0, this.chain.quorum)) {
+    const prefix = ["0x10000000", toUtf8Bytes("tessel/statement"), `0x${this.chain.origin.hash}`, "0x00"];
     const secret = signers.reduce((sum, i) => Fr.add(sum, this.secrets[i] as bigint), 0n);
     const bits = signers.reduce((bits, i) => bits | (1n << BigInt(i)), 0n);
     return {
-      signers: hexlify(getBytes(toBeHex(bits, Math.ceil(this.chain.size / 8))).reverse()).slice(2),
+      signers: hexlify(getBytes(toBeHex(bits, (Math.max(...this.members) >> 3) + 1)).reverse()).slice(2),
       signature: sign(secret, SIGNATURE_TAG, getBytes(concat([...prefix, vote]))),
     };
   }
@@ -96,12 +151,14 @@ export class Forge {
     return { ...usual, last_valid_slot: 1000, tag: String(tag), ...changes };
   }
 
-  /** The child of `parent`, or of the genesis. */
+  /** The child of `parent`, or of the origin. */
   header(parent: Header | undefined, transfers: Transfer[], changes: Partial<Header> = {}): Header {
+    const { number, origin, height } = this.chain.epoch;
     return {
-      round: (parent?.round ?? 0) + 1,
+      ...(number > 0 && this.extension({ kind: "plain" })),
+      round: (parent?.round ?? origin.round) + 1,
       beat: (parent?.beat ?? 0) + 1,
-      height: (parent?.height ?? 0) + 1,
+      height: (parent?.height ?? height) + 1,
       proposer: 0,
       parent: parent ? checkpointOf(parent) : this.chain.origin,
       parent_certificate: parent ? this.certify(linkOf(parent)) : null,
@@ -125,6 +182,11 @@ export class Forge {
     finality = this.finality([this.header(undefined, transfers)]),
   ): Receipt {
     const [transfer, path] = [transfers[index] as Transfer, treeOf(transfers).path(index)];
-    return { ...vectors.proofs[0].proof, transfer, index, path, finality };
+    const { handovers } = this.chain;
+    const later = {
+      ...(finality.header.extension && { version: 4 }),
+      ...(handovers.length > 0 && { handovers }),
+    };
+    return { ...vectors.proofs[0].proof, transfer, index, path, finality, ...later };
   }
 }

@@ -14,6 +14,7 @@ import { rustVerdict } from "./rust.js";
 import { credulous, termsWith } from "./scene.js";
 
 const MAX_BLOCK_GAS = 1_500_000;
+const MAX_HANDOVER_GAS = 12_000_000;
 const MAX_DEPOSIT_GAS = 100_000;
 /** The fewest that make the longest path of any block: 2 MB holds under 2^15 transfers. */
 const TRANSFERS = 2 ** 14 + 1;
@@ -100,9 +101,29 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
   report("pay a further one, from a new sender to a new holder", Math.max(...further));
   report("pay a further one, between two who have done it before", Math.min(...further));
 
+  // With the worst bitmap. Then one in a hundred leave, and as many join, each in a page of its own.
+  const spread = (offset: number) => range(12).map((i) => 96 * i + offset);
+  const handovers = {
+    "nobody changes": [[], []],
+    "twelve leave": [spread(7), []],
+    "twelve leave, and twelve join": [spread(15), spread(7)],
+  };
+  let [heirs, last] = [forge, finality.header as Header | undefined];
+  for (const [about, [left, joined]] of Object.entries(handovers)) {
+    const handover = heirs.handover(heirs.terms(left, joined), last, worst.signers);
+    const parts = (await bridge.handOver(handover)).map(gasOf);
+    const gas = parts.reduce((sum, part) => sum + part);
+    report(`hand over: ${about} (${parts.join(" + ")})`, gas);
+    assert.ok(gas <= MAX_HANDOVER_GAS);
+    [heirs, last] = [heirs.after(handover), undefined];
+  }
+  const later = gasOf(await bridge.accept(heirs.finality([heirs.header(undefined, [])], worst.signers)));
+  report("accept a block after those, with the worst bitmap", later);
+  assert.ok(later <= 1.02 * worst.gas);
+
   const fork = [finalize(5), justify(4, 6)].map((vote) => forge.certify(vote, worst.signers));
   report(
-    "freeze, with the worst bitmaps",
+    "freeze by an earlier epoch, with the worst bitmaps",
     gasOf(await bridge.send("freeze", ...freezeArguments(fork[0]!, fork[1]!))),
   );
 

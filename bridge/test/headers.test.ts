@@ -43,9 +43,9 @@ test("the pinned receipts' blocks are judged as they are marked", async () => {
 
 test("the fields are found after an extension of any length, and a trailing block is refused", async () => {
   const forge = forgeOf(4, 2_000_000);
-  const bridge = await deploy(forge.chain);
   const options = [{}, { heard: "01" }, { reserved: noise(1) }, { heard: "01", reserved: noise(1) }];
   for (const [at, more] of options.entries()) {
+    const bridge = await deploy(forge.chain);
     const first = forge.header(undefined, [], { extension: { ...closing, ...more }, height: 10 * at + 1 });
     const child = (extension: Extension) => forge.header(first, [], { extension: { ...extension, ...more } });
     assert.equal(await outcome(bridge.accept(forge.finality([first, child(plain)]))), "WrongRole");

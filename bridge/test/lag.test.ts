@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { text } from "node:stream/consumers";
 
-import { toQuantity } from "ethers";
+import { ZeroHash, toQuantity } from "ethers";
 
 import { Bridge } from "../src/bridge.js";
 import { connect } from "../src/evm.js";
@@ -51,7 +51,7 @@ test("B171: deploy finishes through a node that lacks the new contract", async (
   const EVM_RPC = await balancer(t, (_, isLatest) => isLatest || ++calls % 3 > 0);
   const { stdout } = await command(["deploy", ...TERMS], { EVM_RPC });
   const bridge = new Bridge(forge.chain, /BRIDGE=(\w+)/.exec(stdout)![1]!, evm.provider);
-  assert.equal(await bridge.read("enrolled"), BigInt(forge.chain.size));
+  assert.equal(await bridge.read("awaitedKeys"), ZeroHash);
 });
 
 for (const [delaySeconds, first, second] of [

@@ -7,7 +7,7 @@ import type { EventLog } from "ethers";
 import { Chain, type Evidence, type Header, type Receipt, Wallet, type formats } from "tessel-sdk";
 
 import { Bridge, creation } from "../src/bridge.js";
-import { acceptArguments, entriesOf, freezeArguments, keyOf, pagesOf } from "../src/calldata.js";
+import { acceptArguments, entriesOf, freezeArguments, keyOf } from "../src/calldata.js";
 import { startEvm } from "./evm.js";
 import { Forge, VAULT, finalize, justify, noise, range, vectors } from "./forge.js";
 import { rustVerdict } from "./rust.js";
@@ -192,7 +192,7 @@ test("`check` passes only the bridge of this genesis, these terms and this code"
     await evm.provider.send("evm_mine", []);
     return Bridge.check(forge.chain, evm.provider, terms, hash);
   };
-  const made = (own = terms, keys = entries) => creation(forge.chain, own, pagesOf(keys).keysHash);
+  const made = (own = terms, keys = entries) => creation(forge.chain, own, keys);
   const { data } = await made();
   await check({ data });
   const theirs: formats.Genesis = Forge.of(20).chain.genesis;

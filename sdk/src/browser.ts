@@ -30,7 +30,7 @@ export { RemoteWallet, type SignId, type Signer, Wallet, isDevelopment } from ".
 // For a verifier that runs elsewhere, such as a contract, and must be handed the bytes that are hashed.
 export { addressOf, encode } from "./encoding.js";
 export * as formats from "./formats.js";
-export { checkpointOf, linkOf } from "./header.js";
+export { checkpointOf, epochOf, linkOf, roleOf } from "./header.js";
 export { type Tree, treeOf } from "./tree.js";
 
 // For a program that questions each node by itself, such as a bridge's watcher, within the client's own bounds.

@@ -101,6 +101,14 @@ export class Chain {
     return handovers;
   }
 
+  /** The same chain in this epoch, or in an earlier one. */
+  inEpoch(number: number): Chain {
+    let chain = number === this.epoch.number ? this : this.previous;
+    while (chain && chain.epoch.number !== number) chain = chain.previous;
+    ensure(chain, `no handovers have led to epoch ${number}`);
+    return chain;
+  }
+
   /** How many validators there are. */
   get size(): number {
     return this.epoch.validators.size;

@@ -42,7 +42,7 @@ pub struct Arguments {
     /// [default: 400000 for each block, from 2000000 to 8000000]
     #[arg(long, value_name = "BYTES")]
     slot_bytes: Option<u32>,
-    /// Close an epoch after so many slots: 21600 are a day. The bridge cannot follow such a chain yet.
+    /// Close an epoch after so many slots: 21600 are a day.
     #[arg(long, default_value_t = Parameters::DEFAULT.epoch_slots, value_name = "SLOTS")]
     epoch_slots: u32,
     /// The least that any transfer burns.

@@ -122,7 +122,7 @@ impl Approve {
             describe(&change)
         );
         if chain.epoch().number == 0 {
-            text += "\nThis will be the chain's first handover. Bridges and older clients cannot follow one: see docs/operate/upgrades.md.";
+            text += "\nThis will be the chain's first handover. Older bridges and clients cannot follow one: see docs/operate/upgrades.md.";
         }
         Ok(Printout::new(text, json!({ "id": change.id(), "change": change, "needed": needed })))
     }
