@@ -1,14 +1,16 @@
 // Journals that earlier releases wrote, and a journal across handovers. No node is asked.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 
 import { Cancelled, Chain, Client, FolderJournal, type Transfer, Wallet } from "../src/index.js";
-import { Withdrawals, verifyReceipt } from "../src/index.js";
+import { AlreadyPaid, Withdrawals, verifyReceipt } from "../src/index.js";
 import { Books } from "../src/withdrawals/books.js";
+import type { Fact } from "../src/withdrawals/facts.js";
+import { Ids, type Packed, pack } from "../src/withdrawals/ids.js";
 
 /** Each commit's SDK paid one order on a devnet, cancelled one, and was cut off as it sent for a third. */
 const old = JSON.parse(readFileSync(new URL("../../test/old-journals.json", import.meta.url), "utf8"));
@@ -43,7 +45,7 @@ for (const [commit, { wallet, files }] of Object.entries<any>(old.journals)) {
     const books = await booksIn(folder);
     assert.ok([...books.places.values()].some(({ signings }) => signings.length > 0));
     await books.commit(() => [{ kind: "expired", nonce: String(books.firstUnpaid), beat: 1000 }]);
-    await books.compact(1, -Infinity);
+    await books.compact(1, { keptSlot: -Infinity });
     const pruned = await booksIn(folder);
     const closed = [...pruned.closed].map(([id, { paid, archive }]) => [
       id,
@@ -59,10 +61,87 @@ for (const [commit, { wallet, files }] of Object.entries<any>(old.journals)) {
       [["open"], books.firstUnpaid, 250],
     );
 
+    const copy = folderFor(t);
+    cpSync(folder, copy, { recursive: true });
+    await (
+      await booksIn(copy)
+    ).commit(() => [{ kind: "expired", nonce: String(books.firstUnpaid), beat: 2000 }]);
+    await (await booksIn(copy)).compact(1, { keptSlot: -Infinity, foldedSlot: Infinity });
+    const folded = await Withdrawals.open(offline, Wallet.dev(wallet), copy, { maxFee: 64n });
+    await assert.rejects(folded.pay({ id: "paid", ...terms }), AlreadyPaid);
+    await assert.rejects(folded.pay({ id: "cancelled", ...terms }), Cancelled);
+    assert.deepEqual([await folded.cancel("paid"), await folded.cancel("cancelled")], [false, true]);
+
     rmSync(join(folder, String(pruned.closed.get("paid")!.archive).padStart(12, "0")));
     await assert.rejects(booksIn(folder), /missing or damaged/);
   });
 }
+
+test("a set of ids has exactly those that were added, however alike the others are", () => {
+  const numbers = [
+    "",
+    "0",
+    "00",
+    "7",
+    "07",
+    "8",
+    "9",
+    "10",
+    "11",
+    "٣",
+    "999999999999999",
+    "1000000000000000",
+  ];
+  numbers.push("9007199254740992", "9007199254740993", "9007199254740994");
+  const all = ["", "w-", "1-", '",', "\ud800"].flatMap((before) =>
+    numbers.flatMap((number) => ["", "e", "/2"].map((after) => before + number + after)),
+  );
+  for (let seed = 1; seed <= 20; seed++) {
+    const [ids, added] = [new Ids(), new Set<string>()];
+    let [packed, state] = [[] as Packed, seed];
+    for (let step = 0; step < 8; step++) {
+      const more = all.filter(() => (state = (state * 48_271) % 2_147_483_647) % 5 === 0);
+      const next: Packed = JSON.parse(JSON.stringify(pack([...packed, ...more])));
+      ids.add(next, packed);
+      packed = next;
+      for (const id of more) added.add(id);
+      assert.deepEqual(
+        all.filter((id) => ids.has(id)),
+        all.filter((id) => added.has(id)),
+      );
+    }
+  }
+});
+
+test("a journal whose ids count up stops growing, and still knows each", async (t) => {
+  const [folder, sizes, each] = [folderFor(t), [] as number[], 500];
+  const [books, idle] = [await booksIn(folder), await booksIn(folder)];
+  await books.commit(() => [{ kind: "opened", version: 1, chain: chain.id, address: to, nonce: "0" }]);
+  for (let batch = 0; batch < 30; batch++) {
+    const facts = Array.from({ length: each }, (_, at) => {
+      const order = { id: `withdrawal-${(batch + 1) * each - at}`, to, amount: "5" };
+      const receipt = {
+        transfer: { ...order, nonce: `${batch * each + at}` },
+        finality: { header: { beat: batch, height: batch } },
+      };
+      return [
+        { kind: "ordered", order },
+        { kind: "paid", id: order.id, receipt },
+      ] as Fact[];
+    });
+    await books.commit(() => facts.flat());
+    await books.compact(1, { keptSlot: -Infinity, foldedSlot: Infinity, lines: 2 * each });
+    if (batch === 3) await idle.refresh();
+    sizes.push(readdirSync(folder).reduce((sum, name) => sum + statSync(join(folder, name)).size, 0));
+  }
+  assert.ok(sizes.at(-1)! < 1.05 * sizes[4]!, String(sizes));
+  await idle.refresh();
+  for (const { closed } of [books, idle, await booksIn(folder)]) {
+    assert.equal(closed.size, 2 * each);
+    for (let at = 0; at <= 30 * each + 1; at++)
+      assert.equal(closed.outcomeOf(`withdrawal-${at}`), at > 0 && at <= 30 * each ? "paid" : undefined);
+  }
+});
 
 test("a queue goes on across handovers that change the beats in a slot and the fees, and keeps to maxFee", async (t) => {
   const epochs = [

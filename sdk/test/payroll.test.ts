@@ -11,7 +11,7 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { FolderJournal, Invalid, type Journal, type Order, RemoteWallet } from "../src/index.js";
-import { Cancelled, Wallet, Withdrawals, transferId, verifyReceipt } from "../src/index.js";
+import { AlreadyPaid, Cancelled, Wallet, Withdrawals, transferId, verifyReceipt } from "../src/index.js";
 import { chain, dir, genesis, here, nodes, signal, stop } from "./devnet.js";
 import { amountsPaidBy, client, entriesOf, factsIn, journalOf, open, paidBy, to } from "./queues.js";
 
@@ -89,6 +89,17 @@ describe("a queue", { concurrency: true }, () => {
     await queue.pay(order(3), { signal });
     for (const each of [queue, await open(4)])
       await assert.rejects(each.cancel(order(1).id), /there is no order/);
+  });
+
+  test("that has kept only an order's id does not pay it again", async () => {
+    const [idle, queue] = [await open(8), await open(8, nodes, { ...tight, keep: { days: 0, orders: 0 } })];
+    for (const at of [1, 2]) await queue.pay(order(at), { signal });
+    await client.account(to, { signal, minBeat: chain.beatNow() + 3 * chain.genesis.blocks_per_slot });
+    await queue.pay(order(3), { signal });
+    for (const each of [queue, idle, await open(8)])
+      await assert.rejects(each.pay(order(1), { signal }), AlreadyPaid);
+    await idle.pay(order(0), { signal });
+    assert.deepEqual(await amountsPaidBy(8), ["1", "2", "3", "0"]);
   });
 
   test("pays once with a signer that is slow, fails or has another key", async () => {

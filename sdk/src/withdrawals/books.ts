@@ -7,7 +7,8 @@
 
 import { type Genesis, type Header, type Receipt, type SignedTransfer } from "../formats.js";
 import { type Transfer, transferId } from "../formats.js";
-import type { Archive, Fact, Moment, Order, Row, Summary } from "./facts.js";
+import { type Closed, ClosedOrders, type Keeping } from "./closed.js";
+import type { Fact, Moment, Order, Summary } from "./facts.js";
 import type { Journal } from "./journal.js";
 import { GONE_BACK, Log } from "./log.js";
 import { BATCH_SLOTS, type Terms, cancelTag, isMark, markOf, termsOf } from "./marks.js";
@@ -31,15 +32,6 @@ export interface Place {
   signings: SignedTransfer[];
 }
 
-interface Closed {
-  order: Order;
-  /** A receipt is large, so only the number of the entry that holds it stays in memory. */
-  paid: { entry: number; nonce: bigint; height: number } | undefined;
-  /** The entry that keeps the order once that one is deleted. */
-  archive?: number;
-}
-
-const ARCHIVE_ROWS = 5000;
 /** About what a summary takes for an open order. One is written only when it replaces twice as much. */
 const OPEN_BYTES = 150;
 
@@ -47,7 +39,7 @@ export class Books {
   owner: Extract<Fact, { kind: "opened" }> | undefined;
   /** In the order in which they came. */
   readonly open = new Map<string, Open>();
-  closed = new Map<string, Closed>();
+  closed = new ClosedOrders();
   /** The nonces that are given out and not known to be used, ascending. */
   readonly places = new Map<bigint, Place>();
   /** The ids of skipped transfers, by their terms, of which nobody has said whether they paid an order. */
@@ -67,10 +59,6 @@ export class Books {
   readonly #lostMarks = new Map<string, bigint>();
   /** The first nonce of each terms among the transfers of which only the caller of `skip` can say what they paid. */
   readonly #lostPayments = new Map<string, bigint>();
-  #archives: Archive[] = [];
-  /** Whether an archive was ever dropped. */
-  #hasForgotten = false;
-  readonly #unarchived = new Set<Closed>();
   readonly #log: Log;
   readonly #genesis: Genesis;
 
@@ -96,14 +84,14 @@ export class Books {
     return this.#log.refresh();
   }
 
-  /** Between batches, once the entries take `mostBytes`, replaces them. Archives from before `keptSlot` are dropped. */
-  async compact(mostBytes: number, keptSlot: number): Promise<void> {
+  /** Between batches, once the entries take `mostBytes`, replaces them. */
+  async compact(mostBytes: number, keeping: Keeping): Promise<void> {
     const isDue = () =>
       this.places.size === 0 &&
       !this.recovery &&
       this.#log.bytes > Math.max(mostBytes, 2 * OPEN_BYTES * this.open.size);
     while (isDue())
-      await this.commit(() => (isDue() ? [this.#nextArchive() ?? this.#summary(keptSlot)] : []));
+      await this.commit(() => (isDue() ? [this.closed.nextArchive(keeping) ?? this.#summary(keeping)] : []));
   }
 
   /** In slots since the genesis, with a fraction. Unlike a beat, it rises across a handover too. */
@@ -117,6 +105,11 @@ export class Books {
 
   orderOf(id: string): Order | undefined {
     return (this.open.get(id) ?? this.closed.get(id))?.order;
+  }
+
+  /** Also if only its id is left. */
+  knows(id: string): boolean {
+    return this.open.has(id) || this.closed.outcomeOf(id) !== undefined;
   }
 
   /** The lowest nonce of which the books do not know what it paid. */
@@ -174,24 +167,12 @@ export class Books {
       : undefined;
   }
 
-  #nextArchive(): Fact | undefined {
-    const rows: Row[] = [];
-    for (const { order, paid } of this.#unarchived) {
-      const terms = [order.id, order.to, order.amount, order.tag ?? null] as const;
-      if (rows.push(paid ? [...terms, String(paid.nonce), paid.height] : [...terms]) === ARCHIVE_ROWS) break;
-    }
-    return rows.length > 0 ? { kind: "archived", rows } : undefined;
-  }
-
-  #summary(keptSlot: number): Summary {
-    const archives = this.#archives.filter(({ slot }) => slot >= keptSlot);
+  #summary(keeping: Keeping): Summary {
     const listed = (nonces: Map<string, bigint>) =>
       [...nonces].map(([key, nonce]): [string, string] => [key, String(nonce)]);
     return {
-      kind: "summary",
+      ...this.closed.summary(keeping),
       owner: this.owner!,
-      archives,
-      hasForgotten: this.#hasForgotten || archives.length < this.#archives.length,
       open: [...this.open.values()].map(({ order, fee }) => [order, String(fee)]),
       unclaimed: [...this.unclaimed].map(([terms, transfers]) => [terms, [...transfers]]),
       lostMarks: listed(this.#lostMarks),
@@ -204,26 +185,12 @@ export class Books {
   }
 
   async #restart(summary: Summary, archives: AsyncIterable<[number, Fact[]]>): Promise<void> {
-    const closed = new Map<string, Closed>();
-    for await (const [entry, facts] of archives)
-      for (const [id, to, amount, tag, nonce, height] of facts.flatMap((fact) =>
-        fact.kind === "archived" ? fact.rows : [],
-      )) {
-        const paid = nonce === undefined ? undefined : { entry, nonce: BigInt(nonce), height: height! };
-        closed.set(id, { order: { id, to, amount, tag: tag ?? undefined }, paid, archive: entry });
-      }
+    const closed = await ClosedOrders.read(summary, archives);
     // The entries that would show a restore are deleted, but no later history lacks an order that was closed.
     if (!summary.hasForgotten)
-      for (const id of this.closed.keys()) if (!closed.has(id)) throw new Error(GONE_BACK);
+      for (const [id] of this.closed) if (!closed.outcomeOf(id)) throw new Error(GONE_BACK);
 
-    for (const map of [
-      this.open,
-      this.places,
-      this.unclaimed,
-      this.#lostMarks,
-      this.#lostPayments,
-      this.#unarchived,
-    ])
+    for (const map of [this.open, this.places, this.unclaimed, this.#lostMarks, this.#lostPayments])
       map.clear();
     for (const [order, fee] of summary.open) this.open.set(order.id, { order, fee: BigInt(fee) });
     for (const [terms, transfers] of summary.unclaimed) this.unclaimed.set(terms, new Set(transfers));
@@ -236,23 +203,6 @@ export class Books {
       undefined,
     ];
     ({ owner: this.owner, time: this.time, batchEnd: this.batchEnd, lostEnd: this.lostEnd } = summary);
-    ({ archives: this.#archives, hasForgotten: this.#hasForgotten } = summary);
-  }
-
-  #noteSummary({ archives, hasForgotten }: Summary): void {
-    const kept = new Set(archives.map(({ entry }) => entry));
-    if (kept.size < this.#archives.length)
-      for (const [id, { archive }] of this.closed) if (!kept.has(archive!)) this.closed.delete(id);
-    [this.#archives, this.#hasForgotten] = [[...archives], hasForgotten];
-  }
-
-  #noteArchive(rows: Row[], entry: number, sum: string): void {
-    this.#archives.push({ entry, sum, slot: Math.floor(this.time) });
-    for (const [id] of rows) {
-      const closed = this.closed.get(id)!;
-      closed.archive = entry;
-      this.#unarchived.delete(closed);
-    }
   }
 
   #apply(fact: Fact, entry: number, sum: string): void {
@@ -273,9 +223,11 @@ export class Books {
         return this.#close(fact.id, { entry, nonce: BigInt(transfer.nonce), height: finality.header.height });
       }
       case "archived":
-        return this.#noteArchive(fact.rows, entry, sum);
+      case "folded":
+        return this.closed.noteArchive(fact, { entry, sum, slot: Math.floor(this.time) });
       case "summary":
-        return this.#noteSummary(fact);
+      case "summary2":
+        return this.closed.noteSummary(fact);
       case "marked":
         return this.#noteMark(fact.transfer, this.timeOf(fact));
       case "cancelled":
@@ -386,9 +338,7 @@ export class Books {
   #close(id: string, paid: Closed["paid"]): void {
     const { order, nonce } = this.open.get(id)!;
     if (nonce !== undefined) this.places.set(nonce, { fee: 0n, signings: [] });
-    const closed = { order, paid };
-    this.closed.set(id, closed);
-    this.#unarchived.add(closed);
+    this.closed.add({ order, paid });
     this.open.delete(id);
   }
 }

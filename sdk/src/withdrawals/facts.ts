@@ -1,6 +1,7 @@
 // What a queue writes in its journal. Every form that any release has written must stay readable.
 
 import type { Receipt, SignedTransfer, Transfer } from "../formats.js";
+import type { Packed } from "./ids.js";
 
 export interface Order {
   /** Your own name for it, which makes it safe to ask again. Only its hash reaches the chain, if it is cancelled. */
@@ -35,9 +36,18 @@ export interface Archive {
   slot: number;
 }
 
+/** The ids alone of the orders in the archives that it replaces. It is then listed as an archive itself. */
+export interface Fold {
+  kind: "folded";
+  replaces: number[];
+  paid: Packed;
+  cancelled: Packed;
+}
+
 /** All of the books between two batches. The fields are explained in books.ts. */
 export interface Summary {
-  kind: "summary";
+  /** The second if it lists a fold. An older SDK must refuse that, or it would pay those ids again. */
+  kind: "summary" | "summary2";
   owner: Extract<Fact, { kind: "opened" }>;
   archives: Archive[];
   hasForgotten: boolean;
@@ -53,6 +63,7 @@ export interface Summary {
 
 export type Fact =
   | Summary
+  | Fold
   | { kind: "archived"; rows: Row[] }
   | { kind: "opened"; version: 1; chain: string; address: string; nonce: string }
   | { kind: "ordered"; order: Order }
@@ -69,3 +80,6 @@ export type Fact =
   | { kind: "restored"; validSlots?: number }
   /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
   | ({ kind: "expired" | "resumed"; nonce: string } & Moment);
+
+export const isSummary = (fact?: Fact): fact is Summary =>
+  fact?.kind === "summary" || fact?.kind === "summary2";

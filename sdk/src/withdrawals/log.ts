@@ -5,7 +5,7 @@
 // there. So after every read or write it asks where the journal now begins, and starts again if it was left behind.
 
 import { breathe } from "../steps.js";
-import type { Fact, Summary } from "./facts.js";
+import { type Fact, type Summary, isSummary } from "./facts.js";
 import { type Journal, checksum } from "./journal.js";
 
 export const GONE_BACK = "the journal has gone back, as to a backup: open the queue again";
@@ -66,7 +66,7 @@ export class Log {
     if (!(await this.#journal.create(this.#entries, text))) return false;
     if (await this.#leftBehind(this.#checkEnd())) return false;
     this.#enter(facts, text);
-    if (facts[0]?.kind === "summary")
+    if (isSummary(facts[0]))
       await this.#journal.pruning?.dropBefore(
         this.#lastSummary,
         facts[0].archives.map(({ entry }) => entry),
@@ -88,7 +88,7 @@ export class Log {
 
   async #restartAt(first: number): Promise<void> {
     const [text, summary] = await this.#needed(first);
-    if (summary[0]?.kind !== "summary") throw new Error(`entry ${first} of the journal should be a summary`);
+    if (!isSummary(summary[0])) throw new Error(`entry ${first} of the journal should be a summary`);
     await this.#reader.restart(summary[0], this.#archivesOf(summary[0]));
     [this.#entries, this.#last, this.#lastSummary, this.bytes] = [
       first + 1,
@@ -137,7 +137,7 @@ export class Log {
   #enter(facts: Fact[], text: string): void {
     const sum = checksum(text);
     this.#reader.enter(facts, this.#entries, sum);
-    if (facts[0]?.kind === "summary") [this.#lastSummary, this.bytes] = [this.#entries, 0];
+    if (isSummary(facts[0])) [this.#lastSummary, this.bytes] = [this.#entries, 0];
     else this.bytes += text.length + ENTRY_BYTES;
     this.#entries++;
     this.#last = { text, sum };

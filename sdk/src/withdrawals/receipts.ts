@@ -60,7 +60,10 @@ export class Receipts {
       receipt = (await reading.catch(() => undefined))?.get(nonce);
       // Another process may have archived it just now.
       if (!receipt) await books.refresh();
-      if (!receipt && books.closed.get(id)?.archive === undefined) {
+      if (
+        !receipt &&
+        (books.closed.has(id) ? books.closed.get(id)!.archive === undefined : !books.knows(id))
+      ) {
         await reading;
         throw new Error(GONE_BACK);
       }

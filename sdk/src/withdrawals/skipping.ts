@@ -36,7 +36,7 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   const closed = books.closed.get(paid.id);
   if (closed?.paid?.nonce === nonce) return [];
   ensure(
-    !closed && !books.isCancelledByLostMark(paid),
+    !books.closed.outcomeOf(paid.id) && !books.isCancelledByLostMark(paid),
     `order ${paid.id} was cancelled, or paid by another transfer`,
   );
   ensure(isFree, "the journal has already accounted for that transfer's nonce");
