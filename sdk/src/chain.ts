@@ -26,6 +26,7 @@ class Succession {
   constructor(
     readonly previous: Chain,
     readonly epoch: Epoch,
+    /** The one that began this epoch. */
     readonly handover: Handover,
   ) {}
 }
@@ -44,7 +45,8 @@ export class Chain {
   readonly atGenesis: Chain;
   /** The same chain in the epoch before. */
   readonly previous: Chain | undefined;
-  readonly #handover: Handover | undefined;
+  /** The one that began this epoch. */
+  readonly handover: Handover | undefined;
   #handovers: WeakRef<readonly Handover[]> | undefined;
   readonly #keys = new Map<number, Key>();
   readonly #bitmapBytes: number;
@@ -64,7 +66,7 @@ export class Chain {
         json.previous.id,
         json.previous.#signed,
       ];
-      [this.epoch, this.atGenesis, this.#handover] = [json.epoch, json.previous.atGenesis, json.handover];
+      [this.epoch, this.atGenesis, this.handover] = [json.epoch, json.previous.atGenesis, json.handover];
     } else {
       [this.genesis, this.id] = [parse(Genesis, json), chainIdOf(json)];
       [this.epoch, this.atGenesis] = [firstEpoch(this.genesis, this.id), this];
@@ -94,9 +96,9 @@ export class Chain {
   /** Those that lead from the genesis to this epoch. All its proofs share the list, for as long as any is held. */
   get handovers(): readonly Handover[] {
     const held = this.#handovers?.deref();
-    if (held || !this.#handover) return held ?? [];
-    const handovers = [this.#handover];
-    for (let each = this.previous!; each.#handover; each = each.previous!) handovers.push(each.#handover);
+    if (held || !this.handover) return held ?? [];
+    const handovers = [this.handover];
+    for (let each = this.previous!; each.handover; each = each.previous!) handovers.push(each.handover);
     this.#handovers = new WeakRef(Object.freeze(handovers.reverse()));
     return handovers;
   }
@@ -107,6 +109,17 @@ export class Chain {
     while (chain && chain.epoch.number !== number) chain = chain.previous;
     ensure(chain, `no handovers have led to epoch ${number}`);
     return chain;
+  }
+
+  /**
+   * E13. Whether so many of this epoch's keys have left by `present` that they could sign a second past, with the liars
+   * whom the present validators can bear.
+   */
+  isRetiredBy(present: Chain): boolean {
+    const [then, now] = [this.epoch.validators, present.epoch.validators];
+    if (then === now || present.epoch.number <= this.epoch.number) return false;
+    const gone = [...then].filter(([number, { vote_key }]) => now.get(number)?.vote_key !== vote_key).length;
+    return gone > 0 && gone + present.size - present.quorum >= this.quorum;
   }
 
   /** How many validators there are. */

@@ -1,7 +1,7 @@
 // Following the chain block by block, through nodes that may be slow on purpose.
 
 import type { Chain } from "./chain.js";
-import { ensure, parse, u32 } from "./encoding.js";
+import { Invalid, ensure, parse, u32 } from "./encoding.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, FeedBlock, Finalization } from "./formats.js";
 import { epochOf, roleOf } from "./header.js";
@@ -49,6 +49,7 @@ export class Feed {
     const lookout = this.#lookout;
     this.#inherited = (cursor.ahead ?? []).concat(cursor.finalized_by ?? []);
     try {
+      if (cursor.epoch) await this.#nodes.reachOrigin(cursor.epoch, this.#signal);
       for (;;) {
         const serving = this.#pacer.node;
         lookout.check();
@@ -104,7 +105,11 @@ export class Feed {
     let startMs = performance.now();
     const signal = silence ? AbortSignal.any([silence, this.#signal ?? silence]) : this.#signal;
     const attempt = async (ask: Ask) => {
-      const verified = await this.#fetch(cursor, ask);
+      const verified = await this.#fetch(cursor, ask).catch(async (trouble) => {
+        if (trouble instanceof Invalid)
+          this.#inquest = await this.#inquestIntoHandovers(ask).catch(() => undefined);
+        throw trouble;
+      });
       if (verified.length === 0) return undefined;
       // What a node lacked before says nothing of the next block.
       this.#refusals = new Refusals(this.#nodes.urls);
@@ -173,6 +178,7 @@ export class Feed {
     const [ours, theirs] = [cursor.epoch?.number ?? 0, epochOf(block.finality.header)];
     let chain = this.#nodes.epochs.chainIn(Math.min(ours, theirs));
     if (ours <= theirs && originOf(chain, cursor) !== chain.origin.hash) chain = chain.previous ?? chain;
+    this.#nodes.epochs.checkLive(chain);
     const shared = chain.epoch.number;
     const sides = [ours === shared && cursor.finalized_by, theirs === shared && endOf(block)];
     return new Inquest(
@@ -181,6 +187,15 @@ export class Feed {
       cursor.height,
       this.#pacer.node,
     );
+  }
+
+  /** The blocks of a branch that has made another handover look forged. */
+  async #inquestIntoHandovers(ask: Ask): Promise<Inquest | undefined> {
+    const { epochs } = this.#nodes;
+    const chain = await epochs.parting(ask);
+    if (!chain) return undefined;
+    epochs.checkLive(chain);
+    return new Inquest(chain, [], epochs.chainIn(chain.epoch.number + 1).epoch.height, this.#pacer.node);
   }
 
   #chainOf({ finality }: FeedBlock): Chain {

@@ -3,8 +3,8 @@
 import { type Chain, entering } from "./chain.js";
 import { ensure, freeze, hash, outline, parse, u32 } from "./encoding.js";
 import { nextEpoch } from "./epoch.js";
-import { Handover, Terms } from "./formats.js";
-import { checkpointOf } from "./header.js";
+import { Handover, type Header, Terms } from "./formats.js";
+import { checkpointOf, epochOf } from "./header.js";
 import { verifyFinality } from "./proofs.js";
 import { breathe } from "./steps.js";
 
@@ -31,12 +31,23 @@ export function withHandovers<Proof extends object>(chain: Chain, proof: Proof):
   return chain.epoch.number === 0 ? proof : { ...proof, handovers: chain.handovers };
 }
 
+type Get = (path: string) => Promise<Record<string, any>>;
+
 /** The epochs that a client has verified. It keeps the first good handover of each: only a fork can make a second. */
 export class Epochs {
   readonly #chains: Chain[] = [];
 
   constructor(chain: Chain) {
-    for (let each: Chain | undefined = chain; each; each = each.previous) this.#chains.unshift(each);
+    this.adopt(chain);
+  }
+
+  /** Takes the epochs that lead to this one, if they go on from those that are known. */
+  adopt(chain: Chain): void {
+    const later = [];
+    let each: Chain | undefined = chain;
+    for (; each && each.epoch.number >= this.#chains.length; each = each.previous) later.push(each);
+    if (each?.origin.hash === this.#chains.at(-1)?.origin.hash)
+      for (const next of later.reverse()) this.#chains.push(next);
   }
 
   get latest(): Chain {
@@ -50,8 +61,30 @@ export class Epochs {
     return chain;
   }
 
+  /** Throws unless this epoch's keys can still speak for the present, or prove a fork. */
+  checkLive(chain: Chain): void {
+    ensure(!chain.isRetiredBy(this.latest), `the keys of epoch ${chain.epoch.number} are retired`);
+  }
+
+  /** Whether a header claims to be later than the block that closed its epoch. */
+  isAfterClose(header: Header | undefined): boolean {
+    const closing = header && this.#chains[epochOf(header) + 1]?.handover?.finality.header;
+    return !!closing && (header.height > closing.height || header.beat > closing.beat);
+  }
+
+  /** The epoch that a node closes with another final block than this client knows, if there is one. */
+  async parting(get: Get): Promise<Chain | undefined> {
+    for (let ours = this.latest; ours.previous; ours = ours.previous) {
+      const shared = ours.previous;
+      const theirs = (await get(`/v1/handovers?after=${shared.epoch.number}`)).handovers?.[0];
+      if (theirs?.terms?.previous_origin !== shared.origin.hash) continue;
+      return verifyHandover(shared, theirs).origin.hash === ours.origin.hash ? undefined : shared;
+    }
+    return undefined;
+  }
+
   /** Each page must bring the client further, so a node can keep it busy only with handovers that are true. */
-  async reach(json: unknown, get: (path: string) => Promise<Record<string, unknown>>): Promise<Chain> {
+  async reach(json: unknown, get: Get): Promise<Chain> {
     const epoch = parse(u32, json);
     for (let after = -1; after < this.latest.epoch.number && this.latest.epoch.number < epoch;) {
       after = this.latest.epoch.number;

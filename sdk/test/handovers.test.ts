@@ -7,7 +7,7 @@ import { type TestContext, test } from "node:test";
 import { hash } from "../src/encoding.js";
 import { type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
-import { transferId, verifyEvidence, verifyFeed } from "../src/index.js";
+import { Nodes, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
 import { node, query } from "./node.js";
 import { pinned, readVectors, vectors as first } from "./pinned.js";
 
@@ -99,11 +99,11 @@ test("a fork in a later epoch stops the client, with evidence that needs only th
 });
 
 /** Blocks of these rounds, whose signatures are taken on trust. That of round `closing` hands over. */
-function branch(chain: Chain, rounds: number[], closing?: number) {
+function branch(chain: Chain, rounds: number[], closing?: number, left: number[] = []) {
   const model: FeedBlock = pinned("three blocks").blocks[0];
   const [blocks, handovers, zeros] = [[] as FeedBlock[], [] as Handover[], "0".repeat(64)];
   const parameters = { ...chain.epoch.parameters, rules: 4 };
-  const terms = { epoch: 1, previous_origin: chain.id, blocks: zeros, parameters, left: [], seated: [] };
+  const terms = { epoch: 1, previous_origin: chain.id, blocks: zeros, parameters, left, seated: [] };
   for (const round of rounds) {
     const [last, epoch] = [blocks.at(-1), handovers.length];
     const role =
@@ -114,14 +114,17 @@ function branch(chain: Chain, rounds: number[], closing?: number) {
       ...model.finality.header,
       ...((epoch > 0 || round === closing) && { extension: { epoch, registry: zeros, role } }),
       round,
+      proposer: 0,
       beat: 4 * round + 3,
       height: blocks.length + 1,
       parent: last ? checkpointOf(last.finality.header) : chain.origin,
       parent_certificate: last?.finality.header.round === closing ? undefined : last?.justification,
     };
     const vote = { kind: "finalize" as const, target: checkpointOf(header) };
-    const finality = { header, descendants: [], certificate: { ...model.justification, vote } };
-    const justification = { ...model.justification, vote: linkOf(header) };
+    const staying = left.reduce((bits, leaver) => bits ^ (1 << leaver), 0xf);
+    const signed = { ...model.justification, ...(epoch > 0 && { signers: `0${staying.toString(16)}` }) };
+    const finality = { header, descendants: [], certificate: { ...signed, vote } };
+    const justification = { ...signed, vote: linkOf(header) };
     blocks.push({ ...model, version: header.extension ? 4 : 3, finality, justification });
     if (round === closing) handovers.push({ finality, terms });
   }
@@ -148,5 +151,57 @@ test("a fork is proved though one branch has handed over since, or both have", a
       .next()
       .catch((error) => error);
     assert.ok(error instanceof Forked && verifyEvidence(chain, error.evidence).fork, String(error));
+  }
+});
+
+test("B240: a client that holds one handover makes evidence of another", async (t) => {
+  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  const chain = new Chain(first.genesis);
+  const branches = [branch(chain, [1, 2, 4, 6], 4), branch(chain, [1, 3, 7, 8, 9], 7)];
+  const urls = await Promise.all(branches.map((each) => nodeWith(t, each.handovers, holding(each.blocks))));
+  const feed = new Client(chain, urls, { onTrouble() {} }).blocks(chain.firstCursor, options);
+  for (const block of branches[0]!.blocks)
+    assert.equal((await feed.next()).value.cursor.checkpoint.round, block.finality.header.round);
+  const error = await feed.next().catch((error) => error);
+  assert.ok(error instanceof Forked && verifyEvidence(chain, error.evidence).fork, String(error));
+});
+
+test("retired keys stop no feed that resumes, with evidence, a block or a handover", async (t) => {
+  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  const chain = new Chain(first.genesis);
+  const real = branch(chain, [1, 2, 4, 6, 8], 2, [1, 2]);
+  const { cursor } = verifyFeed(chain, {
+    kind: "feed",
+    blocks: real.blocks.slice(0, 3),
+    handovers: real.handovers,
+  });
+  const honest = await nodeWith(t, real.handovers, holding(real.blocks));
+  const [onward, rival] = [branch(chain, [1, 3, 7, 8, 9]), branch(chain, [1, 3, 7, 8, 9], 7)];
+  for (const liar of [
+    await nodeWith(t, [], {
+      "/v1/evidence": pinned("a fork by double vote"),
+      "/v1/feed": { code: "halted" },
+    }),
+    await nodeWith(t, [], holding(onward.blocks)),
+    await nodeWith(t, rival.handovers, holding(rival.blocks)),
+  ]) {
+    const feed = new Client(chain, [liar, honest], { onTrouble() {} }).blocks(cursor, options);
+    assert.equal((await feed.next()).value.cursor.checkpoint.round, 6);
+    await feed.return(undefined);
+  }
+});
+
+test("a new client asks its other nodes whether a fork's signers are retired", async (t) => {
+  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  // Slots of a minute, so that a starved machine answers in time.
+  const slow = new Chain({ ...first.genesis, slot_ms: 60_000 });
+  const answers = { "/v1/evidence": { ...pinned("a fork by double vote"), chain: slow.id } };
+  for (const left of [[1], [1, 2]]) {
+    const urls = [
+      await nodeWith(t, [], answers),
+      await nodeWith(t, branch(slow, [1], 1, left).handovers, {}),
+    ];
+    const fork = await new Nodes(slow, urls, 60_000).forkAt(0, options.signal, 60_000);
+    assert.equal(fork instanceof Forked, left.length === 1);
   }
 });
