@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { IncomingMessage } from "node:http";
 import { type TestContext, test } from "node:test";
 
-import { hash } from "../src/encoding.js";
+import { ensure, hash } from "../src/encoding.js";
 import { type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
 import { Nodes, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
@@ -98,6 +98,23 @@ test("a fork in a later epoch stops the client, with evidence that needs only th
   assert.deepEqual(verifyEvidence(chain, error.evidence), { culprits: [5, 8], fork: true });
 });
 
+const signatureUnder = (origin: string) => origin.repeat(3);
+
+/** Any signature passes, unless `branch` made it under another origin. */
+function trustSignatures(t: TestContext): void {
+  t.mock.method(
+    Chain.prototype,
+    "checkSignature",
+    function (this: Chain, _: unknown, __: unknown, signature: string) {
+      const origin = signature.slice(0, 64);
+      ensure(
+        signature !== signatureUnder(origin) || origin === this.origin.hash,
+        "signed under another origin",
+      );
+    },
+  );
+}
+
 /** Blocks of these rounds, whose signatures are taken on trust. That of round `closing` hands over. */
 function branch(chain: Chain, rounds: number[], closing?: number, left: number[] = []) {
   const model: FeedBlock = pinned("three blocks").blocks[0];
@@ -122,7 +139,14 @@ function branch(chain: Chain, rounds: number[], closing?: number, left: number[]
     };
     const vote = { kind: "finalize" as const, target: checkpointOf(header) };
     const staying = left.reduce((bits, leaver) => bits ^ (1 << leaver), 0xf);
-    const signed = { ...model.justification, ...(epoch > 0 && { signers: `0${staying.toString(16)}` }) };
+    const signature = signatureUnder(
+      handovers[0] ? checkpointOf(handovers[0].finality.header).hash : chain.id,
+    );
+    const signed = {
+      ...model.justification,
+      signature,
+      ...(epoch > 0 && { signers: `0${staying.toString(16)}` }),
+    };
     const finality = { header, descendants: [], certificate: { ...signed, vote } };
     const justification = { ...signed, vote: linkOf(header) };
     blocks.push({ ...model, version: header.extension ? 4 : 3, finality, justification });
@@ -132,7 +156,7 @@ function branch(chain: Chain, rounds: number[], closing?: number, left: number[]
 }
 
 test("a fork is proved though one branch has handed over since, or both have", async (t) => {
-  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  trustSignatures(t);
   const chain = new Chain(first.genesis);
   for (const [ours, theirs] of [
     [undefined, 7],
@@ -155,7 +179,7 @@ test("a fork is proved though one branch has handed over since, or both have", a
 });
 
 test("B240: a client that holds one handover makes evidence of another", async (t) => {
-  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  trustSignatures(t);
   const chain = new Chain(first.genesis);
   const branches = [branch(chain, [1, 2, 4, 6], 4), branch(chain, [1, 3, 7, 8, 9], 7)];
   const urls = await Promise.all(branches.map((each) => nodeWith(t, each.handovers, holding(each.blocks))));
@@ -167,9 +191,9 @@ test("B240: a client that holds one handover makes evidence of another", async (
 });
 
 test("retired keys stop no feed that resumes, with evidence, a block or a handover", async (t) => {
-  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  trustSignatures(t);
   const chain = new Chain(first.genesis);
-  const real = branch(chain, [1, 2, 4, 6, 8], 2, [1, 2]);
+  const real = branch(chain, [1, 2, 4, 6, 8], 2, [1, 2, 3]);
   const { cursor } = verifyFeed(chain, {
     kind: "feed",
     blocks: real.blocks.slice(0, 3),
@@ -192,16 +216,19 @@ test("retired keys stop no feed that resumes, with evidence, a block or a handov
 });
 
 test("a new client asks its other nodes whether a fork's signers are retired", async (t) => {
-  t.mock.method(Chain.prototype, "checkSignature", () => {});
+  trustSignatures(t);
   // Slots of a minute, so that a starved machine answers in time.
   const slow = new Chain({ ...first.genesis, slot_ms: 60_000 });
   const answers = { "/v1/evidence": { ...pinned("a fork by double vote"), chain: slow.id } };
-  for (const left of [[1], [1, 2]]) {
+  for (const left of [
+    [1, 2],
+    [1, 2, 3],
+  ]) {
     const urls = [
       await nodeWith(t, [], answers),
       await nodeWith(t, branch(slow, [1], 1, left).handovers, {}),
     ];
     const fork = await new Nodes(slow, urls, 60_000).forkAt(0, options.signal, 60_000);
-    assert.equal(fork instanceof Forked, left.length === 1);
+    assert.equal(fork instanceof Forked, left.length === 2);
   }
 });
