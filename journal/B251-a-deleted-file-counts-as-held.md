@@ -1,6 +1,6 @@
 # B251. The blocks of a deleted file count as held until one is read
 
-**Mended.** Found in [entry 116](116-disks-as-an-operator-meets-them.md).
+**Fixed.** Found in [entry 116](116-disks-as-an-operator-meets-them.md).
 
 **Cause.** The manifest lists eras, and not their files. A start sees that an era's folder has gone, and one read of a missing file loses all its heights. But the reading back goes in order, at five eras a day, while 21 are made.
 Meanwhile the node confirmed that era to those who prune. Blocks were lost only if the era's other keepers lost them too.

@@ -414,7 +414,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B243](B243-two-starts-across-a-handover.md) | After a power cut, a handover can stop payments a second time | Fixed |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
-| [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Mended |
+| [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Fixed |
 | [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Open |
 | [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Open |
 | [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |

@@ -27,11 +27,17 @@ impl Addresses {
         if number < self.len() { &segment[number as usize % SEGMENT_ADDRESSES..] } else { &[] }
     }
 
-    pub fn with(&self, new: impl ExactSizeIterator<Item = Address>) -> Self {
-        if new.len() == 0 {
+    /// One list after another. Each but the last must fill its segments.
+    pub fn joined<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let full = lists.clone().flat_map(|list| list.full.iter().cloned()).collect();
+        Self { full, rest: lists.last().map(|last| Arc::clone(&last.rest)).unwrap_or_default() }
+    }
+
+    pub fn with(&self, new: &[Address]) -> Self {
+        if new.is_empty() {
             return self.clone();
         }
-        let end: Vec<_> = self.rest.iter().copied().chain(new).collect();
+        let end = [&self.rest[..], new].concat();
         let (filled, rest) = end.as_chunks::<SEGMENT_ADDRESSES>();
         let full = match filled {
             [] => Arc::clone(&self.full),

@@ -27,7 +27,7 @@ pub struct Subtree<const LEVEL: u32> {
 }
 
 impl<const LEVEL: u32> Subtree<LEVEL> {
-    const ACCOUNTS: u32 = 1 << LEVEL;
+    pub const ACCOUNTS: u32 = 1 << LEVEL;
 
     pub fn count(summary: &StateSummary) -> u32 {
         summary.accounts.div_ceil(Self::ACCOUNTS)
@@ -60,7 +60,7 @@ impl Chunk {
 impl State {
     pub fn chunk(&self, index: u32) -> Option<Chunk> {
         let first = index.checked_mul(Chunk::ACCOUNTS).filter(|&first| first < self.tree.len())?;
-        let accounts = (first..=first + (Chunk::ACCOUNTS - 1)).map_while(|number| self.get(number)).collect();
+        let accounts = self.tree.accounts_from(first).take(Chunk::ACCOUNTS as usize).collect();
         Some(Chunk { index, accounts, path: self.tree.path(first, CHUNK_LEVEL) })
     }
 
@@ -72,7 +72,7 @@ impl State {
     /// The state that `summary` commits to, from all its chunks or pages in order. They need not have been verified.
     pub fn from_chunks<const LEVEL: u32>(
         summary: &StateSummary,
-        chunks: impl IntoIterator<Item = Subtree<LEVEL>>,
+        chunks: impl IntoIterator<Item = Subtree<LEVEL>, IntoIter: Send>,
     ) -> Result<Self, StateError> {
         let state = Self::load(chunks.into_iter().flat_map(|chunk| chunk.accounts), summary.burned)?;
         (state.summary() == *summary).then_some(state).ok_or(StateError::WrongChunks)

@@ -4,13 +4,17 @@
 //! account copies one bucket and the way to it, so no block pays for the size of the whole.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{AccountNumber, Address};
+
+use crate::Threads;
 
 /// A bucket with more entries than this is split.
 const BUCKET_ENTRIES: usize = 256;
 const DIGIT_BITS: u32 = 4;
+/// A new directory is sorted in bins by so many first bits, each of which then fits the processor's cache.
+const BIN_BITS: u32 = 2 * DIGIT_BITS;
 
 /// An address's fingerprint, and its account.
 pub(crate) type Entry = (u32, AccountNumber);
@@ -67,6 +71,56 @@ impl Directory {
         let start = before.iter().rposition(|&(print, _)| print < wanted).unwrap_or(0);
         let from = bucket[start..].iter().skip_while(move |&&(print, _)| print < wanted);
         from.take_while(move |&&(print, _)| print == wanted).map(|&(_, number)| number)
+    }
+}
+
+/// The entries of a new directory, to which any thread may add.
+pub(crate) struct Unsorted {
+    empty: Directory,
+    bins: [Mutex<Vec<Entry>>; 1 << BIN_BITS],
+}
+
+impl Default for Unsorted {
+    fn default() -> Self {
+        Self { empty: Directory::default(), bins: std::array::from_fn(|_| Mutex::default()) }
+    }
+}
+
+impl Unsorted {
+    pub fn add<'a>(&self, accounts: impl Iterator<Item = (&'a Address, AccountNumber)>) {
+        let room = 2 * accounts.size_hint().0 / self.bins.len();
+        let mut new = self.bins.each_ref().map(|_| Vec::with_capacity(room));
+        for (address, number) in accounts {
+            let print = self.empty.fingerprint(address);
+            new[part_of(print, 0, self.bins.len())].push((print, number));
+        }
+        for (bin, new) in self.bins.iter().zip(new) {
+            bin.lock().unwrap_or_else(PoisonError::into_inner).extend(new);
+        }
+    }
+
+    /// The directory, or else an address that has two accounts.
+    pub fn sort(
+        self,
+        address: impl Fn(AccountNumber) -> Option<Address> + Sync,
+        threads: Threads,
+    ) -> Result<Directory, Address> {
+        let sort = |bin: Mutex<Vec<Entry>>| {
+            let mut entries = bin.into_inner().unwrap_or_else(PoisonError::into_inner);
+            // As one word, they are compared without a branch.
+            entries.sort_unstable_by_key(|&(print, number)| u64::from(print) << 32 | u64::from(number));
+            for alike in entries.chunk_by(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
+                let mut addresses = Vec::from_iter(alike.iter().filter_map(|&(_, number)| address(number)));
+                addresses.sort_unstable();
+                if let Some(pair) = addresses.windows(2).find(|pair| pair[0] == pair[1]) {
+                    return Err(pair[0]);
+                }
+            }
+            Ok(Node::default().with(BIN_BITS, &entries))
+        };
+        let mut bins = threads.try_map(0, self.bins.into_iter(), sort)?.into_iter();
+        let fork = |child: &mut dyn FnMut() -> Node| Node::Fork(Arc::new(std::array::from_fn(|_| child())));
+        Ok(Directory { top: fork(&mut || fork(&mut || bins.next().unwrap_or_default())), ..self.empty })
     }
 }
 

@@ -3,28 +3,63 @@
 //! Looking accounts up and hashing them is most of what a block costs. So the blocks are only added up,
 //! and each account is visited once. No rule is applied: the result must be checked against its header.
 
-use tessel_protocol::{Account, AccountNumber, Slot};
+use tessel_protocol::{Account, AccountNumber, Slot, StateSummary};
 
 use crate::compact::{Compact, Recipient};
-use crate::{InvalidBlock, State, Threads};
+use crate::{BATCH_ACCOUNTS, InvalidBlock, State, Threads};
 
 /// So many take tens of milliseconds to hash.
 const MANY_CHANGES: usize = 1 << 16;
 
-/// Its memory goes with the accounts that change, and not with the blocks, of which there may be hours.
+/// Its memory is bounded by the accounts, and does not grow with the blocks, of which there may be hours.
 pub struct Replay {
-    start: State,
-    /// What an account has gained, and how many transfers it has sent. Sums wrap, and come out right in the end.
-    postings: Vec<(AccountNumber, (u64, u64))>,
-    /// How many there were when those of each account were last added up.
-    merged: usize,
+    /// How many accounts there were before the first block.
+    known: usize,
+    /// For each batch of accounts. One table of them all would wait for memory at each posting.
+    tallies: Vec<Tally>,
     opened: Vec<Account>,
     burned: u64,
 }
 
+#[derive(Default)]
+struct Tally {
+    /// A place in the batch, what that account has gained, and whether it has sent a transfer.
+    postings: Vec<(u16, u64, bool)>,
+    /// The earlier postings, added up by place. Empty until there have been as many of those as places.
+    sums: Vec<Sum>,
+}
+
+/// Both wrap, and come out right in the end.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Sum {
+    gained: u64,
+    sent: u64,
+}
+
+impl Tally {
+    fn total(&self) -> Vec<Sum> {
+        let mut sums = self.sums.clone();
+        if !self.postings.is_empty() {
+            sums.resize(BATCH_ACCOUNTS, Sum::default());
+        }
+        for &(place, credit, has_sent) in &self.postings {
+            let Sum { gained, sent } = &mut sums[usize::from(place)];
+            (*gained, *sent) = (gained.wrapping_add(credit), *sent + u64::from(has_sent));
+        }
+        sums
+    }
+}
+
+impl Sum {
+    fn added_to(self, Account { address, balance, nonce }: Account) -> Account {
+        Account { address, balance: balance.wrapping_add(self.gained), nonce: nonce.wrapping_add(self.sent) }
+    }
+}
+
 impl Replay {
-    pub fn new(start: State) -> Self {
-        Self { burned: start.summary().burned, start, postings: Vec::new(), merged: 0, opened: Vec::new() }
+    /// For the blocks that follow this state.
+    pub fn after(start: &StateSummary) -> Self {
+        Self { known: start.accounts as usize, tallies: Vec::new(), opened: Vec::new(), burned: start.burned }
     }
 
     /// Adds the next block.
@@ -32,54 +67,67 @@ impl Replay {
         for compact in Compact::read_all(slot, body) {
             let Compact { from, to, amount, fee, .. } = compact?;
             let to = match to {
-                Recipient::Known(number) => number,
+                Recipient::Known(number) => number as usize,
+                Recipient::New(_) if self.accounts() == AccountNumber::MAX as usize => {
+                    return Err(InvalidBlock::Exhausted);
+                }
                 Recipient::New(address) => {
-                    let number = self.start.new_number(self.opened.len()).ok_or(InvalidBlock::Exhausted)?;
                     self.opened.push(Account { address, balance: 0, nonce: 0 });
-                    number
+                    self.accounts() - 1
                 }
             };
-            self.post(from, amount.wrapping_add(fee).wrapping_neg(), 1)?;
-            self.post(to, amount, 0)?;
+            self.post(from as usize, amount.wrapping_add(fee).wrapping_neg(), true)?;
+            self.post(to, amount, false)?;
             self.burned = self.burned.wrapping_add(fee);
         }
         Ok(())
     }
 
-    fn post(&mut self, account: AccountNumber, credit: u64, transfers: u64) -> Result<(), InvalidBlock> {
-        if account as usize >= self.start.tree.len() as usize + self.opened.len() {
+    fn post(&mut self, account: usize, credit: u64, has_sent: bool) -> Result<(), InvalidBlock> {
+        if account >= self.accounts() {
             return Err(InvalidBlock::UnknownAccount);
         }
-        self.postings.push((account, (credit, transfers)));
-        if self.postings.len() >= 2 * self.merged + MANY_CHANGES {
-            self.merge();
+        if account / BATCH_ACCOUNTS >= self.tallies.len() {
+            self.tallies.resize_with(account / BATCH_ACCOUNTS + 1, Tally::default);
+        }
+        let tally = &mut self.tallies[account / BATCH_ACCOUNTS];
+        tally.postings.push(((account % BATCH_ACCOUNTS) as u16, credit, has_sent));
+        if tally.postings.len() == BATCH_ACCOUNTS {
+            tally.sums = tally.total();
+            tally.postings.clear();
         }
         Ok(())
     }
 
-    /// Sorting goes through memory in order, where a table by account would wait for it at each posting.
-    fn merge(&mut self) {
-        self.postings.sort_unstable_by_key(|&(number, _)| number);
-        self.postings.dedup_by(|(number, (credit, transfers)), (kept, (gained, sent))| {
-            if number == kept {
-                (*gained, *sent) = (gained.wrapping_add(*credit), *sent + *transfers);
-            }
-            number == kept
-        });
-        self.merged = self.postings.len();
+    /// How many there are after the last block.
+    pub fn accounts(&self) -> usize {
+        self.known + self.opened.len()
     }
 
-    pub fn finish(mut self) -> State {
-        self.merge();
-        let Self { start, postings, opened, burned, .. } = self;
-        let known = start.tree.len();
-        let change = |(number, (gained, sent)): (AccountNumber, (u64, u64))| {
-            let mut account = start.get(number).unwrap_or_else(|| opened[(number - known) as usize]);
-            account.balance = account.balance.wrapping_add(gained);
-            account.nonce = account.nonce.wrapping_add(sent);
-            (number, account)
-        };
-        let threads = if postings.len() < MANY_CHANGES { Threads::ONE } else { Threads::for_loading() };
-        start.with(&postings.into_iter().map(change).collect::<Vec<_>>(), burned, threads)
+    pub fn burned(&self) -> u64 {
+        self.burned
+    }
+
+    /// Brings one batch of the first state's accounts up to date, for a state that is yet to be loaded.
+    pub fn add_to(&self, batch: usize, accounts: &mut Vec<Account>) {
+        let [first, end] = [batch, batch + 1].map(|it| (it * BATCH_ACCOUNTS).saturating_sub(self.known));
+        accounts.extend(self.opened.iter().take(end).skip(first));
+        let sums = self.tallies.get(batch).map(Tally::total).unwrap_or_default();
+        accounts.iter_mut().zip(sums).for_each(|(account, sum)| *account = sum.added_to(*account));
+    }
+
+    /// `start` must be the state that it was made [after](Self::after).
+    pub fn finish(self, start: &State) -> State {
+        let mut changes = Vec::new();
+        for (batch, tally) in self.tallies.iter().enumerate() {
+            let sums = (batch * BATCH_ACCOUNTS..self.accounts()).zip(tally.total());
+            for (place, sum) in sums.filter(|&(place, sum)| sum != Sum::default() || place >= self.known) {
+                let number = place as AccountNumber;
+                let before = start.get(number).unwrap_or_else(|| self.opened[place - self.known]);
+                changes.push((number, sum.added_to(before)));
+            }
+        }
+        let threads = if changes.len() < MANY_CHANGES { Threads::ONE } else { Threads::for_loading() };
+        start.with(&changes, self.burned, threads)
     }
 }

@@ -19,7 +19,7 @@ impl Threads {
     }
 
     /// One for each core, up to eight, for work that a node cannot go on without.
-    pub(crate) fn for_loading() -> Self {
+    pub fn for_loading() -> Self {
         Self(thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
@@ -49,6 +49,30 @@ impl Threads {
             let second = scope.spawn(move || second(Self(self.0 - share)));
             (first(Self(share)), result_of(second))
         })
+    }
+
+    /// What `work` makes of each item, in order, or its first error. Other threads start only once `alone` items are done.
+    pub(crate) fn try_map<Item, T: Send, E: Send>(
+        self,
+        alone: usize,
+        items: impl Iterator<Item = Item> + Send,
+        work: impl Fn(Item) -> Result<T, E> + Sync,
+    ) -> Result<Vec<T>, E> {
+        let items = Mutex::new(Some(items.enumerate().fuse()));
+        let lock = || items.lock().expect("nothing panics under the lock");
+        let next = || {
+            let (place, item) = lock().as_mut()?.next()?;
+            Some((place, work(item).inspect_err(|_| *lock() = None)))
+        };
+        let rest = || Vec::from_iter(std::iter::from_fn(next));
+        let mut done = Vec::from_iter(std::iter::from_fn(next).take(alone));
+        thread::scope(|scope| {
+            let others =
+                Vec::from_iter((1..self.0).filter(|_| done.len() == alone).map(|_| scope.spawn(rest)));
+            done.extend(rest().into_iter().chain(others.into_iter().flat_map(result_of)));
+        });
+        done.sort_unstable_by_key(|&(place, _)| place);
+        done.into_iter().map(|(_, result)| result).collect()
     }
 
     /// Runs `work`, which hands in items as it goes. The other threads check those meanwhile, and this one helps them

@@ -1,7 +1,7 @@
 //! What many accounts cost a node: memory, blocks of 2,000 transfers between accounts drawn evenly, a snapshot, and
 //! a start with as many blocks after that as there can be. Signatures are left out. The store goes in `TMPDIR`.
 //!
-//! `taskset -c 0-3 cargo bench -p tessel-node --bench accounts -- [ACCOUNTS]`
+//! `taskset -c 0-3 cargo bench -p tessel-node --bench accounts -- [ACCOUNTS [SNAPSHOTS]]`
 
 use std::path::Path;
 use std::process::Command;
@@ -37,15 +37,16 @@ fn open(folder: &Path) -> Result<Store> {
 /// Each step has a process of its own, so that the start finds no memory that was used before.
 fn main() -> Result<()> {
     match &Vec::from_iter(std::env::args().skip(1))[..] {
-        [step, folder, accounts] if step == "fill" => fill(folder.as_ref(), accounts.parse()?),
-        [step, folder, _] if step == "start" => start(folder.as_ref()),
+        [step, folder, accounts, snapshots] if step == "fill" => {
+            fill(folder.as_ref(), accounts.parse()?, snapshots.parse()?)
+        }
+        [step, folder, ..] if step == "start" => start(folder.as_ref()),
         words => {
-            let accounts = words.iter().find(|word| word.parse::<u32>().is_ok()).map_or("10000000", |it| it);
+            let mut numbers = words.iter().map(String::as_str).filter(|word| word.parse::<u32>().is_ok());
+            let sizes = ["10000000", "1"].map(|usual| numbers.next().unwrap_or(usual));
             let (program, folder) = (std::env::current_exe()?, tempfile::tempdir()?);
             for step in ["fill", "start"] {
-                ensure!(
-                    Command::new(&program).arg(step).arg(folder.path()).arg(accounts).status()?.success()
-                );
+                ensure!(Command::new(&program).arg(step).arg(folder.path()).args(sizes).status()?.success());
             }
             Ok(())
         }
@@ -60,7 +61,7 @@ fn start(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn fill(folder: &Path, accounts: u32) -> Result<()> {
+fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
     let (chain, store, began) = (fixture::credulous_chain(1), open(folder)?, Instant::now());
     let account =
         |number| Account { address: Address(Hash::of("wallet", &number).0), balance: 1 << 30, nonce: 0 };
@@ -75,7 +76,7 @@ fn fill(folder: &Path, accounts: u32) -> Result<()> {
     println!("a whole snapshot: {:.1?}", began.elapsed());
 
     let mut executing = Duration::ZERO;
-    for round in 2..=BLOCKS {
+    for round in 2..=snapshots * BLOCKS {
         let next = fixture::header(&chain, Some(&header), round);
         let (slot, mut pool) =
             (chain.slot_of(next.beat), Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)));
@@ -114,8 +115,11 @@ fn fill(folder: &Path, accounts: u32) -> Result<()> {
         batch.block(Arc::clone(&header), body, Arc::clone(&executed.transfers));
         batch.anchor(Arc::clone(&header));
         batch.apply(Arc::clone(&header), executed.transfers);
+        if round % BLOCKS == 1 {
+            batch.snapshot(header.height, state.clone());
+        }
         store.write(batch)?;
     }
-    println!("a block, on one thread: {:.1?}, {}", executing / (BLOCKS - 1), memory());
+    println!("a block, on one thread: {:.1?}, {}", executing / (snapshots * BLOCKS - 1), memory());
     Ok(())
 }

@@ -46,7 +46,13 @@ pub fn parents(pairs: impl Iterator<Item = (Hash, Option<Hash>)>) -> Vec<Hash> {
 
 /// The next level of a tree.
 pub fn above(level: &[Hash]) -> Vec<Hash> {
-    parents(level.chunks(2).map(|pair| (pair[0], pair.get(1).copied())))
+    let (pairs, alone) = level.split_at(level.len() & !1);
+    let joined = Vec::from_iter(pairs.iter().map(|hash| hash.0));
+    let hashes = tessel_sha256::hash_each(PARENT_PREFIX, 64, joined.as_flattened());
+    let mut above = Vec::from_iter(hashes.into_iter().map(Hash));
+    above.reserve_exact(alone.len());
+    above.extend(alone);
+    above
 }
 
 /// A tree with all its levels, from which proofs are read.

@@ -151,11 +151,14 @@ impl Reader {
 thread_local! {
     /// Making one takes as long as expanding a chunk of a snapshot.
     static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> = RefCell::default();
 }
 
 /// The length of the value's encoding, and then that as a zstd frame.
 pub(crate) fn compress(value: &impl BorshSerialize) -> io::Result<Bytes> {
     const LEVEL: i32 = 1;
     let plain = encode(value);
-    Ok([&(plain.len() as u32).to_le_bytes()[..], &zstd::bulk::compress(&plain, LEVEL)?].concat().into())
+    let frame = COMPRESSOR
+        .with_borrow_mut(|it| it.set_compression_level(LEVEL).and_then(|()| it.compress(&plain)))?;
+    Ok([&(plain.len() as u32).to_le_bytes()[..], &frame].concat().into())
 }

@@ -212,3 +212,12 @@ fn a_foothold_spares_bodies_if_it_is_whole_and_right_and_goes_with_the_next_snap
     assert_eq!(files_in(&disk, LAYERS).len(), 1);
     assert_eq!(world.audit(&store, &blocks).unwrap(), 4);
 }
+
+#[test]
+fn a_start_adds_up_more_transfers_than_there_are_accounts() {
+    let (world, disk) = (World::new(9_000), Arc::new(MemoryFs::default()));
+    let (blocks, store) =
+        (Vec::from_iter(world.blocks(2_000).take(7)), Store::new(disk, world.chain.id()).unwrap());
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    assert_eq!(world.load(&store).unwrap().summary(), blocks[6].header.state);
+}

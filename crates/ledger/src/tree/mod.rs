@@ -3,6 +3,7 @@
 //! The hashes are those of the protocol's binary tree. But a block's time goes to waiting for memory, once for each
 //! pointer that it follows or counts. So a node here holds two levels of that tree, and a leaf five.
 
+mod branch;
 mod rehash;
 
 use std::hint::black_box;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
+pub(crate) use self::branch::Branch;
 use self::rehash::{Edit, rehash};
 use crate::Threads;
 use crate::addresses::Addresses;
@@ -69,6 +71,11 @@ struct Span {
 
 pub(crate) fn tree_over(accounts: &[Account]) -> merkle::Tree {
     merkle::Tree::new(merkle::leaves(&Vec::from_iter(accounts.iter().map(Account::leaf_content))))
+}
+
+/// The hash of each group of these accounts' leaves. Only the last may be short.
+fn hash_groups(contents: &[[u8; 48]]) -> Vec<Hash> {
+    (0..GROUP_LEVEL).fold(merkle::leaves(contents), |level, _| merkle::above(&level))
 }
 
 impl Span {
@@ -164,8 +171,9 @@ impl Tree {
         if changes.is_empty() {
             return self.clone();
         }
-        let addresses =
-            self.addresses.with(self.opened_by(changes).iter().map(|(_, account)| account.address));
+        let addresses = self
+            .addresses
+            .with(&Vec::from_iter(self.opened_by(changes).iter().map(|(_, account)| account.address)));
         let (span, mut top) = (Span::whole(addresses.len()), self.top.clone());
         for _ in (Span::whole(self.len()).level..span.level).step_by(2) {
             let hashes = Hashes { quarters: [self.root; 4], halves: [self.root; 2] };
@@ -192,9 +200,23 @@ impl Tree {
         })
     }
 
+    pub fn address(&self, number: AccountNumber) -> Option<Address> {
+        self.addresses.starting_at(number).first().copied()
+    }
+
     pub fn get(&self, number: AccountNumber) -> Option<Account> {
-        let address = *self.addresses.starting_at(number).first()?;
+        let address = self.address(number)?;
         Some(self.way_to(number).last()?.0.funds(number)?.of(address))
+    }
+
+    /// In order, from the first of a leaf.
+    pub fn accounts_from(&self, first: AccountNumber) -> impl Iterator<Item = Account> {
+        let leaf = |first| {
+            let (Node::Leaf(leaf), _) = self.way_to(first).last()? else { return None };
+            let accounts = leaf.content.iter().zip(self.addresses.starting_at(first));
+            Some(accounts.map(|(funds, &address)| funds.of(address)))
+        };
+        (first..AccountNumber::MAX).step_by(1 << LEAF_LEVEL).map_while(leaf).flatten()
     }
 
     /// Brings accounts into the processor's cache. It takes a step towards each in turn, so that the waits overlap.

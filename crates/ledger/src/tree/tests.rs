@@ -10,12 +10,14 @@ proptest! {
     /// Each version is made from any earlier one, so rivals give one number to different addresses.
     #[test]
     fn every_version_stays_the_protocols_tree_over_its_own_accounts(
+        loaded in 1..=u8::MAX,
         steps in prop::collection::vec(
             (any::<usize>(), prop::collection::vec(any::<u32>(), 0..20), prop_oneof![0..3u32, 0..70u32, 0..5_000u32]),
             1..10,
         ),
     ) {
-        let mut versions = vec![(Tree::default(), Vec::<Account>::new())];
+        let first = Vec::from_iter((0..loaded).map(|it| Account { address: Address([it; 32]), balance: 1, nonce: 0 }));
+        let mut versions = vec![(Tree::default(), Vec::new()), (Tree::of(vec![Branch::of(&first)]).unwrap(), first)];
         for (step, (parent, paid, opened)) in (1..).zip(steps) {
             let (tree, mut accounts) = versions[parent % versions.len()].clone();
             let mut changes = BTreeMap::new();

@@ -1,5 +1,5 @@
-use tessel_ledger::{Chunk, Origin, Page, Replay, State, StateError};
-use tessel_protocol::{Account, Hash, MAX_BODY_BYTES, Transfer, encode, merkle};
+use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Origin, Page, Replay, State, StateError, Threads};
+use tessel_protocol::{Account, Address, Hash, MAX_BODY_BYTES, Transfer, encode, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address};
 
@@ -84,11 +84,14 @@ fn a_padded_chunk_does_not_decode() {
 /// Wallets open accounts, pay those again, pay themselves, and spend what they were just paid.
 #[test]
 fn a_replay_ends_in_the_state_that_executing_each_block_does() {
-    let mut node = Node::new(3, RICH_BALANCE);
-    let (mut replay, fee) = (Replay::new(node.state.clone()), node.chain.fees().with_opening());
-    for new in 3..40 {
+    // The new accounts fill one batch, and begin the next.
+    let known = BATCH_ACCOUNTS as u32 - 10;
+    let mut node = Node::new(known, RICH_BALANCE);
+    let (start, fee) = (node.state.clone(), node.chain.fees().with_opening());
+    let mut replay = Replay::after(&start.summary());
+    for new in known..known + 37 {
         for (from, to, amount) in
-            [(new - 1, new, RICH_BALANCE - 1_000 * u64::from(new)), (0, new, 5), (1, 1, 9)]
+            [(new - 1, new, RICH_BALANCE - 1_000 * u64::from(new + 3 - known)), (0, new, 5), (1, 1, 9)]
         {
             let transfer = node.transfer(from, to, amount, node.state.get(from).unwrap().nonce);
             node.admit(Transfer { fee, ..transfer }, Origin::Client).unwrap();
@@ -99,7 +102,35 @@ fn a_replay_ends_in_the_state_that_executing_each_block_does() {
         replay.push(draft.slot(), &body).unwrap();
         node.settle(&draft.finish());
     }
-    let state = replay.finish();
-    assert_eq!(state.summary(), node.state.summary());
-    assert_eq!(state.find(&address(39)), Some((39, node.state.get(39).unwrap())));
+    let read = |batch| {
+        let mut accounts = start.accounts().skip(batch * BATCH_ACCOUNTS).collect();
+        replay.add_to(batch, &mut accounts);
+        Ok::<_, ()>(accounts)
+    };
+    let loaded = State::from_batches(0..2, read, replay.burned(), Threads::ONE).unwrap().unwrap();
+    for state in [loaded, replay.finish(&start)] {
+        assert_eq!(state.summary(), node.state.summary());
+        assert_eq!(state.find(&address(known + 36)), Some((known + 36, node.state.get(known + 36).unwrap())));
+    }
+}
+
+#[test]
+fn a_state_that_threads_load_in_batches_has_the_protocols_shape_and_every_address() {
+    let account =
+        |number| Account { address: Address(Hash::of("test", &number).0), balance: number, nonce: 1 };
+    for count in [BATCH_ACCOUNTS, BATCH_ACCOUNTS + 1, 17 * BATCH_ACCOUNTS + 4_099] {
+        let accounts = Vec::from_iter((0..count as u64).map(account));
+        let flat = merkle::Tree::new(accounts.iter().map(Account::leaf).collect());
+        let load = |size| {
+            State::from_batches(accounts.chunks(size), |it| Ok::<_, ()>(it.to_vec()), 0, Threads::new(3))
+        };
+        assert_eq!(load(BATCH_ACCOUNTS - 1).unwrap().unwrap_err(), StateError::WrongChunks);
+        let state = load(BATCH_ACCOUNTS).unwrap().unwrap();
+        assert_eq!(state.summary().root, flat.root());
+        assert!(state.accounts().eq(accounts.iter().copied()));
+        for (number, &account) in (0..count as u32).zip(&accounts).rev().step_by(97) {
+            assert_eq!(state.find(&account.address), Some((number, account)));
+            assert_eq!(state.path(number), flat.path(number));
+        }
+    }
 }

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tessel_ledger::{Chunk, Replay, State, take_back};
-use tessel_protocol::{Chain, Header, Height};
+use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Replay, State, StateError, Threads, take_back};
+use tessel_protocol::{Chain, Header, Height, StateSummary};
 
 use super::{Purpose, Saved, damaged};
 use crate::{Store, StoreError};
+
+type Read = Result<Arc<Header>, StoreError>;
 
 impl Store {
     /// The state at the applied tip: the newest snapshot that is sound, or the genesis if there was none, and the
@@ -16,8 +18,43 @@ impl Store {
         chain: &Chain,
         genesis: impl FnOnce() -> Result<State, StoreError>,
     ) -> Result<State, StoreError> {
+        let state = match self.load_at_once(chain) {
+            Ok(Some(state)) => state,
+            Ok(None) | Err(StoreError::Damaged(_)) => self.load_in_steps(chain, genesis)?,
+            Err(error) => return Err(error),
+        };
+        if self.shared.options.heals {
+            self.drop_damaged_newest()?;
+        }
+        self.look_for_lost()?;
+        self.resume_index(&state)?;
+        Ok(state)
+    }
+
+    /// Adds the blocks to the newest snapshot as that is read, so that nothing is hashed or held twice.
+    fn load_at_once(&self, chain: &Chain) -> Result<Option<State>, StoreError> {
+        let (turn, tips) = (self.shared.snapshots.turn.lock(), self.tips());
+        let (applied, due) = (tips.applied.height, tips.snapshot_due);
+        let Some(saved) = self.shelf().snapshots.pop().filter(|it| it.height <= applied) else {
+            return Ok(None);
+        };
+        if due <= saved.height || due > applied {
+            return self.load(chain, &saved, &*self.applied_header(saved.height)?, applied).map(Some);
+        }
+        let lost = self.load(chain, &saved, &*self.applied_header(saved.height)?, due)?;
+        drop(turn);
+        self.start_saving(Purpose::Snapshot, due, lost.clone())?;
+        self.replay(chain, lost, due, applied).map(Some)
+    }
+
+    /// Checks the snapshot apart from the blocks, and so can tell which is damaged.
+    fn load_in_steps(
+        &self,
+        chain: &Chain,
+        genesis: impl FnOnce() -> Result<State, StoreError>,
+    ) -> Result<State, StoreError> {
         let heals = self.shared.options.heals;
-        let (start, state) = match self.load_newest() {
+        let (start, state) = match self.load_newest(chain) {
             Ok(Some(snapshot)) => snapshot,
             Ok(None) => (Height(0), genesis()?),
             Err(StoreError::Damaged(cause)) if heals => {
@@ -27,19 +64,13 @@ impl Store {
             }
             Err(error) => return Err(error),
         };
-        let state = match self.replay_to_tip(chain, state.clone(), start) {
+        match self.replay_to_tip(chain, state.clone(), start) {
             Err(StoreError::Damaged(cause)) if heals => {
                 self.go_back(chain, start, &cause)?;
-                self.replay_to_tip(chain, state, start)?
+                self.replay_to_tip(chain, state, start)
             }
-            state => state?,
-        };
-        if heals {
-            self.drop_damaged_newest()?;
+            state => state,
         }
-        self.look_for_lost()?;
-        self.resume_index(&state)?;
-        Ok(state)
     }
 
     fn replay_to_tip(&self, chain: &Chain, mut state: State, mut start: Height) -> Result<State, StoreError> {
@@ -54,11 +85,11 @@ impl Store {
         self.replay(chain, state, start, applied)
     }
 
-    fn load_newest(&self) -> Result<Option<(Height, State)>, StoreError> {
+    fn load_newest(&self, chain: &Chain) -> Result<Option<(Height, State)>, StoreError> {
         // No snapshot is retired meanwhile.
         let (_turn, mut damage) = (self.shared.snapshots.turn.lock(), None);
         for saved in self.shelf().snapshots.iter().rev() {
-            match self.load(saved, &*self.applied_header(saved.height)?) {
+            match self.load(chain, saved, &*self.applied_header(saved.height)?, saved.height) {
                 Err(error @ StoreError::Damaged(_)) => {
                     self.shared.snapshots.suspect(damage.get_or_insert(error))
                 }
@@ -68,16 +99,27 @@ impl Store {
         damage.map_or(Ok(None), Err)
     }
 
-    fn load(&self, saved: &Saved, header: &Header) -> Result<State, StoreError> {
-        let (stack, mut failure) = (self.shared.snapshots.stack(&saved.layers)?, None);
-        let chunks = (0..Chunk::count(&header.state)).map_while(|index| {
-            let accounts = stack.accounts(index).map_err(|error| failure = Some(error)).ok()?;
-            Some(Chunk { index, accounts, path: Vec::new() })
-        });
-        let state = State::from_chunks(&header.state, chunks);
-        state.map_err(|error| {
-            failure.unwrap_or(damaged("snapshot", header.height, &format!("is wrong: {error}")))
-        })
+    /// The state at height `end`, from one that was saved after `header` and the applied blocks between the two.
+    fn load(&self, chain: &Chain, saved: &Saved, header: &Header, end: Height) -> Result<State, StoreError> {
+        const BATCH_CHUNKS: u32 = BATCH_ACCOUNTS as u32 / Chunk::ACCOUNTS;
+        let stack = self.shared.snapshots.stack(&saved.layers)?;
+        let (replay, last) = self.add_up(chain, &header.state, self.applied_between(header.height, end))?;
+        let read = |batch| {
+            let mut accounts = Vec::with_capacity(BATCH_ACCOUNTS.min(replay.accounts()));
+            for chunk in
+                (batch as u32 * BATCH_CHUNKS..Chunk::count(&header.state)).take(BATCH_CHUNKS as usize)
+            {
+                accounts.extend(stack.accounts(chunk)?);
+            }
+            replay.add_to(batch, &mut accounts);
+            Ok::<_, StoreError>(accounts)
+        };
+        let threads = if self.shared.options.is_threaded { Threads::for_loading() } else { Threads::ONE };
+        let batches = 0..replay.accounts().div_ceil(BATCH_ACCOUNTS);
+        let expected = last.map_or(header.state, |last| last.state);
+        State::from_batches(batches, read, replay.burned(), threads)?
+            .and_then(|state| (state.summary() == expected).then_some(state).ok_or(StateError::WrongChunks))
+            .map_err(|error| damaged("snapshot", header.height, &format!("is wrong: {error}")))
     }
 
     /// The state after a run of stored blocks, given the one before it, and how many bytes of bodies had to be read.
@@ -90,11 +132,11 @@ impl Store {
         let load = |foothold: &Saved| {
             let place =
                 run.iter().position(|it| it.height == foothold.height && it.state.root == foothold.root)?;
-            Some((self.load(foothold, &run[place]).ok()?, &run[place + 1..]))
+            Some((self.load(chain, foothold, &run[place], foothold.height).ok()?, &run[place + 1..]))
         };
         let (state, rest) = self.shelf().footholds.iter().rev().find_map(load).unwrap_or((before, run));
         let bytes = rest.iter().map(|header| u64::from(header.body.bytes)).sum();
-        Ok((self.add_up(chain, state, rest.iter().cloned().map(Ok))?, bytes))
+        Ok((self.catch_up(chain, state, rest.iter().cloned().map(Ok))?, bytes))
     }
 
     /// The state after an applied block, from the one at the applied tip. `None` if a body between them is not here.
@@ -120,19 +162,37 @@ impl Store {
         self.header_at(height)?.ok_or_else(|| damaged("header", height, "is missing"))
     }
 
+    /// Those after `start`, up to `end`.
+    fn applied_between(&self, start: Height, end: Height) -> impl Iterator<Item = Read> {
+        (start.0..end.0).map(|parent| self.applied_header(Height(parent + 1)))
+    }
+
     /// From the state at height `start` to that at `end`.
     fn replay(&self, chain: &Chain, state: State, start: Height, end: Height) -> Result<State, StoreError> {
-        self.add_up(chain, state, (start.0..end.0).map(|parent| self.applied_header(Height(parent + 1))))
+        self.catch_up(chain, state, self.applied_between(start, end))
     }
 
     /// From the state before a run of stored blocks to the one after it.
-    fn add_up(
+    fn catch_up(
         &self,
         chain: &Chain,
         state: State,
-        run: impl Iterator<Item = Result<Arc<Header>, StoreError>>,
+        run: impl Iterator<Item = Read>,
     ) -> Result<State, StoreError> {
-        let (mut last, mut replay) = (None, Replay::new(state));
+        let (replay, last) = self.add_up(chain, &state.summary(), run)?;
+        let state = replay.finish(&state);
+        let wrong = last.filter(|last| last.state != state.summary());
+        wrong.map_or(Ok(state), |last| Err(damaged("state", last.height, "does not match its header")))
+    }
+
+    /// The sum of a run of stored blocks, and the header of the last.
+    fn add_up(
+        &self,
+        chain: &Chain,
+        before: &StateSummary,
+        run: impl Iterator<Item = Read>,
+    ) -> Result<(Replay, Option<Arc<Header>>), StoreError> {
+        let (mut last, mut replay) = (None, Replay::after(before));
         for header in run {
             let header = last.insert(header?);
             let damaged = |how: &str| damaged("body", header.height, how);
@@ -140,8 +200,6 @@ impl Store {
             let executed = replay.push(self.slot_of(chain, header), &body);
             executed.map_err(|error| damaged(&format!("is invalid: {error}")))?;
         }
-        let state = replay.finish();
-        let wrong = last.filter(|last| last.state != state.summary());
-        wrong.map_or(Ok(state), |last| Err(damaged("state", last.height, "does not match its header")))
+        Ok((replay, last))
     }
 }
