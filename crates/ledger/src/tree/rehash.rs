@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tessel_protocol::{Account, Hash, merkle};
 
-use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span};
+use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, hash_groups};
 use crate::Threads;
 use crate::addresses::Addresses;
 
@@ -24,13 +24,6 @@ pub(super) struct Edit<'a> {
     pub changes: &'a [Change],
 }
 
-/// A new node whose quarters are hashed, and whose halves are not yet.
-struct Unfinished<T> {
-    node: Arc<Quartered<T>>,
-    span: Span,
-    is_half_stale: [bool; 2],
-}
-
 impl<'a> Edit<'a> {
     /// Those that change, each with its place.
     fn quarters(&self) -> impl Iterator<Item = (usize, Edit<'a>)> + use<'a> {
@@ -39,20 +32,6 @@ impl<'a> Edit<'a> {
             let which = span.quarter_of(changes[0].0);
             (which, Edit { old: old.child(which), span: span.quarter(which), changes })
         })
-    }
-
-    /// `node` has the old hashes, and `hashes` goes on with those of the quarters that change.
-    fn unfinished<T: Clone>(
-        &self,
-        mut node: Arc<Quartered<T>>,
-        hashes: &mut impl Iterator<Item = Hash>,
-    ) -> Unfinished<T> {
-        let quarters = &mut Arc::make_mut(&mut node).hashes.quarters;
-        let mut is_half_stale = [false; 2];
-        for ((which, _), hash) in self.quarters().zip(hashes) {
-            (quarters[which], is_half_stale[which / 2]) = (hash, true);
-        }
-        Unfinished { node, span: self.span, is_half_stale }
     }
 }
 
@@ -66,13 +45,26 @@ pub(super) fn rehash(edits: &[Edit], addresses: &Addresses, threads: Threads) ->
         all.extend(rest);
         all
     } else if edits[0].span.level == LEAF_LEVEL {
-        finish(leaves(edits, addresses), Node::Leaf)
+        leaves(edits, addresses)
     } else {
-        finish(forks(edits, addresses, threads), Node::Fork)
+        forks(edits, addresses, threads)
     }
 }
 
-fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<Unfinished<[Node; 4]>> {
+/// The quarters that change, and for each the place of its edit and its own place in that.
+fn quarters_of<'a>(edits: &[Edit<'a>]) -> (Vec<Edit<'a>>, Vec<(usize, usize)>) {
+    let (mut quarters, mut places) =
+        (Vec::with_capacity(4 * edits.len()), Vec::with_capacity(4 * edits.len()));
+    for (place, edit) in edits.iter().enumerate() {
+        for (which, quarter) in edit.quarters() {
+            quarters.push(quarter);
+            places.push((place, which));
+        }
+    }
+    (quarters, places)
+}
+
+fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, Hash)> {
     // Plain reads wait for memory all at once, where the atomic additions of `clone` would each wait in turn.
     for child in edits.iter().flat_map(|edit| [0, 1, 2, 3].map(|which| edit.old.child(which))) {
         black_box(match child {
@@ -81,71 +73,78 @@ fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<Unfinis
             Node::Fork(fork) => Arc::strong_count(fork),
         });
     }
-    let mut below = Vec::with_capacity(2 * edits.len());
-    for edit in edits {
-        black_box(edit.old.hashes().copied());
-        below.extend(edit.quarters().map(|(_, quarter)| quarter));
+    let (quarters, places) = quarters_of(edits);
+    let (mut hashes, mut children) = (old_hashes(edits), Vec::with_capacity(edits.len()));
+    // Each atomic addition also waits for all writes before it, so they come before any write to new memory.
+    let mut changed = places.iter().peekable();
+    for (place, edit) in edits.iter().enumerate() {
+        children.push(from_fn(|which| match changed.next_if_eq(&&(place, which)) {
+            Some(_) => Node::Empty,
+            None => edit.old.child(which).clone(),
+        }));
     }
-    let (nodes, hashes): (Vec<_>, Vec<_>) = rehash(&below, addresses, threads).into_iter().unzip();
-    let (mut nodes, mut hashes) = (nodes.into_iter(), hashes.into_iter());
-    let fork = |edit: &Edit| {
-        let mut new = [const { None }; 4];
-        edit.quarters().for_each(|(which, _)| new[which] = nodes.next());
-        let children = from_fn(|which| new[which].take().unwrap_or_else(|| edit.old.child(which).clone()));
-        let node = Quartered { content: children, hashes: edit.old.hashes().copied().unwrap_or_default() };
-        edit.unfinished(Arc::new(node), &mut hashes)
-    };
-    edits.iter().map(fork).collect()
+    for (&(place, which), new) in places.iter().zip(rehash(&quarters, addresses, threads)) {
+        (children[place][which], hashes[place].quarters[which]) = new;
+    }
+    finish(edits, &places, hashes, children.into_iter(), Node::Fork)
 }
 
-fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<Unfinished<[Funds; 1 << LEAF_LEVEL]>> {
+fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
+    const NO_FUNDS: [Funds; 1 << LEAF_LEVEL] = [Funds { balance: 0, nonce: 0 }; _];
+    fn old<'a>(edit: &Edit<'a>) -> &'a [Funds; 1 << LEAF_LEVEL] {
+        if let Node::Leaf(leaf) = edit.old { &leaf.content } else { &NO_FUNDS }
+    }
+    fn changed<const N: usize>(mut funds: [Funds; N], changes: &[Change]) -> [Funds; N] {
+        for &(number, Account { balance, nonce, .. }) in changes {
+            funds[number as usize % N] = Funds { balance, nonce };
+        }
+        funds
+    }
+    let (groups, places) = quarters_of(edits);
+    let owners = Vec::from_iter(groups.iter().map(|group| addresses.starting_at(group.span.first as u32)));
     // Likewise a byte of each cache line that will be needed.
+    for owners in &owners {
+        black_box(owners.iter().take(1 << GROUP_LEVEL).step_by(2).fold(0, |all, address| all ^ address.0[0]));
+    }
     for edit in edits {
-        if let Node::Leaf(leaf) = edit.old {
-            let Hashes { quarters, halves } = &leaf.hashes;
-            black_box(leaf.content.iter().step_by(4).fold(0, |all, funds| all ^ funds.balance));
-            black_box(quarters.iter().chain(halves).fold(0, |all, hash| all ^ hash.0[31]));
-        }
-        for (_, group) in edit.quarters() {
-            let group = addresses.starting_at(group.span.first as u32).iter().take(1 << GROUP_LEVEL);
-            black_box(group.fold(0, |all, address| all ^ address.0[0]));
-        }
+        black_box(old(edit).iter().step_by(4).fold(0, |all, funds| all ^ funds.balance));
     }
-    let old = |edit: &Edit| if let Node::Leaf(leaf) = edit.old { Arc::clone(leaf) } else { Arc::default() };
-    let mut all: Vec<_> = edits.iter().map(old).collect();
-    let mut contents = Vec::with_capacity(edits.len() << (GROUP_LEVEL + 1));
-    for (edit, leaf) in edits.iter().zip(&mut all) {
-        let funds = &mut Arc::make_mut(leaf).content;
-        for &(number, Account { balance, nonce, .. }) in edit.changes {
-            funds[number as usize % (1 << LEAF_LEVEL)] = Funds { balance, nonce };
-        }
-        for (which, group) in edit.quarters() {
-            let funds = &funds[which << GROUP_LEVEL..][..1 << GROUP_LEVEL];
-            let accounts = funds.iter().zip(addresses.starting_at(group.span.first as u32));
-            contents.extend(accounts.map(|(funds, &address)| funds.of(address).leaf_content()));
-        }
+    let (mut hashes, mut contents) = (old_hashes(edits), Vec::with_capacity(groups.len() << GROUP_LEVEL));
+    for ((group, &(place, which)), owners) in groups.iter().zip(&places).zip(owners) {
+        let funds = changed::<{ 1 << GROUP_LEVEL }>(old(&edits[place]).as_chunks().0[which], group.changes);
+        contents.extend(funds.iter().zip(owners).map(|(funds, &address)| funds.of(address).leaf_content()));
     }
-    // Only the tree's last group can be short, and that comes last here too. So no pair spans two groups.
-    let groups = (0..GROUP_LEVEL).fold(merkle::leaves(&contents), |level, _| merkle::above(&level));
-    let mut groups = groups.into_iter();
-    edits.iter().zip(all).map(|(edit, leaf)| edit.unfinished(leaf, &mut groups)).collect()
+    // Only the tree's last group can be short, and that comes last here too.
+    for (&(place, which), hash) in places.iter().zip(hash_groups(&contents)) {
+        hashes[place].quarters[which] = hash;
+    }
+    finish(edits, &places, hashes, edits.iter().map(|edit| changed(*old(edit), edit.changes)), Node::Leaf)
 }
 
-/// Hashes each node's stale halves, and then the whole.
-fn finish<T: Clone>(mut all: Vec<Unfinished<T>>, wrap: fn(Arc<Quartered<T>>) -> Node) -> Vec<(Node, Hash)> {
-    let stale = |(place, it): (usize, &Unfinished<T>)| {
-        [0, 1].map(|half| it.is_half_stale[half].then_some((place, half)))
-    };
-    let stale: Vec<_> = all.iter().enumerate().flat_map(stale).flatten().collect();
+fn old_hashes(edits: &[Edit]) -> Vec<Hashes> {
+    edits.iter().map(|edit| edit.old.hashes().copied().unwrap_or_default()).collect()
+}
+
+/// Given each node's new quarters, hashes its halves that have changed and then the whole, and makes the node.
+fn finish<T>(
+    edits: &[Edit],
+    changed: &[(usize, usize)],
+    mut hashes: Vec<Hashes>,
+    contents: impl Iterator<Item = T>,
+    wrap: fn(Arc<Quartered<T>>) -> Node,
+) -> Vec<(Node, Hash)> {
+    let mut stale = Vec::from_iter(changed.iter().map(|&(place, which)| (place, which / 2)));
+    stale.dedup();
     let halves = merkle::parents(stale.iter().map(|&(place, half)| {
-        let (Hashes { quarters, .. }, right) = (&all[place].node.hashes, 2 * half + 1);
-        (quarters[right - 1], (!all[place].span.quarter(right).is_empty()).then_some(quarters[right]))
+        let (quarters, right) = (&hashes[place].quarters, 2 * half + 1);
+        (quarters[right - 1], (!edits[place].span.quarter(right).is_empty()).then_some(quarters[right]))
     }));
     for ((place, half), hash) in stale.into_iter().zip(halves) {
-        Arc::make_mut(&mut all[place].node).hashes.halves[half] = hash;
+        hashes[place].halves[half] = hash;
     }
-    let wholes = merkle::parents(all.iter().map(|Unfinished { node, span, .. }| {
-        (node.hashes.halves[0], (!span.quarter(2).is_empty()).then_some(node.hashes.halves[1]))
+    let wholes = merkle::parents(edits.iter().zip(&hashes).map(|(edit, Hashes { halves, .. })| {
+        (halves[0], (!edit.span.quarter(2).is_empty()).then_some(halves[1]))
     }));
-    all.into_iter().map(|it| wrap(it.node)).zip(wholes).collect()
+    let nodes = contents.zip(hashes).map(|(content, hashes)| wrap(Arc::new(Quartered { content, hashes })));
+    nodes.zip(wholes).collect()
 }
