@@ -51,7 +51,10 @@ fn main() {
     let blocks = |at: usize| args.get(at).map(|it| (it.parse::<u64>().unwrap() / MEAN_ENTRIES) as u32);
     let (last, kept) = (blocks(1).unwrap_or(10_000), blocks(2).unwrap_or(u32::MAX));
     let folder = scratch.path().join("index");
-    let open = |held| Index::open(Arc::new(OsFs), folder.clone(), ChainId([0; 32]), held, true).unwrap();
+    let open = |held| {
+        Index::open(Arc::new(OsFs), folder.clone(), ChainId([0; 32]), held, true, tessel_store::Stagger::NONE)
+            .unwrap()
+    };
     let index = open(Default::default());
     let (first, tip, is_done) = (AtomicU32::new(1), AtomicU32::new(0), AtomicBool::new(false));
     let (began, mut synced_bytes, mut most_files) = (Instant::now(), 0, 0);

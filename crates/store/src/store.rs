@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessel_protocol::{Chain, ChainId, Handover, Height};
@@ -22,7 +23,12 @@ use crate::record::Tips;
 use crate::snapshot::Snapshots;
 use crate::statements::Statements;
 use crate::write::Writer;
-use crate::{Batch, ERA_BLOCKS, StoreError, heal, migration};
+use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration};
+
+/// All nodes end a segment with an era, and that fold may check thousands of certificates.
+const LONGEST_FOLD_PAUSE: Duration = Duration::from_secs(16);
+/// Peers ask for a snapshot as soon as its block is final.
+const LONGEST_SNAPSHOT_PAUSE: Duration = Duration::from_secs(3);
 
 /// Nodes use the defaults. Tests shrink them, so that a few blocks cross every boundary.
 #[derive(Debug, Clone, Copy)]
@@ -40,6 +46,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// or once its records have this, since those stay in memory and are read by a start.
     pub segment_record_bytes: u64,
+    /// Only a running node has one.
+    pub stagger: Stagger,
 }
 
 impl Default for Options {
@@ -51,6 +59,7 @@ impl Default for Options {
             era_blocks: ERA_BLOCKS,
             segment_bytes: 128 << 20,
             segment_record_bytes: 2 << 20,
+            stagger: Stagger::NONE,
         }
     }
 }
@@ -107,7 +116,12 @@ impl Store {
 
     /// The same for a node that is about to run, which [heals](Options::heals).
     pub fn open_healing(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
-        Self::open_beside(path, beside, chain, Options { heals: true, ..Options::default() })
+        Self::open_beside(
+            path,
+            beside,
+            chain,
+            Options { heals: true, stagger: Stagger::random(), ..Options::default() },
+        )
     }
 
     fn open_beside(path: &Path, beside: &Path, chain: &Chain, options: Options) -> Result<Self, StoreError> {
@@ -190,9 +204,9 @@ impl Store {
         let (fs, held, is_threaded) =
             (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
         let workers = Workers {
-            folding: Background::new("fold", is_threaded)?,
-            saving: Background::new("snapshot", is_threaded)?,
-            index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded)?,
+            folding: Background::staggered("fold", is_threaded, options.stagger, LONGEST_FOLD_PAUSE)?,
+            saving: Background::staggered("snapshot", is_threaded, options.stagger, LONGEST_SNAPSHOT_PAUSE)?,
+            index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded, options.stagger)?,
             statements: OnceLock::new(),
         };
         let shared = Shared {
@@ -279,6 +293,7 @@ impl Options {
         era_blocks: 4,
         segment_bytes: 100_000,
         segment_record_bytes: 8_000,
+        stagger: Stagger::NONE,
     };
 }
 

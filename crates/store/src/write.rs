@@ -138,8 +138,8 @@ impl Store {
         let era = blocks.map(|body| self.recent().manifest.era_of(body.height)).max();
         // A segment ends with its era, so that it can become a file of that era without being copied.
         let has_room = |segment: &Segment| {
-            segment.bytes < options.segment_bytes
-                && segment.record_bytes < options.segment_record_bytes
+            segment.bytes < options.stagger.shrink(options.segment_bytes)
+                && segment.record_bytes < options.stagger.shrink(options.segment_record_bytes)
                 && (writer.era.is_none() || era <= writer.era)
         };
         let segment = match writer.segment.take().filter(has_room) {

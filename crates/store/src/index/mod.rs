@@ -24,8 +24,8 @@ use rangemap::RangeSet;
 use tessel_ledger::Transfers;
 use tessel_protocol::{ChainId, Height, Transfer, TransferId};
 
-use crate::StoreError;
 use crate::fs::Fs;
+use crate::{Stagger, StoreError};
 pub use key::Key;
 use run::{Folder, Run};
 
@@ -106,8 +106,12 @@ impl Index {
         chain: ChainId,
         held: Heights,
         threaded: bool,
+        stagger: Stagger,
     ) -> Result<Self, StoreError> {
-        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES, Key::all)
+        let [run_entries, run_blocks] =
+            [SIZES.run_entries, SIZES.run_blocks].map(|it| stagger.shrink(it as u64) as usize);
+        let sizes = Sizes { run_entries, run_blocks, ..SIZES };
+        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, sizes, Key::all)
     }
 
     /// The same for an index by sender and by recipient.
