@@ -4,6 +4,7 @@
 //! account copies one bucket and the way to it, so no block pays for the size of the whole.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
+use std::hint::black_box;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{AccountNumber, Address};
@@ -59,16 +60,54 @@ impl Directory {
 
     /// The accounts that may have this address: nearly always the right one, or none.
     pub fn candidates(&self, address: &Address) -> impl Iterator<Item = AccountNumber> {
-        let (wanted, mut node, mut bits) = (self.fingerprint(address), &self.top, 0);
-        let bucket = loop {
-            match node {
-                Node::Bucket(bucket) => break bucket,
-                Node::Fork(all) => (node, bits) = (&all[part_of(wanted, bits, all.len())], bits + DIGIT_BITS),
-            }
-        };
-        // Fingerprints are spread evenly, so a guess is off by a cache line or so, where bisection would read five.
-        let (before, _) = bucket.split_at(part_of(wanted, bits, bucket.len()));
-        let start = before.iter().rposition(|&(print, _)| print < wanted).unwrap_or(0);
+        let mut search = self.search(address);
+        while search.step() {}
+        search.candidates()
+    }
+
+    /// The candidates of all these. It takes a step towards each in turn, so that the waits for memory overlap.
+    pub fn all_candidates<'a>(
+        &self,
+        addresses: impl Iterator<Item = &'a Address>,
+    ) -> impl Iterator<Item = AccountNumber> {
+        let mut searches = Vec::from_iter(addresses.map(|address| self.search(address)));
+        while searches.iter_mut().map(Search::step).filter(|&has_moved| has_moved).count() > 0 {}
+        searches.iter().for_each(|search| _ = black_box(search.bucket().get(search.guess()).copied()));
+        searches.into_iter().flat_map(Search::candidates)
+    }
+
+    fn search(&self, address: &Address) -> Search<'_> {
+        Search { wanted: self.fingerprint(address), node: &self.top, bits: 0 }
+    }
+}
+
+/// A fingerprint on its way down, of which so many bits are used.
+struct Search<'a> {
+    wanted: u32,
+    node: &'a Node,
+    bits: u32,
+}
+
+impl<'a> Search<'a> {
+    /// Says whether there was a level to go down to.
+    fn step(&mut self) -> bool {
+        let Node::Fork(all) = self.node else { return false };
+        (self.node, self.bits) = (&all[part_of(self.wanted, self.bits, all.len())], self.bits + DIGIT_BITS);
+        true
+    }
+
+    fn bucket(&self) -> &'a [Entry] {
+        if let Node::Bucket(bucket) = self.node { bucket } else { &[] }
+    }
+
+    /// Fingerprints are spread evenly, so this is off by a cache line or so, where bisection would read five.
+    fn guess(&self) -> usize {
+        part_of(self.wanted, self.bits, self.bucket().len())
+    }
+
+    fn candidates(self) -> impl Iterator<Item = AccountNumber> {
+        let (bucket, wanted) = (self.bucket(), self.wanted);
+        let start = bucket[..self.guess()].iter().rposition(|&(print, _)| print < wanted).unwrap_or(0);
         let from = bucket[start..].iter().skip_while(move |&&(print, _)| print < wanted);
         from.take_while(move |&&(print, _)| print == wanted).map(|&(_, number)| number)
     }

@@ -16,7 +16,7 @@ const BATCH_SIGNATURES: usize = 2_048;
 /// In smaller batches each signature costs so much more that another thread is no gain.
 const SIGNATURES_PER_THREAD: usize = 256;
 /// How many transfers' accounts are fetched from memory together.
-const PREFETCHED_TRANSFERS: usize = 64;
+pub(crate) const PREFETCHED_TRANSFERS: usize = 64;
 
 /// What a block has changed so far.
 #[derive(Clone, Default)]
@@ -32,7 +32,7 @@ pub struct Draft {
     chain: ChainId,
     fees: Fees,
     slot: Slot,
-    state: State,
+    pub(crate) state: State,
     changes: Changes,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
@@ -202,7 +202,7 @@ impl Draft {
     }
 
     fn reserve(&mut self, transfers: usize) {
-        self.changes.accounts.reserve(transfers);
+        self.changes.accounts.reserve(2 * transfers);
         self.list.reserve(transfers);
         self.ids.reserve(transfers);
     }

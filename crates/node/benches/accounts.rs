@@ -18,6 +18,8 @@ use tessel_store::{Batch, Store};
 static ALLOCATOR: tessel_node::Allocator = tessel_node::Allocator;
 
 const TRANSFERS: usize = 2_000;
+/// About as many come in one datagram.
+const BATCH_TRANSFERS: usize = 8;
 /// From one snapshot to the next, with 20 blocks in a slot.
 const BLOCKS: u32 = 1_280;
 
@@ -75,11 +77,12 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
     store.write(batch)?;
     println!("a whole snapshot: {:.1?}", began.elapsed());
 
-    let mut executing = Duration::ZERO;
+    let (mut times, mut waiting) = ([Duration::ZERO; 4], Vec::new());
     for round in 2..=snapshots * BLOCKS {
         let next = fixture::header(&chain, Some(&header), round);
         let (slot, mut pool) =
             (chain.slot_of(next.beat), Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)));
+        let mut sent = Vec::new();
         for _ in 0..TRANSFERS {
             let [from, to] = [(); 2].map(|()| state.get(rand::random_range(0..accounts)));
             let (Account { address: from, nonce, .. }, to) = from.zip(to).context("an account is missing")?;
@@ -91,19 +94,24 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
                 amount: 5,
                 fee,
                 nonce,
-                last_valid_slot: slot,
+                last_valid_slot: slot + 1,
                 tag: None,
             };
-            let verified = SignedTransfer { transfer, signature: WalletSignature([0; 64]) }.verify(&chain)?;
-            // A sender that is drawn twice pays once.
-            _ = pool.admit(verified, Origin::Client, Default::default());
+            sent.push(SignedTransfer { transfer, signature: WalletSignature([0; 64]) }.verify(&chain)?);
         }
-        let body = pool.fill(&mut Draft::new(&state, &chain, slot), MAX_BODY_BYTES);
+        // They are paid a block later, when drawing them has left no trace in the processor's cache.
+        let sent = std::mem::replace(&mut waiting, sent);
+        timed(&mut times[0], || {
+            for batch in sent.chunks(BATCH_TRANSFERS) {
+                pool.prefetch(batch.iter().map(|it| &**it));
+                // A sender that is drawn twice pays once.
+                batch.iter().for_each(|it| _ = pool.admit(it.clone(), Origin::Client, Default::default()));
+            }
+        });
+        let body = timed(&mut times[1], || pool.fill(&mut Draft::new(&state, &chain, slot), MAX_BODY_BYTES));
         drop(pool);
-        let began = Instant::now();
-        let executed = Draft::new(&state, &chain, slot).replay(&body)?;
-        state = executed.state;
-        executing += began.elapsed();
+        let executed = timed(&mut times[2], || Draft::new(&state, &chain, slot).replay(&body))?;
+        timed(&mut times[3], || state = executed.state);
         header = Arc::new(Header {
             body: tessel_network::shards::commit(chain.rules(), &body),
             transfers: executed.transfers.len() as u32,
@@ -120,6 +128,16 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
         }
         store.write(batch)?;
     }
-    println!("a block, on one thread: {:.1?}, {}", executing / (snapshots * BLOCKS - 1), memory());
+    let [admitted, cut, executed, freed] = times.map(|time| time / (snapshots * BLOCKS - 2));
+    println!(
+        "a block: admitted in {admitted:.1?}, cut in {cut:.1?}, executed in {executed:.1?}, its parent freed in {freed:.1?}"
+    );
+    println!("at the end: {}", memory());
     Ok(())
+}
+
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let (began, done) = (Instant::now(), work());
+    *total += began.elapsed();
+    done
 }

@@ -19,6 +19,11 @@ const MAX_RIVALS: usize = 4;
 const AGE_TOLERANCE_MS: u64 = 50;
 
 impl Pool {
+    /// Makes it quicker to screen or admit these next.
+    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer>) {
+        self.state.prefetch(transfers.map(|signed| &signed.transfer));
+    }
+
     /// Takes in a transfer that has only just been sent.
     pub fn admit(
         &mut self,

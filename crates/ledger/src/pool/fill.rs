@@ -11,6 +11,7 @@ use tessel_protocol::{AccountNumber, MAX_BODY_BYTES};
 
 use super::rank::{Bid, Rank};
 use super::{Entry, Key, Pool};
+use crate::draft::PREFETCHED_TRANSFERS;
 use crate::{Draft, compact};
 
 /// With less room than this, a transfer may fail only for its length.
@@ -94,8 +95,10 @@ impl Pool {
         }
         let (mut runnable, mut part, mut misfits) =
             (self.rooms.runnable().filter(|(_, key)| key.arrival >= had).peekable(), Vec::new(), 0);
+        let mut ahead = self.look_ahead(draft, had);
         while part.len() + compact::MIN_BYTES <= limit && misfits < MOST_MISFITS {
             while let Some((_, key)) = runnable.next_if(|&(rank, _)| turns.could_be_passed_by(rank)) {
+                ahead.next();
                 if seen.insert(key.sender) {
                     turns.join(draft, key.sender);
                 }
@@ -119,5 +122,18 @@ impl Pool {
             filled.arrivals = self.arrivals;
         }
         part.into()
+    }
+
+    /// One step for each runnable transfer that has arrived since. Every so often, one prefetches the accounts of the next.
+    fn look_ahead(&self, draft: &Draft, since: u64) -> impl Iterator + use<'_> {
+        let mut keys = self.rooms.runnable().filter(move |(_, key)| key.arrival >= since);
+        let state = draft.state.clone();
+        (0..PREFETCHED_TRANSFERS).cycle().map(move |step| {
+            if step == 0 {
+                let next =
+                    keys.by_ref().take(PREFETCHED_TRANSFERS).filter_map(|(_, key)| self.entries.get(&key));
+                state.prefetch(next.map(|entry| &entry.signed.transfer));
+            }
+        })
     }
 }

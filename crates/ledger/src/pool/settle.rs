@@ -56,6 +56,7 @@ impl Pool {
         nonce_used: Refusal,
     ) -> Vec<(TransferId, Refusal)> {
         self.state = state;
+        self.state.tree.prefetch(touched.iter().copied().filter(|it| self.senders.contains_key(it)));
         let mut dead = Vec::new();
         for (&number, sender) in &mut self.senders {
             touched = &touched[touched.iter().take_while(|&&it| it < number).count()..];

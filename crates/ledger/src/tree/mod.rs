@@ -19,6 +19,8 @@ use crate::addresses::Addresses;
 /// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
 const GROUP_LEVEL: u32 = 3;
 const LEAF_LEVEL: u32 = GROUP_LEVEL + 2;
+/// So many nodes stay in the processor's cache.
+const RELEASED_AT_ONCE: usize = 256;
 
 /// An account's new value. Lists of changes are sorted by number.
 pub(crate) type Change = (AccountNumber, Account);
@@ -118,6 +120,20 @@ impl Node {
         }
     }
 
+    /// Reads its count of references. Plain reads wait for memory all at once, where atomic changes would each wait in turn.
+    fn prefetch_count(&self) {
+        black_box(match self {
+            Self::Empty => 0,
+            Self::Leaf(leaf) => Arc::strong_count(leaf),
+            Self::Fork(fork) => Arc::strong_count(fork),
+        });
+    }
+
+    /// Lets go of it, and returns its children if no other version has it.
+    fn release(self) -> Option<[Self; 4]> {
+        if let Self::Fork(fork) = self { Some(Arc::into_inner(fork)?.content) } else { None }
+    }
+
     fn child(&self, which: usize) -> &Self {
         if let Self::Fork(fork) = self { &fork.content[which] } else { &Self::Empty }
     }
@@ -143,6 +159,21 @@ impl Node {
 impl Default for Tree {
     fn default() -> Self {
         Self { top: Node::Empty, root: Hash::ZERO, addresses: Addresses::default() }
+    }
+}
+
+/// A level at a time, so that the waits for memory overlap.
+impl Drop for Tree {
+    fn drop(&mut self) {
+        let mut level = Vec::from_iter(std::mem::take(&mut self.top).release());
+        while !level.is_empty() {
+            let mut below = Vec::with_capacity(2 * level.len());
+            for nodes in level.as_flattened_mut().chunks_mut(RELEASED_AT_ONCE) {
+                nodes.iter().for_each(Node::prefetch_count);
+                below.extend(nodes.iter_mut().filter_map(|node| std::mem::take(node).release()));
+            }
+            level = below;
+        }
     }
 }
 

@@ -65,14 +65,7 @@ fn quarters_of<'a>(edits: &[Edit<'a>]) -> (Vec<Edit<'a>>, Vec<(usize, usize)>) {
 }
 
 fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, Hash)> {
-    // Plain reads wait for memory all at once, where the atomic additions of `clone` would each wait in turn.
-    for child in edits.iter().flat_map(|edit| [0, 1, 2, 3].map(|which| edit.old.child(which))) {
-        black_box(match child {
-            Node::Empty => 0,
-            Node::Leaf(leaf) => Arc::strong_count(leaf),
-            Node::Fork(fork) => Arc::strong_count(fork),
-        });
-    }
+    edits.iter().for_each(|edit| (0..4).for_each(|which| edit.old.child(which).prefetch_count()));
     let (quarters, places) = quarters_of(edits);
     let (mut hashes, mut children) = (old_hashes(edits), Vec::with_capacity(edits.len()));
     // Each atomic addition also waits for all writes before it, so they come before any write to new memory.
@@ -102,7 +95,7 @@ fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
     }
     let (groups, places) = quarters_of(edits);
     let owners = Vec::from_iter(groups.iter().map(|group| addresses.starting_at(group.span.first as u32)));
-    // Likewise a byte of each cache line that will be needed.
+    // A byte of each cache line that will be needed, so that the waits overlap.
     for owners in &owners {
         black_box(owners.iter().take(1 << GROUP_LEVEL).step_by(2).fold(0, |all, address| all ^ address.0[0]));
     }

@@ -67,6 +67,7 @@ impl Mempool {
     fn answer(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
         let refused = transfers.iter().filter(|_| phase.refusal().is_some()).map(|it| it.transfer.id());
         let kept = refused.filter(|id| self.pool.holds_for_client(id)).collect();
+        self.pool.prefetch(transfers.iter().map(|it| &**it));
         let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
         let results = transfers.into_iter().map(verdict).collect();
         cx.output(Output::Admitted { ticket, results, kept });

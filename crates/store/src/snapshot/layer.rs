@@ -3,11 +3,12 @@
 //! Payments land all over the accounts, so a few thousand of them touch most chunks. Writing whole the
 //! chunks that changed would therefore save nothing but on an idle chain.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_ledger::State;
-use tessel_protocol::{Account, Hash, encode};
+use tessel_ledger::{Chunk, State};
+use tessel_protocol::{Account, Address, Hash, encode};
 
 use crate::StoreError;
 use crate::files::{Extent, Folder, Reader, compress};
@@ -35,7 +36,19 @@ struct Patch {
     places: Vec<u8>,
     balances: Vec<u64>,
     nonces: Vec<u64>,
+    #[borsh(deserialize_with = "read_accounts")]
     opened: Vec<Account>,
+}
+
+/// As Borsh does it field by field, which took a twentieth of a start.
+fn read_accounts(reader: &mut impl io::Read) -> io::Result<Vec<Account>> {
+    let mut all = vec![[0; 48]; u32::deserialize_reader(reader)?.min(Chunk::ACCOUNTS) as usize];
+    reader.read_exact(all.as_flattened_mut())?;
+    let account = |bytes: [u8; 48]| {
+        let [balance, nonce] = [4, 5].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
+        Account { address: Address(bytes.as_chunks().0[0]), balance, nonce }
+    };
+    Ok(all.into_iter().map(account).collect())
 }
 
 impl Patch {
