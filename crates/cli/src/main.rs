@@ -2,6 +2,7 @@
 
 mod arguments;
 mod balances;
+mod checked;
 mod checkpoint;
 mod cold;
 mod compare;

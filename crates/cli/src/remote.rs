@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
-use tessel_node::founding::read_chain;
+use tessel_node::founding::read_chain_by;
 use tessel_protocol::ChainId;
 use tokio::time::timeout;
 
 use crate::printout::Printout;
-use crate::{explain, pins};
+use crate::{checked, explain, pins};
 
 /// How long a node whose proof has failed has to say which chain it is on.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(3);
@@ -86,7 +86,7 @@ impl Remote {
         let endpoints: Vec<_> =
             self.nodes.iter().map(|url| Endpoint::new(url)).collect::<Result<_, _>>().context("--node")?;
         let verifier = match &self.genesis {
-            Some(path) => Verifier::new(read_chain(path)?.into()),
+            Some(path) => Verifier::new(read_chain_by(path, checked::chain)?.into()),
             None => self.discover().await.map_err(|error| name_proxy(error.into(), &endpoints[0]))?,
         };
         let chain = verifier.chain();
@@ -107,9 +107,9 @@ impl Remote {
     async fn discover(&self) -> Result<Verifier, Error> {
         let discover = async |(place, url): (u32, &String)| {
             tokio::time::sleep(place * DISCOVERY_PATIENCE).await;
-            Client::discover(url).await
+            Ok::<_, Error>(checked::chain(Endpoint::new(url)?.genesis().await?)?)
         };
-        Ok(select_ok((0..).zip(&self.nodes).map(discover).map(Box::pin)).await?.0.verifier().clone())
+        Ok(Verifier::new(select_ok((0..).zip(&self.nodes).map(discover).map(Box::pin)).await?.0.into()))
     }
 
     /// For a question about what one node knows.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::thread;
 
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
@@ -14,6 +15,7 @@ const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 /// A forger can try weights offline, so the usual 64 bits would be too few.
 const WEIGHT_BITS: usize = 128;
+const LEAST_PROOFS_PER_THREAD: usize = 64;
 
 hex_bytes!(
     /// The compressed public key that a validator votes with.
@@ -141,13 +143,26 @@ impl Keys {
         keys.collect::<Option<_>>().map(Self::of)
     }
 
-    /// Checks the proofs together, which takes about 60% of the time.
+    /// Each core checks its share of the proofs together, which takes about 60% of the time.
     fn all_at_once(entries: &[ValidatorEntry]) -> Option<Self> {
-        let keys: Vec<_> = entries.iter().map(|entry| entry.vote_key.point()).collect::<Option<_>>()?;
-        let claims = keys.iter().zip(entries);
-        let claims = claims.map(|(key, entry)| (key, &entry.vote_key.0[..], &entry.proof_of_possession));
-        verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>())
-            .then(|| Self::of(keys.iter().copied().map(Some).collect()))
+        let proved = |entries: &[ValidatorEntry]| {
+            let keys: Vec<_> = entries.iter().map(|entry| entry.vote_key.point()).collect::<Option<_>>()?;
+            let claims = keys.iter().zip(entries);
+            let claims = claims.map(|(key, entry)| (key, &entry.vote_key.0[..], &entry.proof_of_possession));
+            verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>()).then_some(keys)
+        };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let mut shares = entries.chunks(entries.len().div_ceil(cores).max(LEAST_PROOFS_PER_THREAD));
+        thread::scope(|scope| {
+            let own = shares.next()?;
+            let spawn = |share| thread::Builder::new().spawn_scoped(scope, move || proved(share));
+            let others = Vec::from_iter(shares.map(spawn));
+            let mut keys = proved(own)?;
+            for other in others {
+                keys.extend(other.ok()?.join().ok()??);
+            }
+            Some(Self::of(keys.into_iter().map(Some).collect()))
+        })
     }
 
     /// The key under which the sum of these signers' shares verifies.

@@ -59,7 +59,8 @@ struct Rows {
 
 pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
     let text = files::read_up_to(path, files::LARGE)?;
-    let Rows { rows, .. } = table::read(path, &files::decode(&text), Rows::default)?;
+    let text = files::decode(&text);
+    let Rows { rows, columns, .. } = table::read(path, &text, Rows::default)?;
     ensure!(!rows.is_empty(), "{} orders no payment; write a row of {FORM} for each", path.display());
     let at = |line| format!("{}, line {line}", path.display());
     let (mut lines, are_all_marked) = (HashMap::new(), rows.iter().all(|row| row.name.starts_with('#')));
@@ -80,6 +81,13 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
             at(*line)
         );
     }
+    if let Some(row) = ambiguous(&rows).filter(|_| columns.is_none() && text.contains(',')) {
+        bail!(
+            "{}: its last two cells may be an amount with a comma, or an amount and a tag; for the first, {PLAIN_DIGITS}, \
+             and for the second, begin the file with the line id,to,amount,tag",
+            at(row.line)
+        );
+    }
     let order = |Row { line, name, to, amount, tag, .. }| {
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
         let to = checked.with_context(|| at(line))?;
@@ -87,6 +95,12 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
         Ok(Order { line, id: journal::id_of(&name), name, terms: Terms { to, amount, tag } })
     };
     rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().collect()
+}
+
+/// A row like `a,dev:1,2,500`, unless another shows that the file has tags, or writes thousands with no comma.
+fn ambiguous(rows: &[Row]) -> Option<&Row> {
+    let settles = |row: &Row| row.amount >= 1_000 || (row.tag.is_some() && !row.may_be_split);
+    rows.iter().find(|row| row.may_be_split).filter(|_| !rows.iter().any(settles))
 }
 
 impl Table for Rows {

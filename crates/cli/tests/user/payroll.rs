@@ -182,6 +182,12 @@ fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
     }
     shell.write("bad.csv", "id,to,amount,tag\na,dev:1,2,500,\n");
     shell.fails(&scene.line("pay bad.csv"), "if text has a comma, quote it");
+    for rows in ["a,dev:1,2,500\n", "a,dev:1,2,500\nb,dev:2,900,\n"] {
+        shell.write("bad.csv", rows);
+        shell.fails(&scene.line("pay bad.csv"), "line 1: its last two cells may be an amount with a comma");
+        shell.write("tagged.csv", format!("id,to,amount,tag\n{rows}"));
+        assert_eq!(shell.json(&scene.line("pay tagged.csv --check"))["orders"][0]["tag"], "500");
+    }
     shell.fails(&scene.line("send --to dev:1 --amount 2 --id old"), "is for another payment");
 
     shell.write("clean.csv", "é 1,dev:1,5,7\n2,dev:2,6\n");
