@@ -79,10 +79,11 @@ def state(s):
     return bytes.fromhex(s["root"]) + uint(4, s["accounts"]) + uint(8, s["burned"])
 
 
-def chain_id(g):
-    def validator(v):
-        return counted(v["name"].encode()) + bytes.fromhex(v["vote_key"] + v["proof_of_possession"] + v["network_key"])
+def validator(v: dict) -> bytes:
+    return counted(v["name"].encode()) + bytes.fromhex(v["vote_key"] + v["proof_of_possession"] + v["network_key"])
 
+
+def chain_id(g):
     head = uint(4, g["version"]) + counted(g["name"].encode()) + uint(8, g["start"]) + uint(4, g["slot_ms"])
     head += uint(1, g["blocks_per_slot"]) + uint(8, g["fees"]["least"]) + uint(8, g["fees"]["opening"])
     head += uint(8, g["supply"]) + state(g["state"]) + listed(validator, g["validators"])
@@ -91,12 +92,13 @@ def chain_id(g):
 
 
 def terms_hash(t: dict) -> str:
-    """For terms that keep the validators."""
     p = t["parameters"] | t["parameters"]["fees"]
     sizes = {"rules": 4, "blocks_per_slot": 1, "slot_bytes": 4, "least": 8, "opening": 8}
     sizes |= {"epoch_slots": 4, "deposit": 8, "seats": 2}
     head = uint(4, t["epoch"]) + bytes.fromhex(t["previous_origin"] + t["blocks"])
-    return digest("tessel/terms", head + b"".join(uint(size, p[name]) for name, size in sizes.items()) + bytes(8)).hex()
+    seats = listed(lambda number: uint(2, number), t["left"])
+    seats += listed(lambda seat: uint(2, seat["number"]) + validator(seat["validator"]), t["seated"])
+    return digest("tessel/terms", head + b"".join(uint(size, p[name]) for name, size in sizes.items()) + seats).hex()
 
 
 class Calendar:

@@ -1,9 +1,9 @@
-"""A verifier for every proof in docs/protocol/formats.md, while the validators stay the same.
+"""A verifier for every proof in docs/protocol/formats.md.
 
 Each method returns, or raises Invalid."""
 
 import json
-from copy import copy
+from copy import copy, deepcopy
 from functools import cache
 from itertools import pairwise
 
@@ -59,37 +59,65 @@ def signed_by(keys, message, signature):
         return False
 
 
+@cache
+def has_proved_keys(name: str, vote_key: str, proof_of_possession: str, network_key: str) -> bool:
+    try:
+        key, proof = G1Element.from_bytes(bytes.fromhex(vote_key)), bytes.fromhex(proof_of_possession)
+        return f.is_proper(network_key) and PopSchemeMPL.pop_verify(key, G2Element.from_bytes(proof))
+    except (ValueError, RuntimeError):
+        return False
+
+
 class Verifier:
     """A chain in one epoch. It passes a block of another to the verifier of that, once it has followed that far."""
 
     def __init__(self, genesis):
         require_shape(shapes.GENESIS, genesis)
         self.id = f.chain_id(genesis).hex()
-        self.keys = [validator["vote_key"] for validator in genesis["validators"]]
-        self.quorum = (2 * len(self.keys) + 2) // 3
         self.origin = {"round": 0, "hash": self.id}
-        self.number, self.height, self.epochs = 0, 0, [self]
-        self.version, blocks = genesis["version"], genesis["blocks_per_slot"]
+        self.number, self.height, self.epochs, self.version = 0, 0, [self], genesis["version"]
+        self.adopt(genesis, dict(enumerate(genesis["validators"])))
+        self.beat = self.calendar.genesis_beat
+
+    def adopt(self, parameters: dict, validators: dict[int, dict]) -> None:
+        blocks = parameters["blocks_per_slot"]
         require(1 <= blocks <= (4 if self.version == 3 else 40), "too many or too few blocks in a slot")
-        require(10_000 * blocks <= genesis.get("slot_bytes", f.SLOT_BYTES) <= 80_000_000, "a slot of the wrong size")
-        self.calendar = f.Calendar(blocks, genesis.get("slot_bytes"))
-        require(len({validator["name"] for validator in genesis["validators"]}) == len(self.keys), "a repeated name")
-        for validator in genesis["validators"]:
-            require(f.is_proper(validator["network_key"]), "an improper network key")
-            key = G1Element.from_bytes(bytes.fromhex(validator["vote_key"]))
-            proof = G2Element.from_bytes(bytes.fromhex(validator["proof_of_possession"]))
-            require(PopSchemeMPL.pop_verify(key, proof), "a bad proof of possession")
+        require(10_000 * blocks <= parameters.get("slot_bytes", f.SLOT_BYTES) <= 80_000_000, "a slot of the wrong size")
+        require(validators and all(has_proved_keys(**each) for each in validators.values()), "an improper key")
+        for field in "name", "vote_key", "network_key":
+            require(len({each[field] for each in validators.values()}) == len(validators), f"a repeated {field}")
+        self.calendar, self.fees = f.Calendar(blocks, parameters.get("slot_bytes")), parameters["fees"]
+        self.validators, self.quorum = validators, (2 * len(validators) + 2) // 3
+        self.keys = {number: each["vote_key"] for number, each in validators.items()}
 
     def follow(self, handover: dict) -> None:
+        require_shape(shapes.HANDOVER, handover)
         old, terms = self.epochs[-1], handover["terms"]
-        header, new, parameters = old.finality(handover["finality"]), copy(old), terms["parameters"]
+        header, new = old.finality(handover["finality"]), copy(old)
         role = {"kind": "closing", "terms": f.terms_hash(terms)}
-        require(f.epoch_of(header) == old.number and header["extension"]["role"] == role, "other terms")
+        require(f.epoch_of(header) == old.number and header.get("extension", {}).get("role") == role, "other terms")
         require((terms["epoch"], terms["previous_origin"]) == (old.number + 1, old.origin["hash"]), "another origin")
-        require(not terms["left"] and not terms["seated"], "other validators, whom this verifier cannot follow")
+        require(terms["parameters"]["rules"] >= 4, "old rules")
+        left, seated = terms["left"], [seat["number"] for seat in terms["seated"]]
+        require(left == sorted(set(left) & old.keys.keys()), "a leaver with no seat, or out of order")
+        require(seated == sorted(set(seated) - old.keys.keys()), "a number that is not free, or out of order")
+        require(all(number < 2048 for number in seated), "too high a number")
         new.number, new.height, new.origin, new.version = terms["epoch"], header["height"], f.checkpoint_of(header), 4
-        new.calendar = f.Calendar(parameters["blocks_per_slot"], parameters["slot_bytes"])
+        staying = {number: each for number, each in old.validators.items() if number not in left}
+        new.adopt(terms["parameters"], staying | {seat["number"]: seat["validator"] for seat in terms["seated"]})
+        new.beat = new.calendar.recount(header["beat"], old.calendar)
         self.epochs.append(new)
+
+    def saved(self, file: dict) -> object:
+        """Verifies a file from the genesis alone, by the handovers in it."""
+        own, file = copy(self.epochs[0]), deepcopy(file)
+        own.epochs, reason = [own], file.get("reason", {})
+        inner = reason.get("sender") or reason.get("rival") or file
+        for handover in inner.pop("handovers", []):
+            own.follow(handover)
+        if finality := (inner.get("blocks") or [inner])[-1].get("finality"):
+            require(f.epoch_of(finality["header"]) == own.epochs[-1].number, "handovers to another epoch")
+        return getattr(own.epochs[-1], file["kind"])(file)
 
     def of(self, header: dict) -> "Verifier":
         return self.epochs[min(f.epoch_of(header), len(self.epochs) - 1)]
@@ -99,10 +127,11 @@ class Verifier:
         require(signed_by(tuple(self.keys[i] for i in signers), message, signature), "a bad signature")
 
     def members(self, text: str) -> list[int]:
-        bitmap, n = bytes.fromhex(text), len(self.keys)
+        bitmap, width = bytes.fromhex(text), max(self.keys) + 1
         bits = int.from_bytes(bitmap, "little")
-        require(len(bitmap) == (n + 7) // 8 and bits < 1 << n, "a bitmap that does not fit")
-        return [i for i in range(n) if bits >> i & 1]
+        named = [i for i in sorted(self.keys) if bits >> i & 1]
+        require(len(bitmap) == (width + 7) // 8 and bits.bit_count() == len(named), "a bitmap that does not fit")
+        return named
 
     def signers(self, certificate):
         require_shape(shapes.CERTIFICATE, certificate)
@@ -128,7 +157,7 @@ class Verifier:
     def well_formed(self, header):
         self.in_epoch(header)
         body, certificate = header["body"], header.get("parent_certificate")
-        require(header["round"] > header["parent"]["round"] and header["proposer"] < len(self.keys), "a bad header")
+        require(header["round"] > header["parent"]["round"] and header["proposer"] in self.keys, "a bad header")
         require(0 < body["bytes"] <= 1_998_000 or body == {"root": "00" * 32, "bytes": 0}, "a bad body")
         if certificate is None:
             require(header["parent"] == self.origin and header["height"] == self.height + 1, "no parent certificate")
@@ -219,11 +248,13 @@ class Verifier:
         require_shape(shapes.FEED, page)
         require(page["blocks"], "no page of blocks")
         first = page["blocks"][0]["finality"]["header"]
-        cursor = first["parent"] if first["height"] > 1 else self.origin
+        cursor, epoch = first["parent"] if first["height"] > 1 else self.epochs[0].origin, f.epoch_of(first)
         for height, block in enumerate(page["blocks"], max(first["height"], 1)):
             header = self.block(block)
             require((header["parent"], header["height"]) == (cursor, height), f"a gap before height {height}")
-            cursor = f.checkpoint_of(header)
+            its = self.of(header)
+            require(its.number == epoch and (height > its.height + 1 or cursor == its.origin), "a block past its epoch")
+            cursor, epoch = f.checkpoint_of(header), epoch + (f.role_of(header) == "closing")
 
     def history(self, blocks):
         """All blocks since the genesis. Beyond the feed's rules, each keeps to its beat and its room."""
@@ -231,7 +262,8 @@ class Verifier:
         for height, block in enumerate(blocks, 1):
             header = self.block(block)
             require((header["parent"], header["height"]) == (cursor, height), f"a gap before height {height}")
-            self.in_turn(beat, header)
+            its = self.of(header)
+            its.in_turn(its.beat if cursor == its.origin else beat, header)
             cursor, beat = f.checkpoint_of(header), header["beat"]
 
     def offence(self, offence):
@@ -253,8 +285,10 @@ class Verifier:
     def evidence(self, proof):
         """Everyone convicted, and whether there was a fork."""
         require_shape(shapes.EVIDENCE, proof)
+        if (number := (proof.get("epoch") or {}).get("number", 0)) in range(self.number + 1, len(self.epochs)):
+            return self.epochs[number].evidence(proof)
         require(proof["chain"] == self.id and proof["charges"], "no charge on this chain")
-        epoch = {"number": 0, "origin": self.id} if self.version == 4 else None
+        epoch = {"number": self.number, "origin": self.origin["hash"]} if self.version == 4 else None
         require((proof["version"], proof.get("epoch")) == (self.version, epoch), "another epoch")
         named, forked = set(), False
         for charge in proof["charges"]:

@@ -84,16 +84,19 @@ TRANSFER = fields(
     chain=HASH, to=address, amount=u64, fee=u64, nonce=u64, last_valid_slot=U32, tag=optional(u64), **{"from": address}
 )
 STATE = fields(root=HASH, accounts=U32, burned=u64)
+VALIDATOR = fields(name=TEXT, vote_key=hexadecimal(48), proof_of_possession=SIGNATURE, network_key=HASH)
+FEES = fields(least=u64, opening=u64)
 FOUNDING = dict(  # noqa: C408
     name=TEXT,
     start=TIME,
     slot_ms=U32,
     blocks_per_slot=U8,
-    fees=fields(least=u64, opening=u64),
+    fees=FEES,
     supply=u64,
     state=STATE,
-    validators=listed(fields(name=TEXT, vote_key=hexadecimal(48), proof_of_possession=SIGNATURE, network_key=HASH)),
+    validators=listed(VALIDATOR),
 )
+CHANGING = {"slot_bytes": U32, "epoch_slots": U32, "deposit": u64, "seats": U16}
 GENESIS = either(
     fields(version=exactly(3), **FOUNDING),
     fields(
@@ -105,7 +108,7 @@ GENESIS = either(
         seats=exactly(0),
         **FOUNDING,
     ),
-    fields(version=exactly(4), rules=exactly(5), slot_bytes=U32, epoch_slots=U32, deposit=u64, seats=U16, **FOUNDING),
+    fields(version=exactly(4), rules=either(exactly(5), exactly(6)), **CHANGING, **FOUNDING),
 )
 CHECKPOINT = fields(round=U32, hash=HASH)
 VOTE = either(tagged("justify", source=CHECKPOINT, target=CHECKPOINT), tagged("finalize", target=CHECKPOINT))
@@ -125,6 +128,15 @@ HEADER = fields(
     state=STATE,
 )
 FINALITY = fields(header=HEADER, descendants=listed(HEADER), certificate=CERTIFICATE)
+TERMS = fields(
+    epoch=U32,
+    previous_origin=HASH,
+    blocks=HASH,
+    parameters=fields(rules=U32, blocks_per_slot=U8, fees=FEES, **CHANGING),
+    left=listed(U16),
+    seated=listed(fields(number=U16, validator=VALIDATOR)),
+)
+HANDOVER = fields(finality=FINALITY, terms=TERMS)
 RECEIPT = tagged("receipt", version=version, transfer=TRANSFER, index=U32, path=listed(HASH), finality=FINALITY)
 ACCOUNT = fields(address=address, balance=u64, nonce=u64)
 BALANCE = tagged("balance", version=version, account=ACCOUNT, number=U32, path=listed(HASH), finality=FINALITY)

@@ -189,9 +189,9 @@ class Record:
         accounts = {wallet: [self.balance, 0] for wallet in range(self.wallets)}
         histories = defaultdict(lambda: [(0, 0, 0)], {wallet: [(0, self.balance, 0)] for wallet in accounts})
         leaves, touched, wrong, burned = {}, set(accounts), [], 0
-        least, opening = (int(self.genesis["fees"][key]) for key in ("least", "opening"))
         for height in range(1, self.top + 1):
             header, numbers = self.blocks[height]
+            least, opening = (int(self.verifier.of(header).fees[key]) for key in ("least", "opening"))
             for number in numbers:
                 if isinstance(number, str):
                     wrong.append(f"block {height} holds {number}, which was never signed")
