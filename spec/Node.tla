@@ -29,6 +29,8 @@ EmptyDisk ==
      blocks    |-> {Genesis},
      anchor    |-> Genesis,    \* The last header known to be final.
      reported  |-> Genesis,    \* The last block reported final.
+     origin    |-> Genesis,    \* Of the epoch that its certificates and votes belong to.
+     closing   |-> Genesis,    \* The block of its last handover.
      vouched   |-> 0,          \* Its highest keep vote, which the record notes.
      entered   |-> 0,          \* Its highest entry vote, which the record notes too.
      halted    |-> FALSE]
@@ -48,6 +50,7 @@ MemoryFrom(stored) ==
      highest   |-> stored.highest,
      valid     |-> {},         \* The links of the unreported blocks that it has executed.
      anchor    |-> stored.anchor,
+     closer    |-> None,       \* The block whose finalize certificate has closed the epoch.
      keeps     |-> NoTally,
      entries   |-> NoTally,
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
@@ -74,9 +77,9 @@ IsSynced(block) ==
 IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks /\ IsSynced(checkpoint)
 
 (* S9. A quorum keeps a block as high. The signers of a certificate had     *)
-(* seen that of its source.                                                 *)
+(* seen that of its source. An origin counts as held (E4).                  *)
 IsKeptByQuorum(checkpoint) ==
-    checkpoint.round <= memory.keeps.round \/ \E vote \in memory.certified : checkpoint.round <= vote.source.round
+    checkpoint.round <= Max(memory.keeps.round, disk.origin.round) \/ \E vote \in memory.certified : checkpoint.round <= vote.source.round
 
 (* S10. A quorum has come this far. One that keeps a block is past it.      *)
 IsEnteredByQuorum(round) == round <= memory.entries.round \/ IsKeptByQuorum([round |-> round - 1])
@@ -123,6 +126,12 @@ Finalize(checkpoint) ==
     /\ Must("S4 a node never switches sides", Extends(checkpoint, memory.anchor))
     /\ Remember([memory EXCEPT !.anchor = checkpoint])
 
+(* E3. The blocks that trail a closing block serve only to make it final.   *)
+Close(block) ==
+    /\ Running
+    /\ Must("E4 only a final block closes an epoch", Extends(memory.anchor, block) /\ block.round > disk.origin.round)
+    /\ Remember([memory EXCEPT !.anchor = block, !.closer = memory.anchor])
+
 (* S6. A new node may take a checkpoint as final on its operator's word.    *)
 Trust(link) ==
     /\ Running /\ NotHalted
@@ -148,16 +157,19 @@ Carried(block) ==
     IF parent[block].round <= disk.anchor.round \/ ~IsJustified(parent[block]) THEN {}
     ELSE {Link(parent[block])} \cup Carried(parent[block])
 
-(* A write ends. An anchor is written with the headers before it.           *)
-Sync(certified, skipped, blocks, anchor, halted) ==
+(* A write ends. An anchor is written with the headers before it. A closing *)
+(* block may be final by the certificate of a block that trails it.         *)
+Sync(certified, skipped, blocks, anchor, closing, halted) ==
     /\ Running
+    /\ Must("E3 the anchor stops at the closing block", closing # disk.origin => anchor = closing)
     /\ Must("S6 a synced anchor is final", Extends(memory.anchor, anchor))
     /\ Must("a synced certificate was accepted", certified \subseteq memory.certified /\ skipped <= memory.highest.ended)
     /\ disk' = [disk EXCEPT !.certified = @ \cup certified \cup Carried(anchor),
                             !.highest = AfterSkip(AfterVotes(@, certified), skipped),
-                            !.blocks = @ \cup blocks, !.anchor = anchor, !.halted = @ \/ halted]
+                            !.blocks = @ \cup blocks, !.anchor = anchor, !.closing = closing, !.halted = @ \/ halted]
     /\ Must("S6 an anchor is synced with its certificates",
-            anchor # disk.anchor => {Link(anchor), FinalizeVote(anchor)} \subseteq disk'.certified)
+            anchor # disk.anchor =>
+                {Link(anchor), FinalizeVote(IF anchor = closing /\ memory.closer # None THEN memory.closer ELSE anchor)} \subseteq disk'.certified)
     /\ UNCHANGED <<signer, parent, memory>>
 
 (* S6. Blocks are reported in order, except where a snapshot skips some.    *)
@@ -217,6 +229,28 @@ SignProposal(proposal) ==
 GoOnAt(head, step) ==
     /\ Must("S7 the source mark is raised only to what is kept", IsKept(head))
     /\ SignerOnly(step)
+
+-----------------------------------------------------------------------------
+(* Epochs. The blocks go on, and the certificates and marks begin anew.     *)
+DiskIn(origin) ==
+    [disk EXCEPT !.origin = origin, !.closing = origin, !.certified = {}, !.vouched = 0, !.entered = 0,
+                 !.highest = [kind \in DOMAIN NoRounds |-> origin.round]]
+
+EnterEpoch(origin, isCarried, signed) ==
+    /\ Running /\ NotHalted
+    /\ Must("E4 an epoch is entered once its handover is synced", origin = disk.closing /\ origin # disk.origin)
+    /\ MoveRecord(isCarried, signed)
+    /\ disk' = DiskIn(origin)
+    /\ memory' = [MemoryFrom(disk') EXCEPT !.valid = {link \in memory.valid : link.target.round <= origin.round}]
+    /\ UNCHANGED parent
+
+(* A start is in the epoch of the last handover that it finds.              *)
+FindEpoch(origin, signed) ==
+    /\ phase = "down"
+    /\ Must("E4 a start finds the handovers that were synced", origin = disk.closing \/ origin.round > disk.closing.round)
+    /\ IF origin = disk.origin THEN sent' = signed /\ UNCHANGED <<phase, marks, unrecorded, record, disk>>
+       ELSE MoveRecord(FALSE, signed) /\ disk' = DiskIn(origin)
+    /\ UNCHANGED <<parent, memory>>
 
 -----------------------------------------------------------------------------
 (* Crashes.                                                                 *)

@@ -9,7 +9,7 @@ VARIABLES phase,       \* "down", "starting" or "signing".
           marks,       \* The marks in memory, which are also above the floor.
           unrecorded,  \* What is signed, but not yet on disk.
           record,      \* On disk: whether there is a record, its marks, and what it says was signed.
-          sent         \* Every signature that ever left.
+          sent         \* Every signature that ever left in this epoch.
 
 signer == <<phase, marks, unrecorded, record, sent>>
 
@@ -84,6 +84,13 @@ Rejoin(floor) ==
     /\ phase' = "signing" /\ marks' = Higher(record.marks, floor)
     /\ record' = [record EXCEPT !.exists = TRUE, !.marks = marks']
     /\ UNCHANGED <<unrecorded, sent>>
+
+(* E6. In another epoch the marks are blank, and a record counts only if it *)
+(* is carried there. signed is what earlier lives sent in that epoch (E1).  *)
+MoveRecord(isCarried, signed) ==
+    /\ Must("E6 only a record that exists is carried", isCarried => record.exists)
+    /\ record' = [NoRecord EXCEPT !.exists = isCarried] /\ marks' = NoMarks /\ unrecorded' = {} /\ sent' = signed
+    /\ phase' = IF phase = "down" THEN phase ELSE "starting"
 
 (* The record is left as it is, so that an old one can still be found out.  *)
 Resume(floor) ==

@@ -19,9 +19,9 @@ Learning ==
     \/ \E block \in Blocks : Finalize(block) \/ Report(block)
 
 Writing ==
-    \/ Sync(memory.certified, 0, {}, disk.anchor, FALSE)
-    \/ \E link \in memory.valid : Sync({}, 0, {link.target}, disk.anchor, FALSE)
-    \/ Sync({}, 0, {}, memory.anchor, FALSE)
+    \/ Sync(memory.certified, 0, {}, disk.anchor, Genesis, FALSE)
+    \/ \E link \in memory.valid : Sync({}, 0, {link.target}, disk.anchor, Genesis, FALSE)
+    \/ Sync({}, 0, {}, memory.anchor, Genesis, FALSE)
 
 (* Signing is the business of Crashes.tla: here one vote is enough.         *)
 Signing ==

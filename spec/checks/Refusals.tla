@@ -19,7 +19,7 @@ Of(event, vote)        == Line(event, [vote |-> vote, signers |-> Three])
 With(lines, fields)    == <<fields @@ lines[1]>>
 Work(block)            == [parent |-> ParentOf(block), beat |-> block.round, body |-> [bytes |-> 0], state |-> block.hash]
 Executed(block, work)  == Line("computed", [checkpoint |-> block, from |-> work.parent.hash, done |-> work, claimed |-> work])
-Synced(fields)         == Line("synced", fields @@ [certificates |-> {}, skipped |-> None, blocks |-> {}, anchored |-> None, fork |-> FALSE])
+Synced(fields)         == Line("synced", fields @@ [certificates |-> {}, skipped |-> None, blocks |-> {}, anchored |-> None, closing |-> None, fork |-> FALSE])
 Accused(a, b, fields)  == Line("accused", fields @@ [offence |-> <<Of("", a)[1], Of("", b)[1]>>, culprits |-> Three, fork |-> TRUE])
 Resuming               == Line("resumed", [head |-> Genesis, from_record |-> TRUE, marks |-> NoMarks])
 Root                   == Line("rooted", [checkpoint |-> Genesis, beat |-> 0, state |-> 0, claimed |-> 0])
@@ -50,6 +50,8 @@ Skipping(round)     == Line("accepted_skip", [round |-> round, signers |-> Three
 Skipped(round)      == Skipping(round) \o Synced([skipped |-> round])
 Kept(block)         == Reached(block) \o Synced([certificates |-> {LinkTo(block)}, blocks |-> {block}])
 Replaced            == Line("disk_replaced", [step |-> 1]) \o Line("disk_replaced", [step |-> 2])
+Closed(block)       == Final(block) \o At("closed", block) \o With(Anchored(block, {block}), [closing |-> block])
+Entered(block)      == Line("entered", [origin |-> block, is_carried |-> TRUE])
 ShowingA == [head |-> [checkpoint |-> A, is_kept |-> FALSE], justified |-> <<[checkpoint |-> A, is_kept |-> FALSE]>>]
 Compared(fields) == Line("compared", fields @@ [at |-> 0, input |-> <<"Skipped", 0>>, actions |-> <<>>, deadline |-> 0, shown |-> <<>>])
 
@@ -87,6 +89,15 @@ Cases == <<
     Case("the culprits are those who signed both", Starting \o Accused(LinkTo(B), LinkTo(X), [culprits |-> {0, 1}])),
     Case("a fork halts a node, and nothing less", Starting \o Accused(LinkTo(B), LinkTo(X), [fork |-> FALSE])),
     Case("a halted node stays halted", Starting \o Synced([fork |-> TRUE]) \o Restarted(<<>>)),
+
+    Case("E3 the anchor stops at the closing block", Starting \o Closed(A) \o Final(B) \o Anchored(B, {B})),
+    Case("E4 only a final block closes an epoch", Starting \o Reached(A) \o At("closed", A)),
+    Case("E4 an epoch is entered once its handover is synced", Starting \o Final(A) \o Anchored(A, {A}) \o Entered(A)),
+    Case("E4 a start finds the handovers that were synced",
+         Starting \o Closed(A) \o Entered(A) \o Line("started", [step |-> 1]) \o Line("found_epoch", [origin |-> Genesis])),
+    Case("E5 only a validator that has signed nothing in an epoch signs there at once",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Given(<<"Cross", [origin |-> 0]>>)),
+    Case("E6 only a record that exists is carried", Restarted([marks |-> None]) \o Root \o Closed(A) \o Entered(A)),
 
     Case("a start ends once", Signing \o Resuming),
     Case("a start raises the marks to the floor", Starting \o With(Resuming, [marks |-> Marks(0, 1, 0)])),

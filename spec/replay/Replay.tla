@@ -10,9 +10,10 @@ VARIABLES owed,     \* The events that must come next, to carry out the rules' a
           written,  \* The unreported blocks that were synced since the start.
           stale,    \* The valid blocks that went so long with no certificate that they may have been dropped.
           setAhead, \* The time to which the clock was set ahead, if that was in the last two beats.
+          history,  \* The origin of the epoch that it is in, and by origin what it has sent in the others.
           results   \* The beat of each block that it can build on, and the state that it really holds after it.
 
-ties == <<owed, cutting, written, stale, setAhead, results>>
+ties == <<owed, cutting, written, stale, setAhead, history, results>>
 
 PatienceRounds == 16
 
@@ -52,7 +53,8 @@ IsFaithful(view) ==
         /\ Must("S3 a valid block with its certificate is justified",
                 \A link \in memory.valid \cap memory.certified :
                     link.target \notin stale /\ link.source = memory.anchor => IsJustified(link.target))
-        /\ Must("S4 a justified block with a finalize certificate is final", \A block \in open : FinalizeVote(block) \notin memory.certified)
+        /\ Must("S4 a justified block with a finalize certificate is final",
+                memory.closer = None => \A block \in open : FinalizeVote(block) \notin memory.certified)
         /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
         /\ Must("S9 the view has the highest keep vote", view.kept >= disk.vouched)
         /\ Must("S10 the record notes the highest entry vote", disk.entered > 0 => view.skipped >= disk.entered + LongestRun - 1)
@@ -74,6 +76,7 @@ IsGenuine(input) ==
     CASE input[1] = "Poll"       -> IsFaithful(input[2])
       [] input[1] = "Certified"  -> Running /\ Must("the rules are given only accepted certificates", input[2] \in memory.certified)
       [] input[1] = "Skipped"    -> Must("the rules are given only accepted certificates", input[2] <= memory.highest.ended)
+      [] input[1] = "Cross"      -> Must("E5 only a validator that has signed nothing in an epoch signs there at once", sent = {})
       [] OTHER                   -> TRUE
 
 (* What the node itself learns from an input to its rules.                  *)
@@ -110,6 +113,8 @@ DutiesOf(name, it) ==
       [] name = "Announce"    -> <<Signalled(None, it)>>
       [] name = "Tell"        -> Told(it.to, it.signal)
       [] name = "Answer"      -> <<Signalled({it[1]}, it[2]) @@ [may_be |-> "withheld"]>>
+      \* E4. A certificate that followed the handover to the disk would count as the next epoch's.
+      [] name \in {"Certify", "CertifySkip"} /\ memory.closer # None -> <<>>
       [] name = "Certify"     -> <<[event |-> "accepted"] @@ it>>
       [] name = "CertifySkip" -> <<[event |-> "accepted_skip"] @@ it>>
       [] name = "Ask"         -> <<[event |-> "asked", to |-> it]>>
@@ -119,10 +124,16 @@ DutiesOf(name, it) ==
 RECURSIVE Duties(_)
 Duties(actions) == IF actions = <<>> THEN <<>> ELSE DutiesOf(actions[1][1], actions[1][2]) \o Duties(Tail(actions))
 
+(* The round that its certificates show. An epoch begins with none.         *)
+ShownRound == IF rules.round = disk.origin.round + 1 THEN 1 ELSE rules.round
+
+Crossed        == [event |-> "resumed", head |-> disk.origin, marks |-> NoMarks]
+Crossing(line) == IF line.input[1] = "Cross" THEN <<Crossed>> ELSE <<>>
+
 Fulfils(line, duty) ==
     IF line.event # duty.event THEN "may_be" \in DOMAIN duty /\ line.event = duty.may_be
     ELSE \A field \in DOMAIN duty \ {"may_be"} :
-            line[field] = IF field = "round" /\ line.event = "signalled" /\ duty.round # None THEN rules.round ELSE duty[field]
+            line[field] = IF field = "round" /\ line.event = "signalled" /\ duty.round # None THEN ShownRound ELSE duty[field]
 
 NeedsDuty(line) ==
     \/ line.event \in {"voted", "recorded", "sent", "voted_to_skip", "signalled", "withheld", "asked", "resumed"}
@@ -139,7 +150,7 @@ Owe(line) ==
     IN  /\ Must("a node does only what its rules decide", NeedsDuty(line) => isOwed)
         /\ Must("every action is carried out", line.event = "handled" /\ line.input[1] = "Poll" => owed = <<>>)
         /\ IF line.event \in {"started", "disk_replaced"} THEN MayStop /\ owed' = <<>>
-           ELSE owed' = IF memory'.halted THEN <<>> ELSE IF line.event = "handled" THEN Duties(line.actions) \o left ELSE left
+           ELSE owed' = IF memory'.halted THEN <<>> ELSE IF line.event = "handled" THEN Crossing(line) \o Duties(line.actions) \o left ELSE left
 
 -----------------------------------------------------------------------------
 SendOnce(message) ==
@@ -157,18 +168,24 @@ Proposed(line) ==
     /\ Must("a node proposes only what its rules decide", cutting = <<line.checkpoint.round, line.parent>>)
     /\ SignProposal(ProposalOf(line))
 
+(* An origin's beat is counted anew in the epoch that it begins.            *)
+BeatOf(block) == DivCeil((results[block].beat + 1) * BeatsPerSlot, results[block].in_slot) - 1
+
 (* S2, S3. A block is valid by what was done, and not by the node's word.   *)
 Computed(line) ==
     LET done == line.done IN
     /\ Must("S3 a valid block was executed from its parent's state", done.parent \in DOMAIN results /\ results[done.parent].state = line.from)
     /\ Must("S3 a valid block's header says what was executed, and what came of it", done = line.claimed)
     /\ Must("S2 a valid block has a later beat than its parent, and keeps to its room",
-            done.beat > results[done.parent].beat /\ done.body.bytes <= Room(results[done.parent].beat, done.beat))
+            done.beat > BeatOf(done.parent) /\ done.body.bytes <= Room(BeatOf(done.parent), done.beat))
 
 WithResult(block, it) ==
-    (block :> [beat |-> it.beat, state |-> it.state]) @@ [old \in {old \in DOMAIN results : old.round >= disk.reported.round} |-> results[old]]
+    (block :> [beat |-> it.beat, in_slot |-> BeatsPerSlot, state |-> it.state]) @@ [old \in {old \in DOMAIN results : old.round >= disk.reported.round} |-> results[old]]
 
 Or(value, otherwise) == IF value = None THEN otherwise ELSE value
+
+AllSent        == (history.origin :> sent) @@ history.sent
+SentIn(origin) == IF origin \in DOMAIN AllSent THEN AllSent[origin] ELSE {}
 
 Happen(line) ==
     CASE line.event = "handled"       -> (IsGenuine(line.input) = TRUE) /\ Learn(line)
@@ -178,9 +195,11 @@ Happen(line) ==
       [] line.event = "computed"      -> Computed(line) /\ Execute(JustifyVote(line.done.parent, line.checkpoint))
       [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "finalized"     -> Finalize(line.checkpoint)
+      [] line.event = "closed"        -> Close(line.checkpoint)
       [] line.event = "trusted"       -> Trust(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "backfilled"    -> Backfill(JustifyVote(line.parent, line.checkpoint))
-      [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor), line.fork)
+      [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor),
+                                              Or(line.closing, disk.closing), line.fork)
       [] line.event = "reported"      -> Report(line.checkpoint)
       [] line.event = "skipped"       -> SkipTo(line.checkpoint)
       [] line.event = "accused"       -> Accuse(line.offence[1], line.offence[2], line.culprits, line.fork)
@@ -190,22 +209,24 @@ Happen(line) ==
       [] line.event = "proposed"      -> Proposed(line)
       [] line.event = "recorded_proposal" -> SignerOnly(Record(ProposalOf(line)))
       [] line.event = "sent_proposal" -> IF ProposalOf(line) \in sent THEN UNCHANGED node ELSE SendOnce(ProposalOf(line))
-      [] line.event = "resumed"       -> Resumed(line)
+      [] line.event = "resumed"       -> IF owed # <<>> /\ owed[1] = Crossed THEN SignerOnly(Rejoin(NoMarks)) ELSE Resumed(line)
       [] line.event = "record_lost"   -> SignerOnly(LoseRecord(line.vote))
       [] line.event = "started"       -> IF line.step = 1 THEN Stop ELSE Open(line)
+      [] line.event = "found_epoch"   -> FindEpoch(line.origin, SentIn(line.origin))
+      [] line.event = "entered"       -> EnterEpoch(line.origin, line.is_carried, SentIn(line.origin))
       [] line.event = "disk_replaced" -> IF line.step = 1 THEN Stop ELSE ReplaceDisk
       [] line.event = "voted_to_skip" ->
             /\ Must("S8 a skip vote is within a run of a synced certificate", line.round <= disk.highest.ended + LongestRun)
             /\ UNCHANGED node
       [] line.event = "answered" ->
             /\ Must("L12 an answer has the rules' standing and the highest certificate",
-                    line.standing = Standing(rules) /\ line.round = rules.round)
+                    line.standing = Standing(rules) /\ line.round = ShownRound)
             /\ UNCHANGED node
       [] line.event = "signalled" ->
            (CASE line.signal[1] = "Keep"  -> SignKeep(line.signal[2].round)
               [] line.signal[1] = "Enter" -> SignEntry(line.signal[2].round)
               [] OTHER                    -> UNCHANGED node)
-      [] line.event \in {"begun", "asked", "withheld", "distrusted", "set_ahead"} -> UNCHANGED node
+      [] line.event \in {"begun", "next_epoch", "asked", "withheld", "distrusted", "set_ahead"} -> UNCHANGED node
 
 Tie(line) ==
     /\ cutting' = IF line.event = "proposed" THEN None
@@ -224,18 +245,19 @@ Tie(line) ==
                      [] line.event = "handled" /\ setAhead # None ->
                             IF rules'.clock < setAhead + Settling THEN Min(setAhead, rules'.clock) ELSE None
                      [] OTHER -> setAhead
+    /\ history' = IF line.event \in {"found_epoch", "entered"} THEN [origin |-> line.origin, sent |-> AllSent] ELSE history
     /\ results' = CASE line.event = "computed" -> WithResult(line.checkpoint, line.done)
                     [] line.event = "rooted"   -> WithResult(line.checkpoint, line)
                     [] line.event = "started"  -> <<>>
                     [] OTHER                   -> results
 
 Take(line) ==
-    /\ CASE line.event = "begun"   -> Begun(line)
-         [] line.event = "handled" -> Handled(line)
-         [] OTHER                  -> UNCHANGED rules
+    /\ SetCalendar(line)
+    /\ IF line.event = "begun" \/ line.event = "next_epoch" \/ line.event = "handled" THEN Follows(line) ELSE UNCHANGED rules
     /\ Happen(line) /\ Owe(line) /\ Tie(line)
 
 Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ setAhead = None /\ results = <<>>
+          /\ history = [origin |-> Genesis, sent |-> <<>>]
 Init   == First /\ Untied
 
 (* A test of this module tampers with a trace. Each change is a branch.     *)

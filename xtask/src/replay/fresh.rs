@@ -88,7 +88,7 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
     runs.extend(
-        ["leaping", "quick", "epochs", "changes"]
+        ["leaping", "quick", "epochs", "trailing", "changes"]
             .map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
     );
     let results = checker.each(&runs, |(runner, scenario)| {
@@ -143,8 +143,7 @@ pub fn cases() -> Result<BTreeSet<String>> {
 }
 
 fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
-    let mut cases = cases()?;
-    cases.extend(["next_epoch", "Cross"].map(str::to_owned));
+    let cases = cases()?;
     let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(*case)).collect();
     match missed.is_empty() {
         true => println!("ok      all {} kinds of event, input and action occur", cases.len()),

@@ -3,6 +3,7 @@
 //! The rest are commands. `random` makes traces from random inputs, `generated` from TLC's behaviours and `fresh`
 //! from scenarios. `tampering` and `planted` show that wrong ones are rejected.
 
+mod epochs;
 pub mod fresh;
 pub mod generated;
 mod judging;
@@ -20,10 +21,6 @@ use crate::checker::Checker;
 
 /// `cargo xtask replay`: checks each trace against one node's spec, and then all against each other.
 pub fn replay(checker: &Checker, run: &Run) -> Result<Vec<Verdict>> {
-    // Node.tla knows one epoch, so of a chain that has more, only the rules are replayed.
-    if run.genesis.epoch_slots.is_some_and(|slots| slots > 0) || run.has_handovers() {
-        return Judge::Equal.judge(checker, &run.of_the_rules());
-    }
     let mut verdicts = Judge::Node.judge(checker, run)?;
     verdicts.extend(Judge::Together.judge(checker, run)?.into_iter().filter(|it| it.rejection.is_some()));
     Ok(verdicts)

@@ -44,29 +44,6 @@ impl Run {
             files.into_iter().map(|file| Trace::read(file, &genesis, usize::MAX)).collect::<Result<_>>()?;
         Ok(Self { genesis, traces })
     }
-
-    pub fn has_handovers(&self) -> bool {
-        self.traces.iter().flat_map(Trace::events).any(|event| name_of(event) == "entered")
-    }
-
-    /// Only the lives of the rules, and their inputs. After a handover, each line has its epoch's beats and bytes.
-    pub fn of_the_rules(&self) -> Self {
-        let mut traces = self.traces.clone();
-        for trace in &mut traces {
-            let mut parameters = Value::Null;
-            for (_, event) in &mut trace.lines {
-                // Every start is in epoch 0, until it says otherwise.
-                if ["started", "entered"].contains(&name_of(event)) {
-                    parameters = event["parameters"].clone();
-                }
-                for name in ["blocks_per_slot", "slot_bytes"].into_iter().filter(|_| !parameters.is_null()) {
-                    event[name] = parameters[name].clone();
-                }
-            }
-            trace.lines.retain(|(_, event)| ["begun", "next_epoch", "handled"].contains(&name_of(event)));
-        }
-        Self { genesis: self.genesis.clone(), traces }
-    }
 }
 
 impl Trace {
@@ -83,7 +60,7 @@ impl Trace {
                 .with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
         }
-        Ok(Self { file, validator, is_branch: false, lines })
+        Ok(Self { file, validator, is_branch: false, lines: super::epochs::arrange(lines, genesis) })
     }
 
     pub fn events(&self) -> impl Iterator<Item = &Value> + Clone {

@@ -28,7 +28,7 @@ impl Validator {
         Self::bring(cx, blocks, &mut self.signer)?;
         let (clock, highest) = (cx.now, Highest { finalized: cx.chain.origin().round, ..Highest::default() });
         self.rules.next_epoch(Arc::clone(&cx.chain), clock, highest);
-        cx.trace(|| Some(Detail::NextEpoch { clock, highest }));
+        cx.trace(|| Some(Detail::NextEpoch { clock, highest, is_carried: self.signer.marks().is_some() }));
         (self.questions, self.askers) = (Questions::new(cx), Default::default());
         (self.has_rejoined, self.has_started_over) = (false, false);
         Ok(())
