@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use reqwest::{Method, Response, header::CONTENT_TYPE};
-use serde::Deserialize;
-use tessel_protocol::{Evidence, SignedTransfer};
+use serde::{Deserialize, Serialize};
+use tessel_protocol::{Evidence, Handover, SeatRequest, SignedTransfer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::endpoint::{PATIENCE, parse, problem};
-use crate::{Batch, Endpoint, Error};
+use crate::{Batch, Endpoint, Error, HandoverPage};
 
 /// For all the answers that are arriving from one node. Beside the longest, there is room to catch up.
 const BUDGET_BYTES: usize = MAX_ANSWER_BYTES + (16 << 20);
@@ -80,8 +80,25 @@ impl Upstream {
 
     /// Hands evidence in. Whether the node has halted on it shows in its next status.
     pub async fn hand_in(&self, evidence: &Evidence) -> Result<(), Error> {
-        let post = self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE);
-        let response = post.json(evidence).send().await.map_err(Error::unreachable)?;
+        self.post("/v1/evidence", evidence).await
+    }
+
+    /// Hands in an owner's order, or a candidate's answer to the roll call.
+    pub async fn pass_on(&self, request: &SeatRequest) -> Result<(), Error> {
+        self.post("/v1/seats/requests", request).await
+    }
+
+    /// The first few that lead on from an epoch.
+    pub async fn handovers(&self, after: u32) -> Result<Vec<Handover>, Error> {
+        let get =
+            self.endpoint.request(Method::GET, &format!("/v1/handovers?after={after}")).timeout(PATIENCE);
+        let answer = self.receive(get.send().await.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await?;
+        Ok(parse::<HandoverPage>(&answer.bytes)?.handovers)
+    }
+
+    async fn post(&self, path: &str, value: &impl Serialize) -> Result<(), Error> {
+        let post = self.endpoint.request(Method::POST, path).timeout(PATIENCE);
+        let response = post.json(value).send().await.map_err(Error::unreachable)?;
         self.receive(response, MAX_PROBLEM_BYTES).await.map(drop)
     }
 

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tessel_client::Endpoint;
 use tessel_ledger::State;
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode};
+use tessel_protocol::{Chain, ChainId, Hash, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::{SPAN_TRANSFERS, Store, StoreError};
@@ -96,7 +96,7 @@ pub struct Config {
     pub log: LogFormat,
     #[serde(default)]
     pub api: api::Limits,
-    /// A node has this section or the next, and not both.
+    /// A node has this section or the next. With both, it validates while its key has a seat, and otherwise follows.
     pub validator: Option<ValidatorConfig>,
     pub follower: Option<FollowerConfig>,
 }
@@ -190,8 +190,8 @@ impl Config {
 
     pub fn parse(text: &str) -> Result<Self> {
         let config: Self = syntax::read(text)?;
-        let one_role = config.validator.is_some() != config.follower.is_some();
-        ensure!(one_role, "give either a [validator] or a [follower] section");
+        let has_role = config.validator.is_some() || config.follower.is_some();
+        ensure!(has_role, "give a [validator] section, a [follower] section, or both");
         ensure!(
             config.workers.is_none_or(|workers| (2..=64).contains(&workers)),
             "workers must be from 2 to 64"
@@ -331,7 +331,7 @@ impl Config {
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
         self.place_eras()?;
-        let keeps_statements = self.statements.unwrap_or(self.archive || self.follower.is_some());
+        let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
         let open = || {
             let store = Store::open_healing(&path, &self.data, chain)?;
             keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
@@ -387,7 +387,8 @@ impl Config {
     /// Locks the signing record. That fails while a node runs on it.
     pub fn open_signer(&self, chain: &Arc<Chain>) -> Result<Signer> {
         let (keys, path) = (self.keys()?, self.record_path());
-        let me = keys.validator(chain)?;
+        let (founder, vote_key) = (keys.validator(chain), keys.vote_key().public_key());
+        let founder = if self.follower.is_some() { founder.ok() } else { Some(founder?) };
         files::create_folder(&self.data)?;
         let open = || {
             let (key, medium) = (Box::new(keys.vote_key()), Box::new(FileMedium::open(&path)?));
@@ -396,8 +397,14 @@ impl Config {
                     "this file system cannot tell the signing record from a copy of it: use ext4 or XFS"
                 );
             }
-            let memory = self.open_memory(chain, me)?;
-            let mut signer = Signer::open_mirrored(Arc::clone(chain), me, key, medium, memory)?;
+            // A newcomer has no number yet, so its key names its mirror.
+            let by_key =
+                || (ChainId(Hash::of("tessel/newcomer-mirror", &(chain.id(), vote_key)).0), ValidatorId(0));
+            let memory = self.open_memory(founder.map_or_else(by_key, |me| (chain.id(), me)))?;
+            let mut signer = match founder {
+                Some(me) => Signer::open_mirrored(Arc::clone(chain), me, key, medium, memory)?,
+                None => Signer::open_newcomer(Arc::clone(chain), vote_key, key, medium, memory)?,
+            };
             self.retirement().complete(&mut signer)?;
             // A store shows that a node has run here, whatever the clock says.
             if !self.store_path().exists() {
@@ -409,10 +416,9 @@ impl Config {
     }
 
     /// A machine with no memory to use is as one that reboots before every start. But a folder that was named must serve.
-    fn open_memory(&self, chain: &Chain, me: ValidatorId) -> Result<Option<Box<dyn Memory>>> {
+    fn open_memory(&self, owner: (ChainId, ValidatorId)) -> Result<Option<Box<dyn Memory>>> {
         let [chosen, shared] = [MIRROR_VARIABLE, SEAL_VARIABLE]
             .map(|it| OWN_MIRRORS.get().cloned().or(std::env::var_os(it).map(PathBuf::from)));
-        let owner = (chain.id(), me);
         let seals = || Seals::new(shared.as_deref(), owner);
         match SharedMemory::open(chosen.as_deref(), owner, &self.record_path(), seals()) {
             Ok(memory) => Ok(Some(Box::new(memory))),

@@ -123,7 +123,7 @@ impl Keys {
         let found = listed.find(|(_, entry)| (entry.vote_key, entry.network_key) == keys);
         found
             .map(|(id, _)| id)
-            .context("the genesis lists no validator with these keys; is it the right genesis?")
+            .context("the genesis lists no validator with these keys; is it the right genesis? A key that joins later needs upstreams to follow")
     }
 }
 

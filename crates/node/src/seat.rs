@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessel_client::OwnVotes;
 use tessel_protocol::ValidatorId;
-use tessel_replica::Phase;
+use tessel_replica::{Doubt, Phase};
 use tokio::time::{Instant, sleep};
 
 use crate::handle::Handle;
@@ -24,16 +24,27 @@ pub enum Trouble {
          stop that copy, and they come back here within a minute; if the copy is not yours, the key has leaked"
     )]
     Displaced(String),
+    #[error("{}", Doubt::Unseated)]
+    Unseated,
 }
 
-/// The validators that this node holds evidence against.
+/// The validators that this node holds evidence against, unless their numbers have gone to others.
 pub fn convicted(node: &Handle) -> Vec<ValidatorId> {
-    node.evidence().map(|evidence| evidence.culprits(&node.chain()).iter().collect()).unwrap_or_default()
+    let chain = node.chain();
+    let Some((evidence, then)) =
+        node.evidence().and_then(|it| Some((it.clone(), chain.in_epoch(it.epoch_number())?)))
+    else {
+        return Vec::new();
+    };
+    evidence.culprits(&then).iter().filter(|&it| then.members().get(it) == chain.peers().get(it)).collect()
 }
 
 /// Names may lead to other addresses at other hosts, so only a validator that nobody answers counts as displaced.
 pub fn trouble(node: &Handle) -> Option<Trouble> {
     let (status, attendance) = (node.status(), node.validators());
+    if status.doubt == Some(Doubt::Unseated) {
+        return Some(Trouble::Unseated);
+    }
     let me = status.validator?;
     let is_unheard = status.phase == Phase::Starting || attendance.own_votes == Some(OwnVotes::Unheard);
     let displaced = attendance.peers_send_to.clone().filter(|_| is_unheard).map(Trouble::Displaced);

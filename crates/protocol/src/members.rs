@@ -56,6 +56,11 @@ impl Members {
         self.seats.get(number.index())?.as_ref()
     }
 
+    /// The numbers that were vacant in `earlier`, or had another holder.
+    pub fn newer_than(&self, earlier: &Self) -> impl Iterator<Item = ValidatorId> {
+        self.iter().filter(|&(number, entry)| earlier.get(number) != Some(entry)).map(|(number, _)| number)
+    }
+
     pub fn number_of(&self, vote_key: &bls::PublicKey) -> Option<ValidatorId> {
         self.iter().find(|(_, entry)| entry.vote_key == *vote_key).map(|(number, _)| number)
     }

@@ -91,6 +91,20 @@ struct Peer {
 }
 
 impl Peer {
+    fn new(now: Instant) -> Self {
+        Self {
+            entry: Entry::default(),
+            salts: rand::random(),
+            claim: None,
+            // In a fixed order, validators that start together would all greet the same peer.
+            greet_at: now + Duration::from_nanos(rand::random_range(0..1_000_000)),
+            unanswered: 0,
+            unsettled: 0,
+            asked: Vec::new(),
+            was_seen_twice: false,
+        }
+    }
+
     fn salt(&mut self, address: SocketAddr) -> &mut u64 {
         &mut self.salts[usize::from(self.entry.address() == Some(address))]
     }
@@ -118,33 +132,36 @@ impl Directory {
         announcement: Option<Announcement>,
         now: Instant,
     ) -> Self {
-        let peer = |_| Peer {
-            entry: Entry::default(),
-            salts: rand::random(),
-            claim: None,
-            // In a fixed order, validators that start together would all greet the same peer.
-            greet_at: now + Duration::from_nanos(rand::random_range(0..1_000_000)),
-            unanswered: 0,
-            unsettled: 0,
-            asked: Vec::new(),
-            was_seen_twice: false,
-        };
-        let mut peers: Vec<_> = chain.validators().map(peer).collect();
+        let mut peers: Vec<_> = (0..chain.peers().width()).map(|_| Peer::new(now)).collect();
         peers[me.index()].entry =
             Entry { announced: announcement, release: Some(release.clone()), ..Entry::default() };
         Self { chain, me, release, announcement, peers, effects: Vec::new() }
     }
 
+    /// Goes on to a later epoch, and forgets whoever had a number that has been given out again.
+    pub fn follow(&mut self, chain: Arc<Chain>, now: Instant) {
+        self.peers.resize_with(chain.peers().width(), || Peer::new(now));
+        chain.peers().newer_than(self.chain.peers()).for_each(|id| self.peers[id.index()] = Peer::new(now));
+        self.chain = chain;
+    }
+
     /// An entry for each validator, in order.
     pub fn entries(&self) -> impl Iterator<Item = (ValidatorId, &Entry)> {
-        self.chain.validators().zip(self.peers.iter().map(|peer| &peer.entry))
+        self.chain.validators().map(|id| (id, &self.peers[id.index()].entry))
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }
 
-    /// The address from the peers file. It counts unless the peer has announced another.
+    /// The same as [`Self::list`], unless that founder's number has gone to another.
+    pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
+        if self.chain.peers().get(id) == self.chain.at_genesis().members().get(id) {
+            self.list(id, address);
+        }
+    }
+
+    /// The address from the peers file, or from the registry. It counts unless the peer has announced another.
     pub fn list(&mut self, id: ValidatorId, address: SocketAddr) {
         if id == self.me {
             self.peers[id.index()].entry.listed = Some(address);

@@ -90,6 +90,11 @@ impl<P: Parcel> Outbox<P> {
         }
     }
 
+    /// Gives rations to peers with numbers below this.
+    pub fn widen(&mut self, validators: usize) {
+        self.reply_bytes.widen(validators);
+    }
+
     /// Queues a message, and says whether there was room for it, and ration if it is an answer.
     pub fn push(
         &mut self,

@@ -32,6 +32,10 @@ impl Paths {
         Self((0..validators).map(|_| None).collect())
     }
 
+    pub fn widen(&mut self, validators: usize) {
+        self.0.resize_with(validators.max(self.0.len()), || None);
+    }
+
     /// A peer that moves starts with no credit, or else it could aim one first answer after another.
     pub fn set_address(&mut self, peer: ValidatorId, address: SocketAddr, now: Instant) {
         let first_credit = FIRST_CREDIT_BYTES / self.0.len();

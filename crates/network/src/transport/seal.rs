@@ -4,7 +4,7 @@
 //! sender (2) | run (8) | sequence (7) | version (1) | ciphertext | tag (16)
 //! ```
 //!
-//! Each pair of validators shares an X25519 secret, from their keys in the genesis. HKDF makes of
+//! Each pair of validators shares an X25519 secret, from their network keys. HKDF makes of
 //! it one key for each direction, bound to the chain and to both ends, so a datagram opens nowhere
 //! but where it was sent. The cipher is XChaCha20-Poly1305, and the nonce is the header.
 //!
@@ -15,9 +15,10 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hkdf::Hkdf;
+use parking_lot::RwLock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
-use tessel_protocol::{Chain, ValidatorId, encode};
+use tessel_protocol::{Chain, NetworkKey, ValidatorId, encode};
 
 use crate::{NetworkSecret, Versions};
 
@@ -30,6 +31,7 @@ const MAX_SKIP: u64 = 1 << 55;
 type Key = [u8; 32];
 
 struct Link {
+    peers_key: NetworkKey,
     outgoing: Key,
     incoming: Key,
     next_sequence: AtomicU64,
@@ -40,7 +42,9 @@ pub struct Seals {
     me: ValidatorId,
     run: [u8; 8],
     version: u8,
-    links: Vec<Option<Link>>,
+    secret: NetworkSecret,
+    first_sequence: u64,
+    links: RwLock<Vec<Option<Link>>>,
 }
 
 pub struct Opened<'a> {
@@ -64,24 +68,39 @@ impl Seals {
         clock_us: u64,
         is_peer: impl Fn(ValidatorId) -> bool,
     ) -> Self {
-        let link = |peer: ValidatorId| {
-            let key = &chain.members().get(peer)?.network_key;
-            let shared = (peer != me && is_peer(peer)).then(|| secret.agree(key))??;
-            let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), shared.as_bytes());
-            let derive = |from: ValidatorId, to: ValidatorId| {
-                let mut key = [0; 32];
-                keys.expand(&encode(&("tessel/datagram", from, to)), &mut key).ok()?;
-                Some(key)
-            };
-            let next_sequence = clock_us.min(MAX_SKIP).into();
-            Some(Link { outgoing: derive(me, peer)?, incoming: derive(peer, me)?, next_sequence })
-        };
-        Self {
+        let (run, version, secret) = (rand::random(), Versions::OWN.writes, secret.clone());
+        let seals = Self {
             me,
-            run: rand::random(),
-            version: Versions::OWN.writes,
-            links: chain.validators().map(link).collect(),
+            run,
+            version,
+            secret,
+            first_sequence: clock_us.min(MAX_SKIP),
+            links: RwLock::default(),
+        };
+        seals.admit(chain, is_peer);
+        seals
+    }
+
+    /// Makes keys for those of this epoch's [peers](Chain::peers) that are new.
+    pub(super) fn admit(&self, chain: &Chain, is_peer: impl Fn(ValidatorId) -> bool) {
+        self.links.write().resize_with(chain.peers().width(), || None);
+        for (peer, entry) in chain.peers().iter().filter(|&(peer, _)| peer != self.me && is_peer(peer)) {
+            if self.link(peer, |it| it.peers_key) != Some(entry.network_key) {
+                let link = self.agree(chain, peer, entry.network_key);
+                self.links.write()[peer.index()] = link;
+            }
         }
+    }
+
+    fn agree(&self, chain: &Chain, peer: ValidatorId, peers_key: NetworkKey) -> Option<Link> {
+        let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), self.secret.agree(&peers_key)?.as_bytes());
+        let derive = |from: ValidatorId, to: ValidatorId| {
+            let mut key = [0; 32];
+            keys.expand(&encode(&("tessel/datagram", from, to)), &mut key).ok()?;
+            Some(key)
+        };
+        let (outgoing, incoming) = (derive(self.me, peer)?, derive(peer, self.me)?);
+        Some(Link { peers_key, outgoing, incoming, next_sequence: self.first_sequence.into() })
     }
 
     /// The same under another version's number, for a test that plays another release.
@@ -90,17 +109,17 @@ impl Seals {
     }
 
     pub(super) fn validators(&self) -> usize {
-        self.links.len()
+        self.links.read().len()
     }
 
-    fn link(&self, peer: ValidatorId) -> Option<&Link> {
-        self.links.get(peer.index())?.as_ref()
+    fn link<T>(&self, peer: ValidatorId, read: impl FnOnce(&Link) -> T) -> Option<T> {
+        self.links.read().get(peer.index())?.as_ref().map(read)
     }
 
     /// The datagram that carries `frame`. `None` unless `to` is another validator with a sound key.
     pub fn seal(&self, to: ValidatorId, frame: &[u8]) -> Option<Vec<u8>> {
-        let link = self.link(to)?;
-        let sequence = link.next_sequence.fetch_add(1, Relaxed).to_le_bytes();
+        let (key, sequence) =
+            self.link(to, |it| (it.outgoing, it.next_sequence.fetch_add(1, Relaxed).to_le_bytes()))?;
         let mut datagram = [
             &self.me.0.to_le_bytes()[..],
             &self.run,
@@ -111,7 +130,7 @@ impl Seals {
         ]
         .concat();
         let (header, body, tag) = split(&mut datagram)?;
-        let (cipher, nonce) = cipher(&link.outgoing, header)?;
+        let (cipher, nonce) = cipher(&key, header)?;
         tag.copy_from_slice(cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body).ok()?.as_ref());
         Some(datagram)
     }
@@ -119,7 +138,7 @@ impl Seals {
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
         let (header, body, tag) = split(datagram)?;
         let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
-        let (cipher, nonce) = cipher(&self.link(from)?.incoming, header)?;
+        let (cipher, nonce) = cipher(&self.link(from, |it| it.incoming)?, header)?;
         cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
         let mut sequence: [u8; 8] = *header.last_chunk()?;
         let version = std::mem::take(&mut sequence[7]);
@@ -128,9 +147,7 @@ impl Seals {
 
     /// Makes every later datagram to `peer` newer than `sequence`.
     pub(super) fn skip_past(&self, peer: ValidatorId, sequence: u64) {
-        if let Some(link) = self.link(peer) {
-            link.next_sequence.fetch_max(sequence.min(MAX_SKIP) + 1, Relaxed);
-        }
+        self.link(peer, |it| it.next_sequence.fetch_max(sequence.min(MAX_SKIP) + 1, Relaxed));
     }
 }
 

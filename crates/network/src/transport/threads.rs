@@ -81,8 +81,8 @@ impl Transport {
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
             rate: Mutex::new(Rate::of(chain)),
-            paths: Mutex::new(Paths::new(chain.members().width())),
-            outbox: Mutex::new(Outbox::new(chain.members().width(), mbit_s, Instant::now())),
+            paths: Mutex::new(Paths::new(chain.peers().width())),
+            outbox: Mutex::new(Outbox::new(chain.peers().width(), mbit_s, Instant::now())),
             notes: Mutex::default(),
             queued: Condvar::new(),
             stopping: AtomicBool::new(false),
@@ -100,9 +100,12 @@ impl Transport {
         Ok(transport)
     }
 
-    /// Takes the parameters of a new epoch.
+    /// Takes the parameters and the peers of a new epoch.
     pub fn follow(&self, chain: &Chain) {
         *self.shared.rate.lock() = Rate::of(chain);
+        self.shared.paths.lock().widen(chain.peers().width());
+        self.shared.outbox.lock().widen(chain.peers().width());
+        self.shared.seals.admit(chain, |_| true);
     }
 
     /// Nothing is sent to a peer until it has an address.

@@ -226,8 +226,8 @@ fn add_attendance(registry: &mut Registry, api: &Api) {
         incompatible,
     );
     registry.register("own_votes", "1 for what becomes of this validator's votes", own);
-    let share =
-        f64::from(attendance.validators[me.index()].signed) / f64::from(attendance.certificates.max(1));
+    let signed = attendance.validators.iter().find(|it| it.validator == me).map_or(0, |it| it.signed);
+    let share = f64::from(signed) / f64::from(attendance.certificates.max(1));
     registry.register(
         "signed_ratio",
         "The share of the last 64 certificates that it signed",

@@ -1,5 +1,6 @@
 //! The thread that runs the [`Directory`], keeps what it learns on disk, and says what is amiss.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 
 type Announcements = Vec<(ValidatorId, Announcement)>;
 
+#[derive(Clone)]
 pub(super) struct Greeter {
     pub directory: Arc<Mutex<Directory>>,
     pub transport: Arc<Transport>,
@@ -42,7 +44,7 @@ pub(super) struct Running {
 struct Shared {
     stopping: AtomicBool,
     /// A copy, so that the core thread never waits while a signature is checked.
-    entries: ArcSwap<Vec<Entry>>,
+    entries: ArcSwap<BTreeMap<ValidatorId, Entry>>,
     displaced_to: Mutex<Option<SocketAddr>>,
 }
 
@@ -77,7 +79,7 @@ impl Greeter {
             self.carry_out();
             shared
                 .entries
-                .store(Arc::new(self.directory.lock().entries().map(|(_, it)| it.clone()).collect()));
+                .store(Arc::new(self.directory.lock().entries().map(|(id, it)| (id, it.clone())).collect()));
             let displaced_to = self.directory.lock().displaced_to();
             *shared.displaced_to.lock() = displaced_to;
             if save_at <= now {
@@ -97,7 +99,7 @@ impl Greeter {
         self.save(&mut saved);
     }
 
-    fn carry_out(&self) {
+    pub fn carry_out(&self) {
         let (effects, local) = (self.directory.lock().take_effects(), self.local);
         for effect in effects {
             match effect {
@@ -159,8 +161,8 @@ impl Running {
         *self.shared.displaced_to.lock()
     }
 
-    /// What is known of each validator, in order.
-    pub fn entries(&self) -> Arc<Vec<Entry>> {
+    /// What is known of each validator.
+    pub fn entries(&self) -> Arc<BTreeMap<ValidatorId, Entry>> {
         self.shared.entries.load_full()
     }
 }

@@ -14,12 +14,13 @@ use tessel_client::Validators;
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
-use tessel_protocol::{Chain, ValidatorId, encode};
+use tessel_protocol::{Chain, Registry, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 
 use super::CoreInbox;
 use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
+use super::inbox::Senders;
 use super::names::keep_resolving;
 use crate::Keys;
 use crate::config::ValidatorConfig;
@@ -27,31 +28,58 @@ use crate::founding::{self, PeerAddress};
 
 const ROUTES_COME_WITHIN: Duration = Duration::from_secs(120);
 
-pub(super) struct Peers {
-    transport: Arc<Transport>,
-    chain: Arc<Chain>,
-    others: Vec<ValidatorId>,
-    greeter: Running,
+/// All that the link takes but a number. It is made at the start, so that a mistake shows long before a seat depends on it.
+pub(super) struct Berth {
+    config: ValidatorConfig,
+    keys: Keys,
+    listed: Vec<PeerAddress>,
+    socket: Arc<UdpSocket>,
+    /// Keeps the addresses that peers have announced.
+    file: PathBuf,
+    counters: Arc<Counters>,
+    wrap: WrapWire,
+    look_up: LookUp,
 }
 
-impl Peers {
-    /// `file` keeps the addresses that peers have announced.
-    pub fn start(
-        config: &ValidatorConfig,
+impl Berth {
+    pub fn new(
+        config: ValidatorConfig,
         file: PathBuf,
-        chain: &Arc<Chain>,
-        inbox: Arc<CoreInbox>,
+        chain: &Chain,
         counters: Arc<Counters>,
         wrap: WrapWire,
         look_up: LookUp,
     ) -> Result<Self> {
-        let (keys, listed) = (Keys::read(&config.key)?, founding::read_peers(&config.peers, chain)?);
-        let (me, secret, local) = (keys.validator(chain)?, &keys.network_secret(), config.udp);
+        let (keys, listed) =
+            (Keys::read(&config.key)?, founding::read_peers(&config.peers, chain.at_genesis())?);
         let socket =
-            Arc::new(UdpSocket::bind(local).with_context(|| format!("cannot listen on UDP {local}"))?);
+            UdpSocket::bind(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
+        Ok(Self { config, keys, listed, socket: socket.into(), file, counters, wrap, look_up })
+    }
+
+    /// The number by which the validators know this key, if they do.
+    pub fn number(&self, chain: &Chain) -> Option<ValidatorId> {
+        chain.peers().number_of(&self.keys.vote_key().public_key())
+    }
+}
+
+pub(super) struct Peers {
+    transport: Arc<Transport>,
+    chain: Arc<Chain>,
+    me: ValidatorId,
+    /// The last whose addresses were taken in this epoch.
+    registry: Option<Arc<Registry>>,
+    directing: Greeter,
+    greeter: Running,
+}
+
+impl Peers {
+    pub fn start(berth: Berth, chain: &Arc<Chain>, me: ValidatorId, inbox: Arc<CoreInbox>) -> Result<Self> {
+        let Berth { config, keys, listed, socket, file, counters, wrap, look_up } = berth;
+        let (secret, local) = (&keys.network_secret(), config.udp);
         let tallies = Arc::clone(&counters);
         let deliver = Box::new(move |batch: Vec<_>| {
-            tallies.unread_messages.add(inbox.post(batch.into_iter().map(mail)))
+            tallies.unread_messages.add(inbox.post(Senders::Validators, batch.into_iter().map(mail)))
         });
         let (wire, mbit_s) = (wrap(Box::new(UdpWire::new(Arc::clone(&socket)))), config.pace_mbit_s);
         let transport =
@@ -68,10 +96,10 @@ impl Peers {
         // First, since only a peer's first address has credit for an answer.
         greeter.recall();
         let mut names = BTreeMap::<_, Vec<_>>::new();
-        for (peer, listed) in chain.validators().zip(listed) {
+        for (peer, listed) in chain.at_genesis().validators().zip(listed) {
             match listed {
                 PeerAddress::Named { host, port } => names.entry(host).or_default().push((peer, port)),
-                PeerAddress::Fixed(address) => directory.lock().list(peer, address),
+                PeerAddress::Fixed(address) => directory.lock().list_founder(peer, address),
             }
         }
         if !names.is_empty() {
@@ -80,19 +108,40 @@ impl Peers {
                 .name("resolver".into())
                 .spawn(move || resolve(names, local, directory, look_up))?;
         }
-        let others = chain.validators().filter(|&peer| peer != me).collect();
-        Ok(Self { transport, chain: Arc::clone(chain), others, greeter: greeter.start()? })
+        Ok(Self {
+            transport,
+            chain: Arc::clone(chain),
+            me,
+            registry: None,
+            directing: greeter.clone(),
+            greeter: greeter.start()?,
+        })
     }
 
     pub fn enter(&mut self, chain: Arc<Chain>) {
+        // In this order, so that the directory gets no note from a peer that it has no place for.
+        self.directing.directory.lock().follow(Arc::clone(&chain), Instant::now());
         self.transport.follow(&chain);
-        self.chain = chain;
+        (self.chain, self.registry) = (chain, None);
+    }
+
+    /// Takes the addresses that members have joined with.
+    pub fn locate(&mut self, registry: &Arc<Registry>) {
+        if self.registry.replace(Arc::clone(registry)).is_none_or(|last| !Arc::ptr_eq(&last, registry)) {
+            let joined = registry.seats.iter().filter_map(|it| Some((it.number, it.address?)));
+            for (number, address) in joined.filter(|&(number, _)| self.chain.members().contains(number)) {
+                self.directing.directory.lock().list(number, address);
+            }
+            self.directing.carry_out();
+        }
     }
 
     /// Adds what each validator runs, and where it has moved to.
     pub fn describe(&self, report: &mut Validators) {
         report.peers_send_to = self.greeter.displaced_to().map(|address| address.to_string());
-        for (status, entry) in report.validators.iter_mut().zip(self.greeter.entries().iter()) {
+        let entries = self.greeter.entries();
+        for status in &mut report.validators {
+            let Some(entry) = entries.get(&status.validator) else { continue };
             status.moved_to = entry.announced.map(|it| it.address.to_string());
             status.release = entry.release.clone().map(|Release { name, wire }| {
                 let Versions { writes, oldest, newest } = wire;
@@ -112,7 +161,7 @@ impl Peers {
         let purpose = message.purpose(&self.chain, &to, heard);
         let to = order.unwrap_or_else(|| {
             let mut to = match to {
-                Recipients::Everyone => self.others.clone(),
+                Recipients::Everyone => self.chain.validators().filter(|&peer| peer != self.me).collect(),
                 Recipients::One(peer) => vec![peer],
                 Recipients::Some(peers) => peers,
             };
@@ -159,7 +208,7 @@ fn resolve(
         if let Some(directory) = directory.upgrade() {
             names[host]
                 .iter()
-                .for_each(|&(peer, port)| directory.lock().list(peer, (found.ip(), port).into()));
+                .for_each(|&(peer, port)| directory.lock().list_founder(peer, (found.ip(), port).into()));
         }
         is_settled(found, &addresses, began.elapsed())
     };

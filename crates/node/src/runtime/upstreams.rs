@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 
 use self::forwarder::Forwarder;
 use super::CoreInbox;
+use super::inbox::Senders;
 use crate::config::FollowerConfig;
 
 /// Calls under way to one upstream, of each of the three kinds. Beyond that a message is lost, as a
@@ -61,6 +62,10 @@ impl Upstreams {
         })
     }
 
+    pub fn clients(&self) -> Vec<Upstream> {
+        self.upstreams.iter().map(|it| it.client.clone()).collect()
+    }
+
     /// The replica has gone on to this epoch.
     pub fn enter(&mut self, chain: Chain) {
         self.chain = chain.into();
@@ -94,7 +99,7 @@ impl Upstreams {
         let (chain, inbox) = (Arc::clone(&self.chain), Arc::clone(&self.inbox));
         self.runtime.spawn(async move {
             match exchange(&client, &chain, &message).await {
-                Ok(answer) => drop(inbox.post(answer.map(|answer| (to, answer)))),
+                Ok(answer) => drop(inbox.post(Senders::Upstreams, answer.map(|answer| (to, answer)))),
                 Err(error) => tracing::debug!(upstream = client.url(), %error, "no answer"),
             }
             calls.lock().remove(&encoded);
@@ -117,6 +122,7 @@ async fn exchange(
         {
             client.hand_in(&Evidence::of(offence.clone(), &chain)).await.map(|()| None)
         }
+        Message::Seat(request) => client.pass_on(request).await.map(|()| None),
         _ => Ok(None),
     }
 }

@@ -10,7 +10,7 @@ use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::Step;
 
-/// A member that is behind tries its other link once no header has become final for so long.
+/// A member that is behind tries its other link once it has got no further for so long.
 const PATIENCE_SLOTS: u32 = 3;
 
 pub struct Standby {
@@ -19,13 +19,13 @@ pub struct Standby {
     pub upstreams: u16,
     /// The latest epoch that the host has verified handovers to.
     horizon: u32,
-    /// The anchor's height, and since when it has been that on the present link.
-    progress: (Height, Time),
+    /// The heights of the anchor and the root, and since when they have been those on the present link.
+    progress: ([Height; 2], Time),
 }
 
 impl Standby {
     pub fn new(signer: Option<Signer>, upstreams: u16, now: Time) -> Self {
-        Self { signer, upstreams, horizon: 0, progress: (Height(0), now) }
+        Self { signer, upstreams, horizon: 0, progress: ([Height(0); 2], now) }
     }
 
     pub fn on_horizon(&mut self, epoch: u32) {
@@ -39,14 +39,22 @@ impl Standby {
         blocks: &Blocks,
         seat: Option<ValidatorId>,
     ) -> Option<ValidatorId> {
-        let height = blocks.anchor().height();
+        let height = [blocks.anchor().height(), blocks.root().height()];
         let is_stuck = height == self.progress.0
             && cx.now.distance_to(self.progress.1) >= PATIENCE_SLOTS * cx.chain.slot_duration();
-        let is_behind = self.upstreams > 0 && cx.chain.epoch().number < self.horizon && !blocks.is_halted();
+        let is_behind = self.upstreams > 0 && self.is_short_of_horizon(cx, blocks) && !blocks.is_halted();
         if height != self.progress.0 || (is_stuck && is_behind) {
             self.progress = (height, cx.now);
         }
         seat.filter(|_| !is_behind || cx.peers.me().is_some() != is_stuck)
+    }
+
+    /// The handovers say who the members are, but only a recent registry says where.
+    fn is_short_of_horizon(&self, cx: &Context, blocks: &Blocks) -> bool {
+        let root = blocks.root();
+        self.horizon > 0
+            && (cx.chain.building_on(root.checkpoint.round).epoch().number < self.horizon
+                || blocks.registry(root.header.as_deref()).is_none())
     }
 
     /// Whether the key has no seat, and there is nobody to follow.

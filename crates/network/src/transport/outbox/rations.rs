@@ -18,6 +18,10 @@ impl Rations {
         Self { per_second, burst_ns: burst.as_nanos() as u64, epoch: now, whole_at_ns: vec![0; validators] }
     }
 
+    pub fn widen(&mut self, validators: usize) {
+        self.whole_at_ns.resize(validators.max(self.whole_at_ns.len()), 0);
+    }
+
     /// Takes `amount` unless the ration is already spent, and says whether it did. This may overdraw it.
     pub fn try_take(&mut self, peer: ValidatorId, amount: usize, now: Instant) -> bool {
         let now_ns = now.saturating_duration_since(self.epoch).as_nanos() as u64;

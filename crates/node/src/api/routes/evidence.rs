@@ -72,6 +72,9 @@ fn news(api: &Api, evidence: Evidence) -> Result<(Chain, Vec<Offence>), Rejectio
     let chain = &api.node.chain().in_epoch(evidence.epoch_number()).ok_or(EvidenceError::OtherEpoch)?;
     let (evidence, held) = (Evidence { handovers: Vec::new(), ..evidence }, held_in(api, chain));
     evidence.check_form(chain)?;
+    if evidence.proves_fork(chain) && !evidence.halts(&api.node.chain()) && !api.node.is_halted() {
+        return Err(Rejection::Retired);
+    }
     let offences = evidence.charges.into_iter().map(|charge| charge.offence);
     let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, chain)).collect();
     news.sort_by_key(|offence| !offence.is_fork(chain));
@@ -82,8 +85,11 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
     loop {
         let (latest, held) = (held(api), held_in(api, chain));
         // After a fork a node takes no evidence of any other epoch.
-        if latest.epoch != held.epoch && latest.proves_fork(chain) {
-            return EvidenceStatus { culprits: latest.culprits(chain).count(), halted: true };
+        if latest.epoch != held.epoch && latest.proves_fork(&api.node.chain()) {
+            return EvidenceStatus {
+                culprits: latest.charges.iter().map(|it| it.culprits.len()).sum(),
+                halted: true,
+            };
         }
         let (culprits, halted) = (held.culprits(chain), held.proves_fork(chain));
         let is_held = |offence: &Offence| {

@@ -10,6 +10,7 @@ mod node;
 mod page;
 mod pipeline;
 mod screening;
+mod seats;
 mod statements;
 mod summary;
 pub(super) mod sync;
@@ -100,6 +101,8 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(summary::summary))
         .routes(routes!(node::status))
         .routes(routes!(upgrades::upgrades))
+        .routes(routes!(seats::seats))
+        .routes(routes!(seats::request_seat))
         .routes(routes!(node::rounds))
         .routes(routes!(node::validators))
         .routes(routes!(node::genesis))

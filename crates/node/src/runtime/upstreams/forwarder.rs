@@ -17,7 +17,7 @@ use tessel_protocol::{Round, SignedTransfer, TransferId, ValidatorId, encode};
 use tessel_replica::Message;
 use tokio::runtime::Handle;
 
-use super::{CoreInbox, MAX_CALLS};
+use super::{CoreInbox, MAX_CALLS, Senders};
 
 /// As many transfers may be under way as the upstream took in this time, so a call ends in about as long.
 /// Nor is one of those sent again so soon: the upstream forwards it, and its block is on the way.
@@ -71,7 +71,7 @@ impl Forwarder {
             .iter()
             .filter(|batch| taken.split_off(..batch.length).is_some_and(|its_own| !its_own.contains(&false)));
         let received = whole.map(|batch| encode(&Message::Received { batch: batch.number }));
-        self.inbox.post(received.map(|message| (self.to, message.into())));
+        self.inbox.post(Senders::Upstreams, received.map(|message| (self.to, message.into())));
     }
 }
 

@@ -1,0 +1,116 @@
+//! Whom the replica talks to: the validators while its key has a seat, and otherwise its upstreams.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tessel_client::Upstream;
+use tessel_protocol::{Chain, ValidatorId};
+use tessel_replica::{Machine, Message, Recipients, Status};
+use tokio::task::spawn_blocking;
+
+use super::inbox::{CoreInbox, Senders};
+use super::peers::{Berth, Peers};
+use super::upstreams::Upstreams;
+use crate::handle::Handle;
+
+/// A node whose last final block is older than this may have missed handovers.
+const CURRENT_SLOTS: u32 = 2;
+
+pub(super) struct Link {
+    /// Until the key has had a seat. From then on there are `peers`, even once it has left (E7).
+    berth: Option<Berth>,
+    peers: Option<Peers>,
+    upstreams: Option<Upstreams>,
+    is_seated: bool,
+    inbox: Arc<CoreInbox>,
+}
+
+impl Link {
+    pub fn new(
+        berth: Option<Berth>,
+        upstreams: Option<Upstreams>,
+        inbox: Arc<CoreInbox>,
+        status: &Status,
+    ) -> Result<Self> {
+        let mut link = Self { berth, peers: None, upstreams, is_seated: false, inbox };
+        link.switch(&status.chain, status.validator);
+        link.enter(&status.chain).map(|()| link)
+    }
+
+    /// The replica has gone on to this epoch.
+    pub fn enter(&mut self, chain: &Arc<Chain>) -> Result<()> {
+        if self.is_seated {
+            self.inbox.widen(chain.peers().width());
+        }
+        self.upstreams.iter_mut().for_each(|it| it.enter(Chain::clone(chain)));
+        self.peers.iter_mut().for_each(|it| it.enter(Arc::clone(chain)));
+        if let Some(me) = self.berth.as_ref().and_then(|it| it.number(chain))
+            && let Some(berth) = self.berth.take()
+        {
+            self.peers = Some(Peers::start(berth, chain, me, Arc::clone(&self.inbox))?);
+        }
+        Ok(())
+    }
+
+    /// The replica validates under this number from now on, or follows.
+    pub fn switch(&mut self, chain: &Chain, number: Option<ValidatorId>) {
+        self.is_seated = number.is_some();
+        match number {
+            Some(_) => self.inbox.ignore(Senders::Upstreams, chain.peers().width()),
+            None => self
+                .inbox
+                .ignore(Senders::Validators, self.upstreams.as_ref().map_or(0, |it| it.clients().len())),
+        }
+    }
+
+    /// The validators, if the replica's numbers stand for them.
+    pub fn validators(&mut self) -> Option<&mut Peers> {
+        self.peers.as_mut().filter(|_| self.is_seated)
+    }
+
+    pub fn locate(&mut self, status: &Status) {
+        self.peers.iter_mut().zip(&status.registry).for_each(|(peers, registry)| peers.locate(registry));
+    }
+
+    /// `heard` is the peer whose message the replica was handling, if any.
+    pub fn send(
+        &mut self,
+        machine: &dyn Machine,
+        to: Recipients,
+        message: &Arc<Message>,
+        heard: Option<ValidatorId>,
+    ) {
+        if let Some(peers) = self.validators() {
+            let order = (to == Recipients::Everyone).then(|| machine.broadcast_order()).flatten();
+            peers.send(to, order, message, heard);
+        } else if let Some(upstreams) = &self.upstreams {
+            upstreams.send(to, message, machine.renewed_for());
+        }
+    }
+
+    pub fn bid_farewell(&self, message: &Message) {
+        self.peers.iter().for_each(|peers| peers.send(Recipients::Everyone, None, message, None));
+    }
+}
+
+/// While the node is behind, asks an upstream for later handovers, and tells the core how far they lead. All the validators
+/// that the node knows of may have left since.
+pub(super) async fn look_ahead(node: Handle, upstream: Upstream) {
+    let mut furthest = Chain::clone(&node.chain());
+    loop {
+        let status = node.status();
+        if furthest.epoch().number < status.chain.epoch().number {
+            furthest = Chain::clone(&status.chain);
+        }
+        if status.final_slot() + CURRENT_SLOTS < status.slot
+            && let Ok(handovers) = upstream.handovers(furthest.epoch().number).await
+        {
+            let known = furthest.clone();
+            let followed =
+                spawn_blocking(move || handovers.iter().try_fold(known, |chain, it| chain.after(it)));
+            furthest = followed.await.ok().and_then(Result::ok).unwrap_or(furthest);
+            node.show_horizon(furthest.epoch().number);
+        }
+        tokio::time::sleep(status.chain.slot_duration()).await;
+    }
+}

@@ -1,0 +1,238 @@
+//! Validators that come and go, as whole nodes on real sockets and disks.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessel_client::{Client, Error, Outcome, Seats, Upstream, Verifier};
+use tessel_node::devnet::{self, Devnet, Plan};
+use tessel_node::{Config, Hooks, Keys, Node};
+use tessel_protocol::{Address, Certificate, Chain, Evidence, Exit, Newcomer, Offence, Receipt, SeatAction};
+use tessel_protocol::{
+    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Wallet, escrow, fixture,
+};
+use tessel_replica::Phase;
+
+/// Far longer than anything takes, so that only a node that is stuck fails a test.
+const PATIENCE: Duration = Duration::from_secs(120);
+const FOUNDERS: u16 = 4;
+const NODES: u16 = 8;
+const DEPOSIT: u64 = 1_000;
+const FOREVER: Slot = Slot(100_000);
+
+/// Node `K` has the keys of development validator `K`, and development wallet `K` is its owner.
+struct Network {
+    nodes: BTreeMap<u16, Node>,
+    devnet: Devnet,
+    addresses: Vec<SocketAddr>,
+    configs: Vec<Config>,
+    _folder: tempfile::TempDir,
+}
+
+async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look().await {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+impl Network {
+    fn found() -> Self {
+        let parameters = fixture::PARAMETERS.with_seats(3, DEPOSIT, FOUNDERS);
+        let plan = Plan {
+            seed: rand::random(),
+            validators: FOUNDERS,
+            wallets: 10,
+            start: tessel_node::now(),
+            slot_ms: 600,
+            parameters,
+        };
+        let (devnet, folder) = (Devnet::derive(plan).unwrap(), tempfile::tempdir().unwrap());
+        let addresses = devnet::free_addresses(NODES.into()).unwrap();
+        let listed = Vec::from_iter(addresses.iter().take(FOUNDERS.into()).map(SocketAddr::to_string));
+        devnet.write_shared(folder.path(), &listed).unwrap();
+        let write = |(number, &own): (ValidatorId, &SocketAddr)| {
+            let others = addresses.iter().filter(|&&it| it != own).map(|it| format!("http://{it}"));
+            let follower = Config::follower("..".as_ref(), others.collect(), own).follower;
+            let config = Config { follower, ..devnet::config(own, own) };
+            let config = devnet.write_home(&devnet::home(folder.path(), number), number, &config).unwrap();
+            if number.0 >= FOUNDERS {
+                std::fs::remove_dir_all(&config.data).unwrap();
+            }
+            config
+        };
+        let configs = (0..).map(ValidatorId).zip(&addresses).map(write).collect();
+        let mut network = Self { nodes: BTreeMap::new(), devnet, addresses, configs, _folder: folder };
+        (0..NODES).for_each(|number| network.start(number));
+        network
+    }
+
+    fn start(&mut self, node: u16) {
+        self.nodes
+            .insert(node, Node::start(self.configs[usize::from(node)].clone(), Hooks::default()).unwrap());
+    }
+
+    fn keys(&self, node: u16) -> Keys {
+        self.devnet.plan.keys(ValidatorId(node))
+    }
+
+    /// The one that clients use. It is a follower until the last founder has left.
+    fn gate(&self) -> &Node {
+        &self.nodes[&(NODES - 1)]
+    }
+
+    fn client(&self) -> Client {
+        Client::new(&self.gate().url(), Verifier::new(Arc::clone(&self.devnet.chain))).unwrap()
+    }
+
+    fn escrow(&self, owner: u16) -> Address {
+        escrow(self.devnet.chain.id(), Wallet::dev(owner.into()).address())
+    }
+
+    /// Its balance and its nonce.
+    fn account(&self, address: Address) -> (u64, u64) {
+        self.gate().handle().tip().state.find(&address).map_or((0, 0), |(_, it)| (it.balance, it.nonce))
+    }
+
+    async fn fund(&self, owner: u16) -> Receipt {
+        let (wallet, chain, to) = (Wallet::dev(owner.into()), self.devnet.chain.id(), self.escrow(owner));
+        let from = wallet.address();
+        let signed = wallet.sign(Transfer {
+            chain,
+            from,
+            to,
+            amount: DEPOSIT,
+            fee: 11,
+            nonce: 0,
+            last_valid_slot: FOREVER,
+            tag: None,
+        });
+        until("a deposit is paid", async || {
+            match self.client().submit(&signed, Duration::from_secs(10)).await {
+                Ok(Outcome::Finalized { receipt }) => Some(*receipt),
+                _ => None,
+            }
+        })
+        .await
+    }
+
+    async fn request(&self, owner: u16, nonce: u64, action: SeatAction) -> Result<Transfer, Error> {
+        let (wallet, chain) = (Wallet::dev(owner.into()), self.devnet.chain.id());
+        let order =
+            SeatOrder { chain, owner: wallet.address(), fee: 1, nonce, last_valid_slot: FOREVER, action };
+        Upstream::new(&self.gate().url())?
+            .pass_on(&wallet.sign_order(order.clone()))
+            .await
+            .map(|()| order.transfer())
+    }
+
+    /// Returns once the client has verified its receipt.
+    async fn order(&self, owner: u16, action: SeatAction) {
+        let nonce = self.account(self.escrow(owner)).1;
+        let transfer =
+            until("an order is taken", async || self.request(owner, nonce, action.clone()).await.ok()).await;
+        until("an order is final", async || {
+            let outcome = self.client().transfer(transfer.id(), Duration::ZERO).await;
+            matches!(outcome, Ok(Some(Outcome::Finalized { .. }))).then_some(())
+        })
+        .await
+    }
+
+    fn newcomer(&self, owner: u16, node: u16) -> Newcomer {
+        let (keys, owner) = (self.keys(node), Wallet::dev(owner.into()).address());
+        let consent = self.devnet.chain.consent(&keys.vote_key(), owner).unwrap();
+        Newcomer {
+            validator: keys.entry(format!("node {node}")),
+            address: self.addresses[usize::from(node)],
+            consent,
+        }
+    }
+
+    async fn claim(&self, founder: u16) -> Receipt {
+        let (receipt, consent) = (self.fund(founder).await, self.newcomer(founder, founder).consent);
+        self.order(founder, SeatAction::Claim { validator: ValidatorId(founder), consent }).await;
+        receipt
+    }
+
+    async fn join(&self, node: u16) {
+        self.fund(node).await;
+        self.order(node, SeatAction::Join { newcomer: self.newcomer(node, node) }).await;
+    }
+
+    async fn await_voting(&self, node: u16) {
+        let is_voting =
+            || Some(self.nodes[&node].handle().status()).filter(|it| it.phase == Phase::Running)?.validator;
+        until(&format!("node {node} votes"), async || is_voting()).await;
+    }
+
+    /// Two votes that conflict, by these founders in epoch 0.
+    fn evidence(&self, founders: &[u16]) -> Evidence {
+        let chain: &Chain = &self.devnet.chain;
+        let [first, second] = [0, 1].map(|branch| {
+            let vote = fixture::justify(1, 2, branch);
+            let sign = |&founder| self.keys(founder).vote_key().sign(&chain.message(&Statement::Vote(vote)));
+            let shares = Vec::from_iter(founders.iter().map(sign));
+            let signature = chain.scheme().aggregate(&Vec::from_iter(&shares)).unwrap();
+            Certificate {
+                vote,
+                signers: chain.members().set_of(founders.iter().copied().map(ValidatorId)),
+                signature,
+            }
+        });
+        Evidence::of(Offence::votes(first, second), chain)
+    }
+}
+
+fn code<T>(result: Result<T, Error>) -> String {
+    let Err(Error::Node(problem)) = result else { panic!("the node did not refuse it") };
+    problem.code
+}
+
+#[test]
+fn every_founder_is_replaced_and_the_chain_goes_on_without_them() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut network = Network::found();
+    let first_receipt = runtime.block_on(async {
+        let first_receipt = network.claim(0).await;
+        tokio::join!(network.claim(1), network.claim(2), network.claim(3), network.join(6));
+        for (founder, heir) in [(0, 4), (1, 5)] {
+            network.order(founder, SeatAction::Rotate { newcomer: network.newcomer(founder, heir) }).await;
+            network.await_voting(heir).await;
+        }
+        network.order(2, SeatAction::Leave {}).await;
+        network.await_voting(6).await;
+        assert_eq!(code(network.request(2, 1, SeatAction::Leave {}).await), "seat_refused");
+        assert_eq!(code(network.request(2, 2, SeatAction::Withdraw { amount: 1 }).await), "seat_refused");
+
+        // The offence is epochs old, and only a follower is shown it.
+        network.join(7).await;
+        assert!(!network.client().hand_in(&network.evidence(&[3])).await.unwrap().halted);
+        network.await_voting(7).await;
+        first_receipt
+    });
+    (0..FOUNDERS).for_each(|founder| drop(network.nodes.remove(&founder)));
+    runtime.block_on(async {
+        let Seats { registry, .. } = network.client().endpoint().get("/v1/seats").await.unwrap();
+        let exits = Vec::from_iter(registry.departed.iter().map(|it| it.reason));
+        assert_eq!(exits, [Exit::Rotated, Exit::Rotated, Exit::Left, Exit::Convicted]);
+        assert_eq!([2, 3].map(|owner| network.account(network.escrow(owner)).0), [DEPOSIT - 2, 0]);
+        let upstream = Upstream::new(&network.gate().url()).unwrap();
+        assert_eq!(code(upstream.hand_in(&network.evidence(&[0, 1, 2])).await), "retired_keys");
+        network.fund(8).await;
+    });
+
+    // All who were members when this one sat down have gone.
+    network.nodes.remove(&4);
+    std::fs::remove_dir_all(&network.configs[4].data).unwrap();
+    network.start(4);
+    runtime.block_on(network.await_voting(4));
+    network.nodes.remove(&5);
+    runtime.block_on(network.order(8, SeatAction::Withdraw { amount: DEPOSIT - 1 }));
+    assert_eq!(network.account(Wallet::dev(8).address()).0, devnet::FIRST_BALANCE - 12);
+    first_receipt.verify(&network.devnet.chain).unwrap();
+}
