@@ -237,6 +237,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 - [The SDK across handovers, and its statements](155-the-sdk-across-handovers.md) (155)
 - [Retired keys, and forks between handovers, in the SDK](201-retired-keys-in-the-sdk.md) (201)
 - [A journal that stops growing](202-a-journal-that-stops-growing.md) (202)
+- [The pages, at five blocks a second](203-the-pages.md) (203)
 
 Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),

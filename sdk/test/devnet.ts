@@ -35,7 +35,7 @@ export async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<vo
 
 // The examples note the chains that they have checked, and that must not outlive the tests.
 process.env.XDG_CACHE_HOME = dir;
-const devnet = spawn(
+export const devnet = spawn(
   tessel,
   ["devnet", "--validators", "4", "--wallets", "51", "--slot-ms", "1000", "--dir", dir],
   { stdio: ["ignore", "ignore", "inherit"] },

@@ -8,13 +8,14 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{FinalityProof, Height, SignedTransfer, TransferId, Verified};
 use tokio::sync::watch;
 
 use super::mailbox::{Answer, Proof, Waiter};
+use super::waits::Waits;
 use super::{Api, History, Rejection, lock};
 use crate::handle::Handle;
 use crate::notices::{Notice, Receiver};
@@ -44,6 +45,7 @@ struct Files {
     /// Bounded by the pool, for those that it holds, and by the permits for the rest.
     watched: HashMap<TransferId, Watch>,
     failures: VecDeque<(TransferId, Refusal)>,
+    waits: Waits,
 }
 
 #[derive(Default)]
@@ -52,6 +54,7 @@ struct Watch {
     held: bool,
     /// Whether the pool took it while the node was behind, and the node has not accepted it since.
     is_unconfirmed: bool,
+    accepted: Option<Instant>,
     waiters: Vec<Waiter>,
 }
 
@@ -107,6 +110,10 @@ impl Desk {
         lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, refusal)| refusal)
     }
 
+    pub fn recent_waits(&self) -> Vec<Duration> {
+        lock(&self.files).waits.recent(Instant::now())
+    }
+
     /// Changes whenever a block is final or the node halts.
     pub fn blocks(&self) -> watch::Receiver<Height> {
         self.height.subscribe()
@@ -119,13 +126,14 @@ impl Desk {
             watch.is_unconfirmed |= !watch.held;
             watch.held = true;
         }
-        let batch = files.submitted.remove(&ticket).unwrap_or_default();
+        let (batch, now) = (files.submitted.remove(&ticket).unwrap_or_default(), Instant::now());
         for ((signed, waiter), result) in batch.into_iter().zip(results) {
             match result {
                 Ok(()) => {
                     waiter.accept();
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
                     (watch.held, watch.is_unconfirmed) = (true, false);
+                    watch.accepted.get_or_insert(now);
                     watch.add(waiter);
                 }
                 Err(refusal) if History::must_decide(refusal) => api.judge.refer(signed.transfer, waiter),
@@ -136,8 +144,14 @@ impl Desk {
 
     fn finalized(&self, finality: &Arc<FinalityProof>, transfers: &Transfers) {
         let mut files = lock(&self.files);
-        let found = (0..).zip(transfers.ids());
-        let found = found.filter_map(|(index, id)| Some((index, files.watched.remove(id)?.waiters)));
+        let now = Instant::now();
+        let found = (0..).zip(transfers.ids()).filter_map(|(index, id)| {
+            let watch = files.watched.remove(id)?;
+            if let Some(accepted) = watch.accepted {
+                files.waits.note(accepted, now);
+            }
+            Some((index, watch.waiters))
+        });
         let found: Vec<_> = found.filter(|(_, waiters)| !waiters.is_empty()).collect();
         drop(files);
 

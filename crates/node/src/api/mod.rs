@@ -38,6 +38,7 @@ mod statements;
 mod status;
 mod stretches;
 mod timeline;
+mod waits;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -3,26 +3,27 @@
 /** Where the node's routes begin, which behind a proxy need not be the host's root. */
 const ROOT = new URL(".", import.meta.url);
 const LONGEST_NAME = 48;
-/** As for /ready: no final block for longer than this is a stall. */
-const STALL_SLOTS = 5;
+/** A block is final within three slots, so none for longer than this is a stall. */
+const STALL_SLOTS = 3;
 
 export const $ = (id) => document.getElementById(id);
 export const urlOf = (path) => new URL(path, ROOT).href;
 export const count = (number) => number.toLocaleString("en");
+export const numbered = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const units = (digits) => count(BigInt(digits));
 export const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`);
 export const beatMs = (status) => status.slot_ms / status.blocks_per_slot;
 export const timeOf = (beat, status) => status.start + beat * beatMs(status);
 /** By the node's clock or by its timer, whichever says more, since the clock may be behind. */
 export const slotsSinceFinal = (status) => Math.max(status.slot - status.final_slot, Math.floor(status.since_final_ms / status.slot_ms));
-export const isStalled = (status) => slotsSinceFinal(status) > STALL_SLOTS;
 export const signed = (bitmap, i) => !!bitmap && (parseInt(bitmap.substr(2 * (i >> 3), 2), 16) >> (i & 7)) % 2 === 1;
 
-export function ago(ms) {
+export function span(ms) {
   const seconds = Math.floor(Math.max(0, ms) / 1000);
   const [size, unit] = [[86_400, "days"], [3_600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return [count(Math.floor(seconds / size)), unit, "ago"].join("\u00a0");
+  return [count(Math.floor(seconds / size)), unit].join("\u00a0");
 }
+export const ago = (ms) => `${span(ms)}\u00a0ago`;
 
 /** The API's words for a validator's presence: what the page calls it, its tone, and what it means. */
 export const PRESENCE = {
@@ -33,14 +34,18 @@ export const PRESENCE = {
 };
 
 /** What does not change, or seldom does. */
-export const known = { chain: null, validators: [], evidence: null, culprits: new Set() };
+export const known = { chain: null, epoch: null, parameters: null, validators: [], attendance: null, evidence: null, culprits: new Set() };
+export const those = (presence) => known.attendance.validators.filter((it) => it.presence === presence).map((it) => it.validator);
+/** A follower cannot tell who is missing. */
+export const lacksQuorum = (status) => status.validator !== null && those("voting").length < status.quorum;
+export const isStalled = (status) => slotsSinceFinal(status) > (lacksQuorum(status) ? 1 : STALL_SLOTS);
 
 /** Others chose these words, so nothing in them may hide, reorder or bury the text around them. */
 export function tamed(text, longest = LONGEST_NAME) {
   const letters = [...text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, "\ufffd").replace(/(\p{M}{2})\p{M}+/gu, "$1")];
   return letters.slice(0, longest).join("") + (letters.length > longest ? "…" : "");
 }
-export const nameOf = (i) => tamed(known.validators[i]?.name ?? "");
+export const nameOf = (i, members = known.validators) => tamed(members[i]?.name ?? "");
 
 export function element(tag, className, ...children) {
   const made = document.createElement(tag);
@@ -54,7 +59,7 @@ export const small = (...children) => element("small", "", ...children);
 export const link = (path, ...children) => Object.assign(element("a", "", ...children), { href: urlOf(path) });
 export const blockLink = (height) => link(`block/${height}`, count(height));
 /** The number comes first, since a name can imitate another. */
-export const validatorLink = (i) => link(`validator/${i}`, element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i)));
+export const validatorLink = (i, members) => link(`validator/${i}`, element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i, members)));
 
 export function pill(text, tone) {
   const made = element("span", "pill", text);
@@ -87,12 +92,12 @@ export function draw(parent, children) {
 }
 
 /** A square for each validator, which leads to its page. */
-export function grid(classOf) {
-  const size = known.validators.length;
+export function grid(classOf, members = known.validators) {
+  const size = members.flat().length;
   const cell = (_, i) => Object.assign(link(`validator/${i}`, size <= 64 ? String(i) : ""), {
-    className: classOf(i), title: `#${i} ${nameOf(i)}`, tabIndex: size <= 64 ? 0 : -1,
+    className: classOf(i), title: `#${i} ${nameOf(i, members)}`, tabIndex: size <= 64 ? 0 : -1,
   });
-  const made = element("div", size > 200 ? "grid dense" : "grid", ...known.validators.map(cell));
+  const made = element("div", size > 200 ? "grid dense" : "grid", ...members.flatMap(cell));
   made.style.setProperty("--columns", Math.max(8, Math.ceil(Math.sqrt(size * 2.08))));
   return made;
 }

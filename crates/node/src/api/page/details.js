@@ -1,7 +1,10 @@
 // A page for each block, transfer, account and validator, and the list of validators.
 
-import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf } from "./common.js";
-import { lastSeen, pill, presencePill, signed, small, standingPill, table, tamed, timeOf, units, validatorLink } from "./common.js";
+import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf, numbered } from "./common.js";
+import { lastSeen, pill, presencePill, signed, small, standingPill, table, tamed, timeOf, units, urlOf, validatorLink } from "./common.js";
+import { forSaving, leaverOf, settingOf } from "./epochs.js";
+import { SEARCHED_BLOCKS, heightOf, pathFor } from "./search.js";
+import { exitOf, seatTables } from "./seats.js";
 
 /** As many as /v1/blocks/{height}/summary lists. */
 const LISTED_TRANSFERS = 50;
@@ -11,35 +14,10 @@ const card = (className, heading, ...children) =>
   element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", heading[0]), ...heading.slice(1))] : []), ...children);
 const text = (...children) => element("p", "", ...children);
 const accountLink = (address) => link(`account/${address}`, code(address));
-const numbered = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 function facts(rows) {
   const given = Object.entries(rows).filter(([, value]) => value != null);
   return element("dl", "", ...given.flatMap(([term, value]) => [element("dt", "", term), element("dd", "", ...[value].flat())]));
-}
-
-const beatsOfEpochs = new Map();
-/** The status with the beats of a block's own epoch, since a handover may have changed them. */
-async function calendarOf(header, status) {
-  const epoch = header.extension?.epoch ?? 0;
-  if (epoch === status.epoch) return status;
-  if (!beatsOfEpochs.has(epoch)) {
-    const parameters = epoch === 0 ? await get("v1/genesis") : (await get(`v1/handovers?after=${epoch - 1}`)).handovers[0].terms.parameters;
-    beatsOfEpochs.set(epoch, parameters.blocks_per_slot);
-  }
-  return { ...status, blocks_per_slot: beatsOfEpochs.get(epoch) };
-}
-
-/** With the handovers that lead to it, so that it can be checked with only the genesis. */
-async function forSaving(proof) {
-  const epoch = proof.finality.header.extension?.epoch ?? 0;
-  const handovers = [];
-  for (let after = -1; after < handovers.length && handovers.length < epoch; ) {
-    after = handovers.length;
-    handovers.push(...(await get(`v1/handovers?after=${after}`)).handovers);
-  }
-  const file = epoch > 0 ? { ...proof, handovers: handovers.slice(0, epoch) } : proof;
-  return URL.createObjectURL(new Blob([JSON.stringify(file)], { type: "application/json" }));
 }
 
 function when(beat, status) {
@@ -69,7 +47,7 @@ async function askUntil(path, status, isSettled) {
 
 async function block(height, status) {
   const from = Math.min(2 ** 31, Math.max(0, parseInt(new URLSearchParams(location.search).get("from")) || 0));
-  const answer = await askUntil(`v1/blocks/${height}/summary?from=${from}`, status, (it) => it.header);
+  const answer = await askUntil(`v1/blocks/${Math.min(height, 2 ** 32 - 1)}/summary?from=${from}`, status, (it) => it.header);
   if (!answer.header) return problem("Block", answer);
   const { header, hash, justified_by, finalized_by, transfers } = answer;
   const steps = element("nav", "");
@@ -87,24 +65,37 @@ async function block(height, status) {
     : text("This node no longer holds them. An archive does.");
 
   const kindOf = (i) => (signed(finalized_by, i) ? "final" : signed(justified_by, i) ? "justified" : "absent");
-  const total = (kind) => known.validators.filter((_, i) => kindOf(i) === kind).length;
+  const setting = await settingOf(header, status);
+  const total = (kind) => setting.members.filter((_, i) => kindOf(i) === kind).length;
   const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "in neither certificate"]];
-  const calendar = await calendarOf(header, status);
   return [
     title(`Block ${count(header.height)}`, pill("final", "good"), steps),
     card("", null, facts({
-      Time: when(header.beat, calendar),
-      Proposer: validatorLink(header.proposer),
-      Round: `${count(header.round)}, in slot ${count(Math.floor(header.beat / calendar.blocks_per_slot))}`,
+      Time: when(header.beat, setting),
+      Proposer: validatorLink(header.proposer, setting.members),
+      Round: `${count(header.round)}, in slot ${count(Math.floor(header.beat / setting.blocks_per_slot))}`,
+      Epoch: status.epoch > 0 ? count(header.extension?.epoch ?? 0) + (header.extension?.role.kind === "closing" ? ", which it closes" : "") : null,
       Body: `${numbered(header.transfers, "transfer")} in ${numbered(header.body.bytes, "byte")}`,
       Hash: code(hash),
       Parent: header.height > 1 ? link(`block/${header.height - 1}`, code(header.parent.hash)) : "The genesis",
       "State after it": [code(header.state.root), small(`${numbered(header.state.accounts, "account")}; ${units(header.state.burned)} burned so far`)],
     })),
-    card("", ["Who signed"], grid(kindOf), legend(kinds.filter(([kind]) => total(kind) > 0).map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
+    card("", ["Who signed"], grid(kindOf, setting.members), legend(kinds.filter(([kind]) => total(kind) > 0).map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
       small(finalized_by ? "A certificate holds only the first quorum of votes." : "It is final by a later block's certificate.")),
     card("wide", ["Transfers", pages], list),
   ];
+}
+
+let hashedBlock = null;
+/** It may be a block's hash. If not, nothing here may lead anyone to pay again. */
+async function unknownTransfer(id, status) {
+  const height = await (hashedBlock ??= heightOf(id, status).catch(() => undefined));
+  if (height) location.replace(urlOf(`block/${height}`));
+  const kept = status.history_start > 1 ? `, which begin at ${count(status.history_start)}` : "";
+  return [title("Transfer", pill("not found here", "warn")), card("wide", null,
+    text(element("b", "", "It may have been paid, or be paid later, so do not pay it again.")),
+    text(`It is not pending at this node, nor in the blocks that it keeps${kept}. Open this page at an archive, and at the node that it was sent to.`),
+    text(small(`Nor is it the hash of one of the last ${count(SEARCHED_BLOCKS)} blocks. Find an older one by its height.`)))];
 }
 
 let proofFile = null;
@@ -112,6 +103,7 @@ async function transfer(id, status) {
   const answer = await askUntil(`v1/transfers/${id}`, status, (it) => it.receipt);
   const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
   if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
+  if (answer.code === "not_found") return unknownTransfer(id, status);
   if (!answer.receipt) return problem("Transfer", answer);
   const { transfer, finality: { header } } = answer.receipt;
   proofFile ??= await forSaving(answer.receipt);
@@ -123,11 +115,11 @@ async function transfer(id, status) {
       To: accountLink(transfer.to),
       Tag: transfer.tag,
       Block: blockLink(header.height),
-      Time: when(header.beat, await calendarOf(header, status)),
+      Time: when(header.beat, await settingOf(header, status)),
       Nonce: transfer.nonce,
       Id: code(answer.id),
     })),
-    proofCard("receipt", proofFile, "receipt.json"),
+    proofCard("receipt", proofFile, `receipt-${answer.id.slice(0, 12)}.json`),
   ];
 }
 
@@ -141,7 +133,7 @@ async function transfersCard(address, status) {
   const page = from > 1 ? await ask(`${route}?${query}&from=${from}`) : whole;
   if (!page.blocks) return card("wide", ["Transfers"], text(sentence(page.message)));
   const calendars = [];
-  for (const { finality } of page.blocks) calendars.push(await calendarOf(finality.header, status));
+  for (const { finality } of page.blocks) calendars.push(await settingOf(finality.header, status));
   const rows = page.blocks.flatMap(({ finality: { header }, entries }, place) => entries.map(({ transfer, index }) => {
     const isOwn = transfer.from === address;
     const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
@@ -156,18 +148,20 @@ async function transfersCard(address, status) {
   if (page.next) pages.append(link(`account/${address}?cursor=${encodeURIComponent(page.next)}`, "Earlier →"));
   pages.append(Object.assign(link(`${route}.csv?from=${from}`, "Download as CSV"), { download: "transfers.csv" }));
   return card("wide", ["Transfers", pages],
-    rows.length > 0 ? table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows)
+    rows.length > 0 ? element("div", "scrolling", table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows))
       : text(page.next ? "There are none in these blocks." : "There are none."),
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
 }
 
+/** The balance and the nonce that `proofFile` is for. */
+let proved = null;
 async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
   const { balance, nonce } = answer.account;
   const isUsed = balance !== "0" || nonce !== "0";
   const route = `v1/accounts/${answer.account.address}/proof`;
-  if (isUsed && status.epoch > 0) proofFile ??= await forSaving(await get(route));
+  if (isUsed && status.epoch > 0 && proved !== `${balance} ${nonce}`) [proofFile, proved] = [await forSaving(await get(route)), `${balance} ${nonce}`];
   return [
     title("Account"),
     card(isUsed ? "" : "wide", null, facts({
@@ -176,16 +170,27 @@ async function account(address, status) {
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
-    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, "balance.json")] : []),
+    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`)] : []),
     await transfersCard(answer.account.address, status),
+  ];
+}
+
+async function leaver(i) {
+  const { entry, epoch } = leaverOf(i) ?? {};
+  if (!entry) return missing("Validator", "no validator has had that number");
+  const departure = (await ask("v1/seats")).registry?.departed.find((it) => it.vote_key === entry.vote_key);
+  return [
+    title([element("span", "quiet", `#${i} `), element("bdi", "", tamed(entry.name))], pill("has left", "")),
+    card("wide", null, facts({ "Left at": `epoch ${count(epoch)}`, Why: departure && exitOf(departure), "Vote key": code(entry.vote_key) })),
   ];
 }
 
 async function validator(number, status) {
   const i = /^\d+$/.test(number) ? Number(number) : -1;
-  if (!known.validators[i]) return problem("Validator", { code: "not_found", message: `the validators are numbered from 0 to ${known.validators.length - 1}` });
-  const [{ validators, certificates }, rounds] = await Promise.all([get("v1/validators"), get("v1/rounds")]);
-  const [it, entry] = [validators[i], known.validators[i]];
+  const { validators, certificates } = known.attendance;
+  const [it, entry] = [validators.find((it) => it.validator === i), known.validators[i]];
+  if (!it || !entry) return leaver(i);
+  const rounds = await get("v1/rounds");
   const charge = known.evidence?.charges.find((charge) => charge.culprits.includes(i));
   const offence = charge?.offence.kind === "votes" ? "It signed votes that conflict. " : "It signed two blocks for one round. ";
   const certified = rounds.filter((round) => round.justified_by || round.finalized_by);
@@ -217,8 +222,8 @@ async function validator(number, status) {
   ];
 }
 
-async function validators(_, status) {
-  const { validators, certificates } = await get("v1/validators");
+async function validators(status) {
+  const [{ validators, certificates }, seats] = [known.attendance, await ask("v1/seats")];
   const rank = (it) => (known.culprits.has(it.validator) ? -1 : ["silent", "up", "unknown", "voting"].indexOf(it.presence));
   const row = (it) => [
     validatorLink(it.validator),
@@ -231,13 +236,28 @@ async function validators(_, status) {
   const voting = validators.filter((it) => it.presence === "voting").length;
   return [
     title("Validators", pill(`${count(voting)} of ${count(status.validators)} voting; ${count(status.quorum)} are needed`, voting < status.quorum ? "warn" : "good")),
+    ...(seats.registry && known.parameters.rules >= 6 ? [card("wide halves", null, ...seatTables(seats))] : []),
     card("wide", null, table("list", ["Validator", "State", "Last seen", "Release", ` Of ${certificates} certificates`, " Last block"],
       validators.toSorted((a, b) => rank(a) - rank(b)).map(row))),
   ];
 }
 
-/** `subject` is one segment of the page's address, still encoded, so it cannot name another route. */
-export async function details(kind, subject, status) {
-  draw($("details"), await { block, transfer, account, validator, validators }[kind](subject, status));
+const PAGES = new Map(Object.entries({ block, transfer, account, validator }));
+const SUBJECTS = { block: "a block's height", transfer: "a transfer's id, which has 64 hex digits", account: "an address, which begins with tsl1" };
+const missing = (noun, message) => problem(noun, { code: "not_found", message });
+
+function pageAt(path, status) {
+  if (path === "validators") return validators(status);
+  const [kind, spelled, ...more] = path.split("/");
+  if (!PAGES.has(kind) || !spelled || more.length > 0) return missing("No such page", "search above for a block, a transfer, an account or a validator");
+  if (kind === "validator") return validator(spelled, status);
+  // What comes back is one encoded segment, so it cannot name another route.
+  const [found, subject] = pathFor(new URLSearchParams(`text=${spelled}`).get("text"))?.split("/") ?? [];
+  const isHash = kind === "block" && found === "transfer";
+  return found === kind || isHash ? PAGES.get(found)(subject, status) : missing("No such page", `that is not ${SUBJECTS[kind]}`);
+}
+
+export async function details(path, status) {
+  draw($("details"), await pageAt(path, status));
   return $("details").querySelector("h2").textContent;
 }

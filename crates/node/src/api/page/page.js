@@ -1,11 +1,16 @@
 // What all pages share: the header, the alarm and the search. The address says which page to draw below them.
 
-import { $, code, count, draw, element, get, isStalled, known, signed, slotsSinceFinal, tamed, urlOf, validatorLink } from "./common.js";
+import { $, code, count, draw, element, get, isStalled, known, lacksQuorum, signed, slotsSinceFinal, span, tamed, those, urlOf, validatorLink } from "./common.js";
 import { details } from "./details.js";
+import { epochOf, follow } from "./epochs.js";
 import { overview } from "./overview.js";
+import { pathFor } from "./search.js";
 
-const [kind, subject = ""] = location.pathname.slice(new URL(urlOf("")).pathname.length).split("/");
-const POLL_MS = kind ? 2000 : 500;
+const path = location.pathname.slice(new URL(urlOf("")).pathname.length).replace(/\/$/, "");
+/** A large chain's list of validators is long, and changes slowly. */
+const LIST_MS = 2000;
+const NAMED_SILENT = 5;
+const POLL_MS = path ? 2000 : 500;
 
 function drawHeader(status) {
   const phase = status.phase === "running" && isStalled(status) ? "not finalizing" : status.phase.replace("_", " ");
@@ -18,37 +23,50 @@ function drawHeader(status) {
   document.body.className = status.phase;
 }
 
+/** Why nothing becomes final, as far as this node can tell. */
+function stallOf(status) {
+  const slots = slotsSinceFinal(status);
+  const since = `Nothing has been final for ${count(slots)} slots (${span(slots * status.slot_ms)}).`;
+  if (status.validator === null) return `${since} This follower is cut off, or the chain has stalled. A validator's page says who is missing.`;
+  const silent = those("silent");
+  const voting = `${count(those("voting").length)} of ${count(status.validators)} are voting, and ${count(status.quorum)} are needed`;
+  const cause = known.attendance.own_votes === "unheard" ? "No peer answers this node, so it may be the one that is cut off."
+    : lacksQuorum(status) ? `Only ${voting}.`
+    : status.detail ? `${voting}, but ${status.detail}.`
+    : `${voting}, so leaders are failing or the network is slow.`;
+  const names = silent.slice(0, NAMED_SILENT).flatMap((i, place) => [place > 0 ? ", " : " Silent: ", validatorLink(i)]);
+  return [`${since} ${cause}`, ...names, silent.length > NAMED_SILENT ? ` and ${count(silent.length - NAMED_SILENT)} more` : ""];
+}
+
 function noticeFor(status) {
-  const behind = slotsSinceFinal(status);
   if (status.phase === "halted") return "";
   if (status.seat_trouble) return `Act now: ${status.seat_trouble}.`;
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
-  if (isStalled(status)) {
-    return `Nothing has been final for ${count(behind)} slots. This node is cut off, or the chain has stalled.`;
-  }
+  if (isStalled(status)) return stallOf(status);
   if (status.culprits > 0) return `${count(status.culprits)} of the validators broke the rules, without causing a fork.`;
   return "";
 }
 
 function drawNotice(text, status) {
   $("notice").hidden = !text;
-  $("notice-text").textContent = text;
+  draw($("notice-text"), [element("span", "", ...[text].flat())]);
   $("progress").hidden = status?.phase !== "catching_up";
   if (status) Object.assign($("progress"), { max: status.known_round || 1, value: status.finalized.round });
 }
 
-function signersIn(certificate) {
-  return known.validators.filter((_, i) => signed(certificate.signers, i)).length;
-}
+/** The evidence may be of an earlier epoch, whose numbers have other holders now. */
+function takeEvidence(evidence) {
+  const { validators } = epochOf(evidence?.epoch?.number ?? 0);
+  const [charges, size] = [evidence?.charges ?? [], validators.flat().length];
+  const culprits = charges.flatMap((charge) => charge.culprits).filter((i) => validators[i] === known.validators[i]);
+  Object.assign(known, { evidence, culprits: new Set(culprits) });
 
-function drawEvidence(status) {
-  const charges = known.evidence?.charges ?? [];
-  const isFork = ({ kind, first, second }) => kind === "votes" && Math.min(signersIn(first), signersIn(second)) >= status.quorum;
+  const signersIn = (...certificates) => validators.filter((_, i) => certificates.every(({ signers }) => signed(signers, i))).length;
+  const isFork = ({ kind, first, second }) => kind === "votes" && 3 * Math.min(signersIn(first), signersIn(second)) >= 2 * size;
   const fork = charges.map((charge) => charge.offence).find(isFork);
   if (!fork) return;
-  const both = known.validators.filter((_, i) => signed(fork.first.signers, i) && signed(fork.second.signers, i));
-  $("alarm-count").textContent = `${count(both.length)} of the ${count(status.validators)} validators`;
+  $("alarm-count").textContent = `${count(signersIn(fork.first, fork.second))} of the ${count(size)} validators`;
   $("alarm-votes").replaceChildren(...[fork.first, fork.second].map((certificate) => {
     const { kind, source, target } = certificate.vote;
     const what = kind === "justify" ? `justify round ${count(target.round)} on top of round ${count(source.round)}` : `finalize round ${count(target.round)}`;
@@ -56,26 +74,27 @@ function drawEvidence(status) {
   }));
 }
 
-let evidenceSeen = null;
+let [evidenceSeen, listed] = [null, {}];
 
 async function refresh() {
   const status = await get("v1/status");
   const isHalted = status.phase === "halted";
   // The alarm goes up before anything else is fetched, in case that fails.
   $("alarm").hidden = !isHalted;
-  if (known.chain !== status.chain) {
-    Object.assign(known, { validators: (await get("v1/genesis")).validators, chain: status.chain });
+  await follow(status);
+  const epoch = `${status.chain} ${status.epoch}`;
+  if (listed.epoch !== epoch || performance.now() - listed.at >= LIST_MS) {
+    known.attendance = await get("v1/validators");
+    listed = { epoch, at: performance.now() };
   }
-  const seen = `${status.chain} ${status.culprits} ${isHalted}`;
+  const seen = `${epoch} ${status.culprits} ${isHalted}`;
   if (evidenceSeen !== seen) {
-    const evidence = status.culprits > 0 ? await get("v1/evidence") : null;
-    Object.assign(known, { evidence, culprits: new Set(evidence?.charges.flatMap((charge) => charge.culprits)) });
-    drawEvidence(status);
+    takeEvidence(status.culprits > 0 || isHalted ? await get("v1/evidence") : null);
     evidenceSeen = seen;
   }
   drawHeader(status);
   drawNotice(noticeFor(status), status);
-  const title = await (kind ? details(kind, subject, status) : overview(status));
+  const title = await (path ? details(path, status) : overview(status));
   document.title = `${isHalted ? "FORK" : title} · Tessel`;
 }
 
@@ -91,20 +110,17 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
-function pathFor(query) {
-  if (/^tsl/i.test(query)) return `account/${encodeURIComponent(query)}`;
-  if (/^[\d,]{1,19}$/.test(query)) return `block/${query.replaceAll(",", "")}`;
-  if (/^#\d+$/.test(query)) return `validator/${query.slice(1)}`;
-  // Before any name, or a validator could take a transfer's id for its own.
-  if (/^[\da-f]{64}$/i.test(query)) return `transfer/${query.toLowerCase()}`;
-  const named = known.validators.findIndex((validator) => validator.name === query);
-  return named >= 0 ? `validator/${named}` : `transfer/${encodeURIComponent(query)}`;
-}
-
 $("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const query = $("query").value.trim();
-  if (query) location.assign(urlOf(pathFor(query)));
+  const found = pathFor($("query").value);
+  if (found) return location.assign(urlOf(found));
+  $("query").setCustomValidity("That is no height, hash, id or address, and no validator has that name.");
+  $("query").reportValidity();
 });
+$("query").addEventListener("input", () => $("query").setCustomValidity(""));
 
-poll();
+// The browser would go back to its place on a page that is not drawn yet, and so is too short.
+const place = history.state?.scrollY;
+const keepPlace = () => history.replaceState({ scrollY }, "");
+for (const event of ["click", "scrollend"]) addEventListener(event, keepPlace);
+poll().then(() => place && scrollTo(0, place));

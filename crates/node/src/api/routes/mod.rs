@@ -104,6 +104,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(seats::seats))
         .routes(routes!(seats::request_seat))
         .routes(routes!(node::rounds))
+        .routes(routes!(node::waits))
         .routes(routes!(node::validators))
         .routes(routes!(node::genesis))
         .routes(routes!(node::evidence, evidence::hand_in))
@@ -118,7 +119,7 @@ pub fn router(api: Arc<Api>) -> Router {
     router
         .merge(page::router())
         .route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }))
-        .fallback(|| async { Rejection::UnknownRoute })
+        .fallback(page::unknown_route)
         .method_not_allowed_fallback(|| async { Rejection::Method })
         .layer(middleware::from_fn_with_state(parameters, screening::screen))
         .layer(middleware::from_fn_with_state(Arc::clone(&api), meter))

@@ -1,0 +1,35 @@
+// From what somebody has typed or pasted to the page that it names.
+
+import { ask, known, nameOf } from "./common.js";
+
+/** Nodes keep no index of blocks' hashes, so only the latest are looked through. */
+export const SEARCHED_BLOCKS = 1024;
+
+const squeezed = (text) => text.replace(/\s/g, "").toLowerCase();
+
+/** Nothing, if it is none of the things that have a page. */
+export function pathFor(query) {
+  const plain = squeezed(query);
+  // These come before any name, or a validator could take another thing's for its own.
+  const [, hash] = /^(?:0x)?([\da-f]{64})$/.exec(plain) ?? [];
+  if (hash) return `transfer/${hash}`;
+  if (plain.startsWith("tsl1")) return `account/${encodeURIComponent(plain)}`;
+  if (/^\d[\d,_]*$/.test(plain)) return `block/${plain.replace(/\D/g, "")}`;
+  const [, number] = /^\s*#\s*(\d+)(\s|$)/.exec(query) ?? [];
+  if (number) return `validator/${number}`;
+  const exact = known.validators.findIndex((entry) => entry?.name === query);
+  const named = exact >= 0 ? exact : known.validators.findIndex((entry, i) => entry && squeezed(nameOf(i)) === plain);
+  return named >= 0 ? `validator/${named}` : undefined;
+}
+
+/** The height of the block with this hash, if it is among the latest. Each header has its parent's. */
+export async function heightOf(hash, status) {
+  if (hash === status.finalized.hash) return status.height;
+  const after = Math.max(0, status.height - SEARCHED_BLOCKS);
+  for (let { round } = status.finalized; ; ) {
+    const { headers } = await ask(`v1/headers/${round}?after=${after}`);
+    const child = headers?.find(({ parent }) => parent.hash === hash);
+    if (child || !(headers?.[0].height > after + 1)) return child && child.height - 1;
+    round = headers[0].parent.round;
+  }
+}

@@ -1,0 +1,275 @@
+// A node's pages in Chromium, against a running chain. CHROMIUM names the program, if it is not on the path.
+
+import assert from "node:assert/strict";
+import { existsSync, readFileSync, readdirSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { type TestContext, after, test } from "node:test";
+
+import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
+
+import { type Receipt, Wallet, checkpointOf, parseJson, transferId, verifyReceipt } from "../src/index.js";
+import { chain, devnet, nodes, signal } from "./devnet.js";
+import { readVectors } from "./pinned.js";
+import { client } from "./queues.js";
+
+/** Only so that what never happens fails its test. */
+const HANG_MS = Number(process.env.TESSEL_GIVE_UP_MS ?? 300_000);
+const AMOUNT = 987_654_321;
+
+const browser = await chromium.launch({
+  executablePath:
+    process.env.CHROMIUM ??
+    process.env
+      .PATH!.split(delimiter)
+      .map((folder) => join(folder, "chromium"))
+      .find(existsSync)!,
+  timeout: HANG_MS,
+});
+after(() => browser.close());
+
+async function open(t: TestContext, path: string, options: BrowserContextOptions = {}): Promise<Page> {
+  const page = await browser.newPage(options);
+  t.after(() => page.close());
+  page.setDefaultTimeout(HANG_MS);
+  await page.goto(`${nodes[0]}/${path}`);
+  return page;
+}
+
+const shows = (page: Page, selector: string, hasText: string | RegExp) =>
+  page.locator(selector, { hasText }).first().waitFor();
+
+const receipts: Receipt[] = [];
+const payment = {
+  chain: chain.id,
+  to: Wallet.dev(2).address,
+  fee: "1",
+  last_valid_slot: chain.slotNow() + 900,
+};
+const transfers = Array.from({ length: 200 }, (_, nonce) =>
+  Wallet.dev(1).sign({ ...payment, nonce: String(nonce), amount: String(nonce === 0 ? AMOUNT : 1) }),
+);
+// The first comes last, so that one block takes them all.
+await client.sendAll(transfers.reverse(), (receipt) => (receipts[Number(receipt.transfer.nonce)] = receipt), {
+  signal,
+});
+const [{ header }, id] = [receipts[0]!.finality, transferId(receipts[0]!.transfer)];
+
+test("the front page shows what payers have waited", async (t) => {
+  const signed = Wallet.dev(3).sign({ ...payment, nonce: "0", amount: "1" });
+  const page = await open(t, "");
+  await page.request.post(`${nodes[0]}/v1/transfers`, { data: signed });
+  await shows(page, "#wait", /\d m?s/);
+  await shows(page, "#wait-note", /median of \d+ payments?; 99% within/);
+});
+
+test("a transfer that the node does not know is not to be paid again", async (t) => {
+  const page = await open(t, `transfer/${"7".repeat(64)}`);
+  await shows(page, "#details", /may have been paid.*do not pay it again.*archive/);
+});
+
+test("the search takes what people paste", async (t) => {
+  const [page, { address }] = [await open(t, ""), Wallet.dev(1)];
+  for (const [query, path] of [
+    [address.toUpperCase(), `account/${address}`],
+    [address.replace(/.{8}/g, "$& "), `account/${address}`],
+    [`0x${id.toUpperCase()}`, `transfer/${id}`],
+    [checkpointOf(header).hash, `block/${header.height}`],
+    ["#2 validator-2", "validator/2"],
+    [" Validator-3", "validator/3"],
+  ]) {
+    await shows(page, "#chain-name", "devnet");
+    await page.fill("#query", query!);
+    await page.press("#query", "Enter");
+    await page.waitForURL(`${nodes[0]}/${path}`);
+  }
+  await page.fill("#query", "nobody");
+  await page.press("#query", "Enter");
+  assert.match(
+    await page.$eval("#query", (input: HTMLInputElement) => input.validationMessage),
+    /no validator has that name/,
+  );
+});
+
+test("an address that is nearly right gives its page, and any other a page that says so", async (t) => {
+  const page = await open(t, "");
+  for (const [path, words] of [
+    [`block/${header.height}/`, "Who signed"],
+    ["validators/", "are needed"],
+    ["block/1,000,000", "no final block at that height"],
+    ["block/99999999999999999999", "no final block at that height"],
+    ["block/tall%", "not a block's height"],
+    ["blocks/1/2/3", "No such page"],
+    [`account/${Wallet.dev(2).address}`, "+1"],
+  ]) {
+    await page.goto(`${nodes[0]}/${path}`);
+    await shows(page, "#details", words!);
+  }
+});
+
+test("a round stays under the pointer and keeps the focus, while the chain goes on", async (t) => {
+  const page = await open(t, "");
+  const height = async () => Number((await page.textContent("#height"))!.replace(/\D/g, ""));
+  const holds = {
+    pointer: [() => page.hover("#rounds"), () => page.hover("h1")],
+    focus: [() => page.locator("#rounds a").first().focus(), () => page.focus("#query")],
+    button: [() => page.click("#pause"), () => page.click("#pause")],
+  };
+  for (const [by, [hold, release]] of Object.entries(holds)) {
+    await hold!();
+    const [rows, from] = [await page.innerHTML("#rounds"), await height()];
+    // Longer than rows stand by themselves.
+    await page.waitForTimeout(4500);
+    while ((await height()) < from + 2) await page.waitForTimeout(100);
+    assert.equal(await page.innerHTML("#rounds"), rows, by);
+    await release!();
+    await page.waitForFunction((rows) => document.getElementById("rounds")!.innerHTML !== rows, rows);
+  }
+});
+
+test("no amount is cut, however narrow the screen", async (t) => {
+  for (const width of [320, 768, 1320]) {
+    const page = await open(t, `block/${header.height}`, { viewport: { width, height: 800 } });
+    await shows(page, "#transfers", AMOUNT.toLocaleString("en"));
+    const cut = await page.$$eval(
+      "td.number, html",
+      (all) => all.filter((it) => it.scrollWidth > it.clientWidth).length,
+    );
+    assert.equal(cut, 0, `at ${width} px`);
+  }
+});
+
+test("going back returns to the same place in a list, and each receipt has a name of its own", async (t) => {
+  const [page, names] = [await open(t, `block/${header.height}`), new Set<string>()];
+  for (const row of [41, 42]) {
+    const link = page.locator(`#transfers tbody tr:nth-child(${row}) a`).first();
+    await link.scrollIntoViewIfNeeded();
+    const place = await page.evaluate(() => scrollY);
+    assert.ok(place > 0);
+    await link.click();
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      page.click("text=Download the receipt"),
+    ]);
+    verifyReceipt(chain, parseJson(readFileSync(await download.path(), "utf8")));
+    names.add(download.suggestedFilename());
+    await page.goBack();
+    await page.waitForFunction((place) => scrollY === place, place);
+  }
+  assert.equal(names.size, 2);
+});
+
+test("pills and squares have a contrast of 4.5, and more than colour tells the squares apart", async (t) => {
+  for (const colorScheme of ["light", "dark"] as const) {
+    const page = await open(t, "validators", { colorScheme });
+    const kinds = ["final", "justified", "absent", "silent", "culprit"];
+    const looks = await page.evaluate((kinds) => {
+      const pills = ["", "good", "busy", "warn", "bad"]
+        .map((tone) => `<a class="pill" data-tone="${tone}">a</a>`)
+        .join("");
+      const squares = kinds.map((kind) => `<a class="${kind}">1</a>`).join("");
+      document.body.insertAdjacentHTML(
+        "beforeend",
+        `<div id="samples">${pills}<div class="card">${pills}<div class="grid">${squares}</div></div></div>`,
+      );
+      const canvas = new OffscreenCanvas(1, 1).getContext("2d")!;
+      const luminanceAfter = (color: string) => {
+        canvas.fillStyle = color;
+        canvas.fillRect(0, 0, 1, 1);
+        const linear = [...canvas.getImageData(0, 0, 1, 1).data].map((v) =>
+          v <= 10 ? v / 3294.6 : ((v / 255 + 0.055) / 1.055) ** 2.4,
+        );
+        return 0.2126 * linear[0]! + 0.7152 * linear[1]! + 0.0722 * linear[2]! + 0.05;
+      };
+      const paint = (it: Element): number => (
+        it.parentElement && paint(it.parentElement),
+        luminanceAfter(getComputedStyle(it).backgroundColor)
+      );
+      return [...document.querySelectorAll("#samples a")].map((it) => {
+        const { color, borderRadius, clipPath, boxShadow, backgroundImage } = getComputedStyle(it);
+        const ratio = paint(it) / luminanceAfter(color);
+        const shape = String([borderRadius, clipPath, boxShadow === "none", backgroundImage === "none"]);
+        return { html: it.outerHTML, contrast: Math.max(ratio, 1 / ratio), shape };
+      });
+    }, kinds);
+    assert.deepEqual(
+      looks.filter(({ contrast }) => !(contrast >= 4.5)),
+      [],
+    );
+    assert.equal(new Set(looks.slice(-kinds.length).map(({ shape }) => shape)).size, kinds.length);
+  }
+});
+
+test("after handovers the pages show the present members, the queue, and why each has left", async (t) => {
+  const vectors = readVectors("vectors-handovers.json");
+  const { handovers } = vectors.proofs.find(
+    ({ about }: any) => about === "after every founder has left",
+  ).proof;
+  const seated: any[] = handovers
+    .flatMap(({ terms }: any) => terms.seated)
+    .filter(({ number }: any) => !handovers[1].terms.left.includes(number));
+  handovers[1].terms.parameters.rules = 6;
+  const reasons = ["convicted", "absent", "rotated", "left"];
+  const departed = reasons.map((reason, number) => ({
+    ...vectors.genesis.validators[number],
+    number,
+    reason,
+    epoch: 2,
+  }));
+  const candidate = { validator: { name: "<b>newcomer</b>" }, ready: true };
+  const queue = [
+    { leaves: null, candidate, epoch: 1 },
+    { leaves: seated[0].number, candidate: null, epoch: 2 },
+  ];
+  const changes: Record<string, (real: any) => object> = {
+    genesis: () => vectors.genesis,
+    handovers: () => ({ handovers }),
+    status: (real) => ({ ...real, epoch: 2, validator: seated[0].number }),
+    validators: (real) => ({
+      ...real,
+      validators: seated.map(({ number }) => ({ ...real.validators[0], validator: number })),
+    }),
+    seats: () => ({
+      epoch: 2,
+      closing_slot: chain.slotNow() + 12_000,
+      registry: { seats: [], queue, departed },
+    }),
+  };
+  const page = await open(t, "");
+  for (const [name, change] of Object.entries(changes)) {
+    const json = change(await (await fetch(`${nodes[0]}/v1/${name}`)).json());
+    await page.route(`**/v1/${name}*`, (route) => route.fulfill({ json }));
+  }
+  await page.reload();
+  await shows(page, "#epoch-card", /Epoch 2.*next handover is in 3\sh/);
+  await shows(
+    page,
+    "#queue",
+    RegExp(`<b>newcomer</b>join ready1#${seated[0].number} ${seated[0].validator.name}leave`),
+  );
+  await shows(page, "#departed", /#3.*chose to leave.*#2.*changed its key.*#1.*absent.*#0.*broke the rules/);
+  assert.deepEqual(
+    await page.locator("#validators .grid a").allTextContents(),
+    seated.map(({ number }) => String(number)).sort(),
+  );
+  await page.click("#departed a");
+  await shows(page, "#details", /has left.*chose to leave/);
+});
+
+test("when the chain stands, the front page says who is silent", async (t) => {
+  const page = await open(t, "");
+  const tasks = `/proc/${devnet.pid}/task`;
+  const stopped = readdirSync(tasks)
+    .flatMap((task) => readFileSync(join(tasks, task, "children"), "utf8").match(/\d+/g) ?? [])
+    .filter((pid) => /validator-[23]/.test(readFileSync(`/proc/${pid}/cmdline`, "utf8")))
+    .map(Number);
+  assert.equal(stopped.length, 2);
+  t.after(() => stopped.forEach((pid) => process.kill(pid, "SIGCONT")));
+  for (const pid of stopped) process.kill(pid, "SIGSTOP");
+  await shows(
+    page,
+    "#notice",
+    "Only 2 of 4 are voting, and 3 are needed. Silent: #2 validator-2, #3 validator-3",
+  );
+  await shows(page, "#phase", "not finalizing");
+  await shows(page, "#wait-note", "no payment becomes final");
+});
