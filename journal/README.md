@@ -201,6 +201,10 @@ and [the last verdict on each promise](runs/promises.md).
 | [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
 | [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
+| [200](200-a-bridge-across-handovers.md) | How does a contract follow 1,200 validators that change? | Pages of 16 keys, copied when one changes. The watchers need not sign handovers | 1.1 million gas for a handover, and 10.1 with twelve newcomers |
+| [201](201-retired-keys-in-the-sdk.md) | Can retired keys stop a client's feed? | Not one that resumes from a cursor | Three ways closed |
+| [202](202-a-journal-that-stops-growing.md) | Can a bounded journal pay each id once? | If the ids count up | 11.6 MB for 115.7 after a million orders |
+| [203](203-the-pages.md) | What should the status page show? | The waits that the node has timed, and why the chain stands | Eleven faults mended |
 | [205](205-a-short-manual.md) | How do 87,000 words become a manual? | Rewrite each page for one reader, say each thing once, and move runs and details here | Yes |
 | [206](206-details-that-left-the-manual.md) | Which constants and rare cases did the manual give before? | Its longer sections, word for word | As of 1aeeb25c |
 

@@ -59,7 +59,7 @@ test("the front page shows what payers have waited", async (t) => {
   const page = await open(t, "");
   await page.request.post(`${nodes[0]}/v1/transfers`, { data: signed });
   await shows(page, "#wait", /\d m?s/);
-  await shows(page, "#wait-note", /median of \d+ payments?; 99% within/);
+  await shows(page, "#wait-note", /median of \d+; 99% within/);
 });
 
 test("a transfer that the node does not know is not to be paid again", async (t) => {
