@@ -5,6 +5,7 @@
 // ORDER is your name for it, and its receipt goes to ORDER.receipt. The queue is kept in KEY_FILE.queue. Exits 0
 // if the order is paid, 1 if it is not known to be paid and stays in the queue, 2 if this run ordered nothing, as
 // for a mistake in the arguments, and 3 if the order is paid but its receipt could not be saved.
+// If KEY_FILE has a password, name a file that holds it in TESSEL_WALLET_PASSWORD_FILE.
 
 import { accessSync, constants, realpathSync } from "node:fs";
 import { dirname } from "node:path";
@@ -14,9 +15,9 @@ import {
   Cancelled,
   Client,
   Invalid,
-  Wallet,
   Withdrawals,
   loadChain,
+  openWallet,
   readText,
 } from "../src/index.js";
 import { load, save } from "./save.js";
@@ -47,7 +48,8 @@ async function openQueue(genesisFile: string, keyFile: string): Promise<Withdraw
   accessSync(dirname(receiptFile), constants.W_OK);
   load(receiptFile, isReceipt);
   const client = new Client(loadChain(genesisFile), urls);
-  const wallet = new Wallet(readText(keyFile));
+  const passwordFile = process.env.TESSEL_WALLET_PASSWORD_FILE;
+  const wallet = await openWallet(readText(keyFile), passwordFile && readText(passwordFile));
   return Withdrawals.open(client, wallet, `${realpathSync(keyFile)}.queue`, { maxFee: 100n, onBlocked });
 }
 

@@ -20,6 +20,8 @@ export type {
 } from "./formats.js";
 export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
+export { openWallet } from "./keyfile.js";
+export { type PaymentRequest, readRequest, requestQr, requestUri } from "./payment-request.js";
 export { type Expected, verifyFeedBlock } from "./proofs.js";
 export { chainOf, verifyAccount, verifyEvidence, verifyFailure, verifyFeed, verifyReceipt } from "./saved.js";
 export type { AccountStatement, Posting, Standing } from "./statements/audit.js";

@@ -58,6 +58,10 @@ export class Wallet {
 
   /** From 32 random bytes, or from the text of a key file that `tessel wallet new` wrote. */
   constructor(seed: Uint8Array | string) {
+    ensure(
+      typeof seed !== "string" || !seed.includes('"crypto"'),
+      "that key file is encrypted: use openWallet",
+    );
     // The hex decoder's own error would quote the secret.
     ensure(
       typeof seed !== "string" || /^[0-9a-f]{64}$/i.test(seed.trim()),

@@ -61,7 +61,7 @@ pub fn refuse_secrets(command: &Command, matches: &ArgMatches) -> Result<()> {
             }
         }
     }
-    for name in [PASSWORD_FILE_VARIABLE, MIRROR_VARIABLE, SEAL_VARIABLE] {
+    for name in [PASSWORD_FILE_VARIABLE, crate::passwords::VARIABLE, MIRROR_VARIABLE, SEAL_VARIABLE] {
         refuse(name, std::env::var(name).ok().and_then(|value| Secret::of(&value)))?;
     }
     Ok(())

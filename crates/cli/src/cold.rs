@@ -19,6 +19,7 @@ use crate::mnemonic::Words;
 use crate::printout::{Format, Printout};
 use crate::remote::{Prover, Remote, diagnose};
 use crate::send::{Delivery, Sent, present_slot};
+use crate::shares::Share;
 use crate::wallet::Named;
 use crate::{explain, fees};
 
@@ -71,7 +72,7 @@ pub struct Sign {
     /// This machine's own copy of the genesis.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: PathBuf,
-    /// The payer's key file, or dev:K.
+    /// The payer's key file, your share of its key, or dev:K.
     #[arg(long, value_name = "WALLET", required_unless_present = "mnemonic", conflicts_with = "mnemonic")]
     key: Option<String>,
     /// Or the mnemonic that the payer's wallet comes from.
@@ -98,8 +99,12 @@ pub struct Sign {
     #[arg(long)]
     yes: bool,
     /// A new file for the signed transfer.
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "folder")]
+    out: Option<PathBuf>,
+    /// With a share: a new folder for this transfer, which the holders carry between them. Leave the command
+    /// running until it ends. The last to end writes signed.json there.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["out", "mnemonic"])]
+    folder: Option<PathBuf>,
 }
 
 /// Online, with no key: send a signed transfer, wait until it is final, and verify its receipt.
@@ -176,24 +181,48 @@ impl Sign {
     fn run(self) -> Result<Printout> {
         let (chain, transfer) =
             (read_chain(&self.genesis)?, read_json(&self.unsigned, SMALL, "an unsigned transfer")?);
-        let (payer, Transfer { from, fee, .. }) = (self.payer(&chain)?, transfer);
         check(&transfer, &chain)?;
-        ensure!(payer.address() == from, "the transfer is from {from}, and this key is {}", payer.address());
-        fees::check(fee, &chain, self.max_fee)?;
-        let description = describe(&transfer, &chain);
+        fees::check(transfer.fee, &chain, self.max_fee)?;
+        let mut json = json!({ "id": transfer.id(), "transfer": transfer });
+        let out = match (&self.folder, &self.key) {
+            (Some(folder), Some(key)) => {
+                let share = Share::open(key.as_ref()).context("--key")?;
+                self.confirm(share.address, &transfer, &chain)?;
+                let signed = share.sign(transfer, folder)?;
+                json["complete"] = signed.is_some().into();
+                let Some(signed) = signed else {
+                    let text =
+                        format!("You have signed. Take {} to the holders who are waiting.", folder.display());
+                    return Ok(Printout::new(text, json).on(&chain));
+                };
+                signed
+            }
+            _ => {
+                let (payer, out) = (self.payer(&chain)?, self.out.clone().context("give --out")?);
+                self.confirm(payer.address(), &transfer, &chain)?;
+                write(&out, &payer.sign(transfer))?;
+                out
+            }
+        };
+        let text =
+            format!("Wrote {}, which anyone can submit:\n{}", out.display(), describe(&transfer, &chain));
+        Ok(Printout::new(text, json).on(&chain))
+    }
+
+    fn confirm(&self, payer: Address, transfer: &Transfer, chain: &Chain) -> Result<()> {
+        ensure!(payer == transfer.from, "the transfer is from {}, and this key is {payer}", transfer.from);
         if !self.yes {
             write!(
                 stderr(),
-                "{description}\n  chain   {}\nCompare this with the order. Type yes to sign it: ",
-                explain::chain(&chain)
+                "{}\n  chain   {}\nCompare this with the order. Type yes to sign it: ",
+                describe(transfer, chain),
+                explain::chain(chain)
             )?;
             let mut answer = String::new();
             stdin().read_line(&mut answer)?;
             ensure!(answer.trim() == "yes", "nothing was signed");
         }
-        write(&self.out, &payer.sign(transfer))?;
-        let text = format!("Wrote {}, which anyone can submit:\n{description}", self.out.display());
-        Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })).on(&chain))
+        Ok(())
     }
 
     fn payer(&self, chain: &Chain) -> Result<Wallet> {

@@ -13,16 +13,20 @@ mod genesis;
 mod history;
 mod home;
 mod journal;
+mod keyfile;
 mod keys;
 mod mnemonic;
 mod node;
+mod passwords;
 mod pay;
 mod pins;
 mod printout;
 mod query;
 mod remote;
+mod request;
 mod saving;
 mod send;
+mod shares;
 mod signer;
 mod state;
 mod statement;
@@ -68,6 +72,7 @@ enum Command {
     Devnet(devnet::Arguments),
     Send(send::Arguments),
     Pay(pay::Arguments),
+    Request(request::Arguments),
     #[command(subcommand)]
     Transfer(cold::Command),
     Verify(verify::Arguments),
@@ -104,6 +109,7 @@ impl Command {
                 .build()?
                 .block_on(arguments.run(format)),
             Self::Transfer(command) => block_on(command.run(format)),
+            Self::Request(arguments) => arguments.run(format),
             Self::Verify(arguments) => Ok(arguments.run()),
             Self::Balance(arguments) => block_on(arguments.run()),
             Self::Receipt(arguments) => block_on(arguments.run()),

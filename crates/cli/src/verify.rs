@@ -50,6 +50,9 @@ pub struct Arguments {
     /// The tag that the transfer must have.
     #[arg(long)]
     tag: Option<u64>,
+    /// A payment request, or a file that holds one, in place of --to, --amount and --tag.
+    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "tag"])]
+    request: Option<String>,
     /// Save the evidence that several proofs make, for `tessel evidence --submit`.
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
@@ -71,18 +74,23 @@ const KINDS: [(&str, Check); 6] = [
 ];
 
 impl Arguments {
-    pub fn run(self) -> Printout {
+    pub fn run(mut self) -> Printout {
         self.judge().unwrap_or_else(|error| Printout::error(&error).exit_with(2)).unwritten_with(2)
     }
 
     /// An error means that there was nothing to judge.
-    fn judge(&self) -> Result<Printout> {
+    fn judge(&mut self) -> Result<Printout> {
         let files: Vec<_> = self.files.iter().map(|path| open(path)).collect::<Result<_>>()?;
         let genesis: Genesis = files::read_json(&self.genesis, files::LARGE, "a genesis")?;
         let chain = match Chain::new(genesis).context("the genesis is invalid") {
             Ok(chain) => chain,
             Err(error) => return Ok(invalid(files[0].kind, &error)),
         };
+        if let Some(request) = &self.request {
+            let request = crate::request::read(request, self.amount)?;
+            request.check_on(&chain)?;
+            (self.to, self.amount, self.tag) = (Some(request.to.to_string()), request.amount, request.tag);
+        }
         let to =
             self.to.as_deref().map(|to| Named::parse(to)?.address_on(&chain)).transpose().context("--to")?;
         let (mut all, mut unwanted, mut only) = (Vec::new(), None, None);

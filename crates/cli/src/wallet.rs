@@ -8,12 +8,15 @@ use std::sync::LazyLock;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
+use tessel_node::devnet;
 use tessel_node::files::{self, Draft};
-use tessel_node::{devnet, seed};
 use tessel_protocol::{Address, Chain, Wallet};
 
+use crate::keyfile::{self, KeyFile};
 use crate::mnemonic::{self, Tree, WALLETS};
+use crate::passwords::Protection;
 use crate::printout::Printout;
+use crate::shares;
 
 /// An address does not show that its key is public, so this many development wallets are derived to compare.
 const KNOWN_DEVELOPMENT_WALLETS: u32 = 100;
@@ -22,11 +25,27 @@ const KNOWN_DEVELOPMENT_WALLETS: u32 = 100;
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a key file that only you can read, and print its address.
-    New { file: PathBuf },
+    New {
+        file: PathBuf,
+        #[command(flatten)]
+        protection: Protection,
+    },
+    /// Put a key file, or a share, under a new password.
+    Password {
+        file: PathBuf,
+        /// A file that holds the new password. [default: ask at the terminal]
+        #[arg(long, value_name = "FILE")]
+        new_password_file: Option<PathBuf>,
+    },
+    Share(shares::Generation),
     /// Print the address of a key file, or of dev:K.
-    Address { wallet: String },
+    Address {
+        wallet: String,
+    },
     /// Create a file of 24 words (BIP-39) from which any number of wallets follow, and print wallet 0's address.
-    Mnemonic { file: PathBuf },
+    Mnemonic {
+        file: PathBuf,
+    },
     /// List a mnemonic's wallets as lines of INDEX,ADDRESS. The list holds no secret.
     Addresses {
         #[command(flatten)]
@@ -45,24 +64,29 @@ pub enum Command {
         #[arg(long)]
         index: u32,
         file: PathBuf,
+        #[command(flatten)]
+        protection: Protection,
     },
 }
 
 impl Command {
     pub fn run(self) -> Result<Printout> {
         let address = match self {
-            Self::New { file } => {
-                let secret = rand::random();
-                seed::write(&file, &secret)?;
-                Wallet::from_seed(&secret).address()
+            Self::New { file, protection } => keyfile::create_wallet(&file, &rand::random(), &protection)?,
+            Self::Password { file, new_password_file } => {
+                let address = keyfile::change_password(&file, new_password_file.as_deref())?;
+                let text = format!(
+                    "{} has its new password. Replace your backups, which open as before.",
+                    file.display()
+                );
+                return Ok(Printout::new(&text, json!({ "address": address })).with_essence(text));
             }
+            Self::Share(generation) => generation.run()?,
             Self::Address { wallet } => Named::parse(&wallet)?.address()?,
             Self::Mnemonic { file } => mnemonic::create(&file)?.wallet(0)?.address(),
             Self::Addresses { words, first, count, out } => return list(&words.open()?, first, count, &out),
-            Self::Derive { words, index, file } => {
-                let secret = words.open()?.secret(index)?;
-                seed::write(&file, &secret)?;
-                Wallet::from_seed(&secret).address()
+            Self::Derive { words, index, file, protection } => {
+                keyfile::create_wallet(&file, &words.open()?.secret(index)?, &protection)?
             }
         };
         Ok(Printout::new(address.to_string(), json!({ "address": address })))
@@ -116,6 +140,10 @@ impl Named {
         } else {
             let name = name.trim();
             ensure!(
+                !crate::request::is_uri(name),
+                "that is a payment request, which `send` and `verify` take as --request"
+            );
+            ensure!(
                 name.to_lowercase().starts_with("tsl1"),
                 "that is no file, and is neither like dev:0 nor like tsl1..."
             );
@@ -127,12 +155,16 @@ impl Named {
         match self {
             Self::Development(number) => Ok(Wallet::dev(*number)),
             Self::Address(_) => bail!("an address cannot sign; give its key file"),
-            Self::File(path) => Ok(Wallet::from_seed(&seed::read(path)?)),
+            Self::File(path) => KeyFile::read(path)?.wallet(),
         }
     }
 
     pub fn address(&self) -> Result<Address> {
-        if let Self::Address(address) = self { Ok(*address) } else { Ok(self.open()?.address()) }
+        match self {
+            Self::Development(number) => Ok(Wallet::dev(*number).address()),
+            Self::Address(address) => Ok(*address),
+            Self::File(path) => Ok(KeyFile::read(path)?.address()),
+        }
     }
 
     pub fn file(&self) -> Option<&Path> {

@@ -2,12 +2,12 @@
 
 use std::{env, path::Path};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use tessel_network::NetworkSecret;
 use tessel_protocol::{Chain, Hash, ValidatorEntry, ValidatorId, bls};
 
 use crate::keystore::{Keystore, Password};
-use crate::{files, seed};
+use crate::{files, password, seed};
 
 /// Names the file that holds the keystore's password. Without it, the password is the empty one.
 // A password makes a stolen disk or backup useless, a gain that has no figure. Off, since every start then
@@ -69,21 +69,16 @@ impl Keys {
     /// Creates the file, for its owner alone. It never replaces one.
     pub fn write(&self, path: &Path) -> Result<()> {
         match &self.0 {
-            Root::VoteKey(key) => seed::write_text(path, &sealed(key, &for_sealing(given_password()?)?)?),
+            Root::VoteKey(key) => {
+                seed::write_text(path, &sealed(key, &password::for_sealing(given_password()?)?)?)
+            }
             Root::Seed(seed) => seed::write(path, seed),
         }
     }
 
     /// Puts the keystore under the password in another file. A crash leaves it under one or the other.
     pub fn change_password(path: &Path, password_file: &Path) -> Result<()> {
-        // Above all the keystore itself, whose text would be gone as soon as it had become the password.
-        let text = password_text(password_file)?;
-        ensure!(
-            text.trim().lines().count() <= 1 && serde_json::from_str::<Keystore>(&text).is_err(),
-            "nothing was changed: {} is no password; name a file whose only line is the new password",
-            password_file.display()
-        );
-        let password = for_sealing(password_in(&text, password_file)?)?;
+        let password = password::read_new(password_file)?;
         let Root::VoteKey(key) = Self::read(path)?.0 else {
             bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())
         };
@@ -133,35 +128,5 @@ fn sealed(key: &bls::SecretKey, password: &Password) -> Result<String> {
 
 fn given_password() -> Result<Password> {
     let file = env::var_os(PASSWORD_FILE_VARIABLE);
-    file.map_or(Ok(Password::default()), |file| read_password(file.as_ref()).context(PASSWORD_FILE_VARIABLE))
-}
-
-fn read_password(file: &Path) -> Result<Password> {
-    password_in(&password_text(file)?, file)
-}
-
-/// Its permissions are not checked, since those of a credential from systemd are not the operator's to set.
-fn password_text(file: &Path) -> Result<String> {
-    let text = files::decode(&seed::bytes_of(file)?).into_owned();
-    ensure!(
-        !text.contains(char::REPLACEMENT_CHARACTER),
-        "{} is not in UTF-8 or UTF-16; save it as UTF-8",
-        file.display()
-    );
-    Ok(text)
-}
-
-/// A space that nobody can see would not be typed again.
-fn for_sealing(password: Password) -> Result<Password> {
-    ensure!(
-        !password.has_outer_space(),
-        "the password starts or ends with a space; take that out of its file"
-    );
-    Ok(password)
-}
-
-fn password_in(text: &str, file: &Path) -> Result<Password> {
-    let password = Password::new(text);
-    ensure!(!password.is_empty(), "{} holds no password", file.display());
-    Ok(password)
+    file.map_or(Ok(Password::default()), |file| password::read(file.as_ref()).context(PASSWORD_FILE_VARIABLE))
 }

@@ -29,8 +29,9 @@ pub struct Keystore {
     version: u32,
 }
 
+/// The standard's `crypto` object, which can hold any secret.
 #[derive(Serialize, Deserialize)]
-struct Crypto {
+pub struct Crypto {
     kdf: Module<Kdf>,
     checksum: Module<Checksum>,
     cipher: Module<Cipher>,
@@ -83,46 +84,72 @@ impl Password {
         self.0.trim() != self.0
     }
 
+    pub fn without_outer_space(&self) -> Self {
+        Self(self.0.trim().into())
+    }
+
     /// Keystores exist that were sealed with the mark of their password's file as a part of the password.
     pub fn after_byte_order_mark(&self) -> Self {
         Self(format!("\u{feff}{}", self.0))
     }
 }
 
-impl Keystore {
+impl Crypto {
     /// The empty password protects nothing, so no time is spent on stretching it.
-    pub fn seal(key: &SecretKey, password: &Password) -> Result<Self> {
+    pub fn seal(secret: &[u8], password: &Password) -> Result<Self> {
         let salt = Hex(rand::random::<[u8; 32]>().into());
         let kdf = match password.is_empty() {
             true => Kdf::Pbkdf2 { dklen: 32, c: 1, prf: "hmac-sha256".into(), salt },
             false => Kdf::Scrypt { dklen: 32, n: SCRYPT_N, p: 1, r: 8, salt },
         };
-        Self::seal_with(key, password, kdf, Cipher::Aes128Ctr { iv: Hex(rand::random::<[u8; 16]>().into()) })
+        Self::seal_with(
+            secret,
+            password,
+            kdf,
+            Cipher::Aes128Ctr { iv: Hex(rand::random::<[u8; 16]>().into()) },
+        )
     }
 
-    fn seal_with(key: &SecretKey, password: &Password, kdf: Kdf, cipher: Cipher) -> Result<Self> {
+    fn seal_with(secret: &[u8], password: &Password, kdf: Kdf, cipher: Cipher) -> Result<Self> {
         let stretched = kdf.stretch(password)?;
-        let sealed = cipher.apply(&stretched, &key.to_bytes())?;
-        let crypto = Crypto {
+        let sealed = cipher.apply(&stretched, secret)?;
+        Ok(Self {
             kdf: Module { function: kdf, message: Hex(Vec::new()) },
             checksum: Module { function: Checksum::Sha256 {}, message: Hex(checksum(&stretched, &sealed)) },
             cipher: Module { function: cipher, message: Hex(sealed) },
-        };
+        })
+    }
+
+    /// False if [`Self::seal`] was given the empty one.
+    pub fn has_password(&self) -> bool {
+        !matches!(self.kdf.function, Kdf::Pbkdf2 { c: 1, .. })
+    }
+
+    /// `None` if the password is wrong. The checksum does not cover the cipher's `iv`, and damage there gives
+    /// another secret, so the caller must check what it gets.
+    pub fn open(&self, password: &Password) -> Result<Option<Vec<u8>>> {
+        let (stretched, cipher) = (self.kdf.function.stretch(password)?, &self.cipher);
+        let is_right = checksum(&stretched, &cipher.message.0) == self.checksum.message.0;
+        is_right.then(|| cipher.function.apply(&stretched, &cipher.message.0)).transpose()
+    }
+}
+
+impl Keystore {
+    pub fn seal(key: &SecretKey, password: &Password) -> Result<Self> {
+        Ok(Self::around(key, Crypto::seal(&key.to_bytes(), password)?))
+    }
+
+    fn around(key: &SecretKey, crypto: Crypto) -> Self {
         let (description, pubkey) =
             (Some("A Tessel validator".into()), Some(hex::encode(key.public_key().0)));
-        Ok(Self { crypto, description, pubkey, path: String::new(), uuid: random_uuid(), version: VERSION })
+        Self { crypto, description, pubkey, path: String::new(), uuid: random_uuid(), version: VERSION }
     }
 
     /// `None` if the password is wrong.
     pub fn open(&self, password: &Password) -> Result<Option<SecretKey>> {
         ensure!(self.version == VERSION, "its version is {}, and only {VERSION} is known", self.version);
-        let (stretched, cipher) = (self.crypto.kdf.function.stretch(password)?, &self.crypto.cipher);
-        if checksum(&stretched, &cipher.message.0) != self.crypto.checksum.message.0 {
-            return Ok(None);
-        }
-        let secret = cipher.function.apply(&stretched, &cipher.message.0)?;
+        let Some(secret) = self.crypto.open(password)? else { return Ok(None) };
         let key = SecretKey::from_bytes(&secret).context("its secret is not a BLS key")?;
-        // The checksum does not cover the cipher's `iv`, so damage there gives another key.
         let is_its_own = |named: &String| named.eq_ignore_ascii_case(&hex::encode(key.public_key().0));
         ensure!(self.pubkey.as_ref().is_none_or(is_its_own), "its secret is not that of its `pubkey`");
         Ok(Some(key))

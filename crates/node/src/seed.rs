@@ -8,12 +8,19 @@ use crate::files;
 
 /// Refuses a file that anyone but its owner can open.
 pub fn read(path: &Path) -> Result<[u8; 32]> {
-    let (text, name) = (text_of(path)?, path.display());
-    let mut seed = [0; 32];
-    // The decoder's own error would quote the secret.
-    let decoded = hex::decode_to_slice(text.trim(), &mut seed).is_ok();
-    ensure!(decoded, "{name} is not a key file; if it was one, restore it from a backup");
-    check_private(path).map(|()| seed)
+    read_with(path, from_hex)
+}
+
+/// The same for a key in any form. `decode` gives no error, since that would quote the secret.
+pub fn read_with<T>(path: &Path, decode: impl FnOnce(&str) -> Option<T>) -> Result<T> {
+    let key = decode(&text_of(path)?).with_context(|| {
+        format!("{} is not a key file; if it was one, restore it from a backup", path.display())
+    })?;
+    check_private(path).map(|()| key)
+}
+
+pub fn from_hex(text: &str) -> Option<[u8; 32]> {
+    hex::FromHex::from_hex(text.trim()).ok()
 }
 
 /// Creates the file, for its owner alone. It never replaces one.

@@ -9,11 +9,11 @@ use anyhow::{Context, Result, ensure};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-use crate::fees;
 use crate::journal::{self, Journal, Owner, Places, Terms};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named};
+use crate::{fees, request};
 pub use delivery::{Delivery, Sent};
 use payment::Payment;
 
@@ -38,12 +38,15 @@ pub struct Arguments {
     /// The payer: a key file, or dev:K for development wallet K.
     #[arg(long, value_name = "WALLET")]
     from: String,
+    /// A payee's request, or a file that holds one. It gives the payee, the amount and the tag.
+    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "tag"])]
+    request: Option<String>,
     /// The payee: an address, a key file, or dev:K.
-    #[arg(long, value_name = "WALLET")]
-    to: String,
-    /// What the payee gets.
-    #[arg(long)]
-    amount: u64,
+    #[arg(long, value_name = "WALLET", required_unless_present = "request")]
+    to: Option<String>,
+    /// What the payee gets. A request for another amount is refused.
+    #[arg(long, required_unless_present = "request")]
+    amount: Option<u64>,
     /// What is burned on top of that: exactly this, whatever the node says. [default: the chain's least
     /// fee, plus its opening fee unless the node proves that the payee has an account; or what the
     /// node says would get in, if blocks are full]
@@ -78,8 +81,15 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, format: Format) -> Result<Printout> {
-        let (from, payee) =
-            (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
+        let from = Named::parse(&self.from).context("--from")?;
+        let request = self.request.as_deref().map(|it| request::read(it, self.amount)).transpose()?;
+        let (payee, amount, tag) = match request {
+            Some(request) => (Named::Address(request.to), request.amount, request.tag),
+            None => {
+                (Named::parse(self.to.as_deref().unwrap_or_default()).context("--to")?, self.amount, self.tag)
+            }
+        };
+        let amount = amount.context("the request leaves the amount to you; give --amount")?;
         let (payer, to) = (from.open().context("--from")?, payee.address().context("--to")?);
         ensure!(
             !to.is_weak(),
@@ -88,13 +98,14 @@ impl Arguments {
         self.delivery.check()?;
         let nodes = self.remote.connect().await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
-        let terms = Terms { to, amount: self.amount, tag: self.tag };
+        let terms = Terms { to, amount, tag };
         let owner = match (&self.id, self.nonce) {
             (Some(id), _) => Owner::Id(journal::id_of(id)),
             (None, Some(_)) => Owner::Nonce,
             (None, None) => Owner::Plain,
         };
         let prepare = async {
+            request.map_or(Ok(()), |request| request.check_on(chain))?;
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
             wallet::check_payee(to, chain)?;
             if let Some(fee) = self.fee.filter(|&fee| fee > fees::ceiling(chain, self.max_fee)) {

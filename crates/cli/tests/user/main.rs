@@ -16,5 +16,7 @@ mod payroll;
 mod proxy;
 mod saved;
 mod secrets;
+mod shares;
 mod shell;
 mod upgrades;
+mod wallets;

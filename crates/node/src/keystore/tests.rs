@@ -44,8 +44,9 @@ fn both_of_the_standards_vectors_are_opened_and_made_again() {
 
         let Crypto { kdf, cipher, .. } = serde_json::from_value(crypto.clone()).unwrap();
         let key = SecretKey::from_bytes(&hex::decode(SECRET).unwrap()).unwrap();
-        let ours =
-            Keystore::seal_with(&key, &Password::new(PASSWORD), kdf.function, cipher.function).unwrap();
+        let sealed =
+            Crypto::seal_with(&key.to_bytes(), &Password::new(PASSWORD), kdf.function, cipher.function);
+        let ours = Keystore::around(&key, sealed.unwrap());
         assert_eq!((json!(ours.crypto), ours.pubkey.as_deref()), (crypto, Some(PUBLIC)));
     }
 }
