@@ -15,7 +15,13 @@ const DAMAGED = "that key file is damaged; restore it from a backup";
 export async function openWallet(text: string, password = ""): Promise<Wallet> {
   if (!text.trim().startsWith("{")) return new Wallet(text);
   try {
-    return await decrypt(text.trim(), password.normalize("NFKD").replace(/\p{Cc}/gu, "").trim());
+    return await decrypt(
+      text.trim(),
+      password
+        .normalize("NFKD")
+        .replace(/\p{Cc}/gu, "")
+        .trim(),
+    );
   } catch (error) {
     // A parser's own error could quote the file.
     throw error instanceof Invalid ? error : new Invalid(DAMAGED);

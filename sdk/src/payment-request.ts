@@ -29,7 +29,9 @@ export function requestUri(chain: Chain, { to, amount, tag, ...others }: Payment
 
 /** A request's QR code, as the text of an SVG file, or to print at a terminal. */
 export function requestQr(chain: Chain, request: PaymentRequest, form: "svg" | "terminal" = "svg"): string {
-  return encodeQR(requestUri(chain, request), form === "svg" ? "svg" : "term", { border: 4 });
+  const code = encodeQR(requestUri(chain, request), form === "svg" ? "svg" : "term", { border: 4 });
+  // The library leaves the background clear, and on a dark page nothing could scan that.
+  return code.replace("<path", '<rect width="100%" height="100%" fill="#fff"/><path');
 }
 
 /** Throws `Invalid`, with the cause, unless the request is for this chain and all of it is understood. */

@@ -19,18 +19,19 @@ function run(line: string, variables: Record<string, string> = {}): string {
   return execFileSync(tessel, line.split(" "), { cwd: dir, env, encoding: "utf8" }).trim();
 }
 
-/** Scans a picture in which each dark module is a square that starts with a move of the pen. */
+/** Scans a picture in which the last path draws each run of dark modules with a move of the pen and a line. */
 function scan(svg: string, module: number): unknown {
   const width = (4 * Number(/viewBox="0 0 (\d+)/.exec(svg)![1])) / module;
   const data = new Uint8Array(4 * width * width).fill(255);
   let [x, y] = [0, 0];
-  for (const [, move, across, down] of svg.split(' d="')[1]!.matchAll(/([Mm])(-?\d+) ?(-?\d+)/g)) {
+  const runs = svg.slice(svg.lastIndexOf(' d="')).matchAll(/([Mm])(-?\d+) ?(-?\d+)h(\d+)/g);
+  assert.match(svg, /fill="#fff"/, "on a dark page it needs a background of its own");
+  for (const [, move, across, down, length] of runs) {
     if (move === "M") [x, y] = [0, 0];
     [x, y] = [x + (4 * Number(across)) / module, y + (4 * Number(down)) / module];
-    for (let dot = 0; dot < 16; dot++) {
-      const at = 4 * ((y + (dot >> 2)) * width + x + (dot & 3));
-      data.fill(0, at, at + 3);
-    }
+    for (let row = y; row < y + 4; row++)
+      for (let dot = row * width + x, left = (4 * Number(length)) / module; left > 0; dot++, left--)
+        data.fill(0, 4 * dot, 4 * dot + 3);
   }
   return decodeQR({ width, height: width, data });
 }
