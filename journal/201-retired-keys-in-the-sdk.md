@@ -12,8 +12,12 @@
 
 If no node has the cursor's origin, the feed goes on as it did, since the cursor may be on a branch that was shown to this client alone. Waiting for that origin would never yield the evidence.
 
+A client that knows an epoch to be retired takes no failure proof from it. It takes a receipt only once live keys show that nonce as used, which a true old receipt passes and a forgery for a new transfer does not.
+
 **A fork between two handovers.** The other branch's later blocks are signed over another origin, and so look forged ([155](155-the-sdk-across-handovers.md)). After any false page, the feed now walks that node's handovers back to the last origin that both share.
 A different one that verifies there is a fork, and the usual search finds its culprits. It had to come with the third row, which would otherwise have hidden such forks from a feed that resumes.
+
+The Rust feed takes handovers and seeks such forks in the same way. It makes one attempt after each false block, and unlike the SDK goes on crediting if it sees two handovers and no node has the blocks that convict.
 
 **A test that hid this.** Its stand-in for signatures took any, under any origin, so the other branch never looked forged. It now minds the origin.
 

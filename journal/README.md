@@ -412,7 +412,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Open |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
-| [B240](B240-what-cannot-follow-a-handover.md) | The bridge and checkpoints cannot follow a handover | Open |
+| [B240](B240-what-cannot-follow-a-handover.md) | The bridge and checkpoints could not follow a handover | Fixed |
 | [B241](B241-evidence-without-its-handovers.md) | Evidence of a later epoch could not be verified, or made, for want of handovers | Fixed |
 | [B242](B242-a-record-with-no-witness.md) | A chain with epochs and late founders stood for good after its first block | In part |
 | [B243](B243-two-starts-across-a-handover.md) | After a power cut, a handover can stop payments a second time | Fixed |

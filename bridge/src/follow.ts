@@ -51,7 +51,7 @@ export async function follow(bridge: Bridge, chain: Chain, log = (_line: string)
 async function advance(bridge: Bridge, latest: number, chain: Chain, log: (line: string) => void) {
   const first = Number(await bridge.read("firstEpoch"));
   if (chain.epoch.number < first)
-    throw new Error(
+    throw new RangeError(
       `the contract starts in epoch ${first}, and takes nothing of epoch ${chain.epoch.number}`,
     );
   let shared = chain.inEpoch(Math.min(latest, chain.epoch.number));

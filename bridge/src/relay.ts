@@ -45,7 +45,12 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
     evidence ??= await carry(bridge, client, options);
     // Whoever had the transaction that came first, the next round sees what it did.
     if (evidence)
-      await prove(bridge, evidence).catch((trouble) => options.log(`cannot freeze: ${wordsOf(trouble)}`));
+      await prove(bridge, evidence).catch((trouble) => {
+        options.log(`cannot freeze: ${wordsOf(trouble)}`);
+        // Its keys mean nothing to the contract, and the feed may only have lacked the handovers that retire them.
+        if (trouble instanceof RangeError || (trouble instanceof Refused && trouble.reason === "Retired"))
+          evidence = undefined;
+      });
     options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
   }
 }

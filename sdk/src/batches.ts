@@ -3,9 +3,10 @@
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
 import { type Finality, type Receipt, type SignedTransfer, transferId } from "./formats.js";
+import type { Account, AccountProof, Transfer } from "./formats.js";
 import { withHandovers } from "./handovers.js";
 import type { Ask, Nodes } from "./nodes.js";
-import { verifyReceipt, verifyReceiptIn } from "./proofs.js";
+import { verifyAccount, verifyReceipt, verifyReceiptIn } from "./proofs.js";
 import { breathe } from "./steps.js";
 
 const MAX_BATCH_TRANSFERS = 1000;
@@ -30,7 +31,27 @@ export async function receiptOf(
   const receipt = known ? verifyReceiptIn(...known, json) : verifyReceipt(chain, json);
   blocks?.set(receipt.finality.header.height, [chain, receipt.finality]);
   ensure(transferId(receipt.transfer) === id, "the receipt is for another transfer");
+  if (chain.isRetiredBy(ask.epochs.latest)) await checkNonceUsed(receipt.transfer, ask);
   return withHandovers(chain, receipt);
+}
+
+/** An account by the word of keys that are not retired. */
+export async function accountOf(address: string, ask: Ask): Promise<AccountProof> {
+  const json = await ask(`/v1/accounts/${address}/proof`);
+  const chain = await ask.complete(json.finality);
+  ask.epochs.checkLive(chain);
+  const proof = verifyAccount(chain, json);
+  ensure(proof.account.address === address, "the proof is about another account");
+  return withHandovers(chain, proof);
+}
+
+/** The account that was last proved in each turn, since a batch has many transfers of one sender. */
+const senders = new WeakMap<Ask, Account>();
+
+/** Retired keys could sign a receipt for a transfer that was never paid. */
+async function checkNonceUsed({ from, nonce }: Transfer, ask: Ask): Promise<void> {
+  if (senders.get(ask)?.address !== from) senders.set(ask, (await accountOf(from, ask)).account);
+  ensure(BigInt(senders.get(ask)!.nonce) > BigInt(nonce), "only retired keys say that the transfer was paid");
 }
 
 export class Batches {

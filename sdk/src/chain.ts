@@ -118,7 +118,8 @@ export class Chain {
   isRetiredBy(present: Chain): boolean {
     const [then, now] = [this.epoch.validators, present.epoch.validators];
     if (then === now || present.epoch.number <= this.epoch.number) return false;
-    const gone = [...then].filter(([number, { vote_key }]) => now.get(number)?.vote_key !== vote_key).length;
+    let gone = 0;
+    for (const [number, { vote_key }] of then) if (now.get(number)?.vote_key !== vote_key) gone++;
     return gone > 0 && gone + present.size - present.quorum >= this.quorum;
   }
 

@@ -1,13 +1,14 @@
 // The client across handovers, by the pinned vectors. Their chain goes from 4 beats in a slot to 20.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import type { IncomingMessage } from "node:http";
 import { type TestContext, test } from "node:test";
 
-import { ensure, hash } from "../src/encoding.js";
-import { type Handover, Terms } from "../src/formats.js";
+import { encode, ensure, hash } from "../src/encoding.js";
+import { Account, type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
-import { Nodes, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
+import { Nodes, chainOf, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
 import { node, query } from "./node.js";
 import { pinned, readVectors, vectors as first } from "./pinned.js";
 
@@ -231,4 +232,38 @@ test("a new client asks its other nodes whether a fork's signers are retired", a
     const fork = await new Nodes(slow, urls, 60_000).forkAt(0, options.signal, 60_000);
     assert.equal(fork instanceof Forked, left.length === 2);
   }
+});
+
+test("a client that is up to date takes no failure from retired keys, and a receipt only if its nonce is used", async (t) => {
+  trustSignatures(t);
+  const old = new Chain(first.genesis);
+  const { blocks, handovers } = branch(old, [1, 2, 3, 4, 5, 6, 900, 901], 900, [1, 2, 3]);
+  const [receipt, failure] = ["receipt", "failure"].map(
+    (kind) => first.proofs.find((each: any) => each.valid && each.kind === kind).proof,
+  );
+  const outcomeAt = async (answers: Record<string, unknown>, { transfer }: any) => {
+    const [url, refused] = [await nodeWith(t, [], answers), new AbortController()];
+    const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+    return new Client(chainOf(old, { handovers }), [url], { onTrouble }).send(
+      { transfer, signature: "" },
+      refused,
+    );
+  };
+  const paidBy = (nonce: number) => {
+    const account = { address: receipt.transfer.from, balance: "0", nonce: String(nonce) };
+    const root = createHash("sha256")
+      .update(Uint8Array.of(0, ...encode(Account, account)))
+      .digest("hex");
+    const { finality } = structuredClone(blocks.at(-1)!);
+    finality.header.state = { root, accounts: 1, burned: "0" };
+    finality.certificate.vote.target = checkpointOf(finality.header);
+    const proof = { kind: "balance", version: 4, account, number: 0, path: [], finality };
+    return outcomeAt({ "/v1/transfers": { status: "finalized", receipt }, "/v1/accounts": proof }, receipt);
+  };
+  await assert.rejects(paidBy(Number(receipt.transfer.nonce)), /only retired keys/);
+  assert.ok((await paidBy(Number(receipt.transfer.nonce) + 1)).paid);
+  await assert.rejects(
+    outcomeAt({ "/v1/transfers": { status: "expired" }, "/v1/failures": failure }, failure),
+    /are retired/,
+  );
 });

@@ -4,8 +4,10 @@
 //! that sent the proof. It keeps the first good one for each epoch: only a fork can make a second.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use tessel_protocol::{Chain, Handover, ProofError};
+use tessel_protocol::{Chain, EpochId, Handover, ProofError};
+use tokio::time::timeout;
 
 use crate::{Endpoint, Error, HandoverPage};
 
@@ -49,6 +51,22 @@ impl Epochs {
             }
         }
         Ok(())
+    }
+
+    /// Takes a node's handovers only if they end at this origin, since retired keys can sign others. Says whether the
+    /// epoch is known now. The node has `wait` for each page.
+    pub async fn reach_origin(&self, node: &Endpoint, trusted: EpochId, wait: Duration) -> bool {
+        let trial = Self(Mutex::new(Followed { chain: self.latest(), handovers: Vec::new() }));
+        let mut known = None;
+        while known.replace(trial.latest().epoch().number) < known {
+            let reached = timeout(wait, trial.reach(node, trusted.number)).await;
+            if let Ok(reached) = reached {
+                let handovers = trial.leading_to(u32::MAX).into_iter();
+                let vouched = handovers.take_while(|it| it.terms.epoch <= trusted.number).collect();
+                return reached.is_ok_and(|it| it.epoch().id() == trusted) && self.add(vouched).is_ok();
+            }
+        }
+        false
     }
 
     /// Each page must bring the client further, so a node can keep it busy only with handovers that are true.

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, Time};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, Time};
 use tokio::time::timeout;
 
 use crate::endpoint::{Lines, success};
 use crate::lookout::Lookout;
 use crate::pacer::{Pacer, Turn};
-use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
+use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict, parting};
 
 /// A node that brings no block for this long is left for the next, if there is another.
 /// A node's pace is judged as often, and a block within this of the clock has caught up with it.
@@ -130,12 +130,35 @@ impl Feed {
     }
 
     async fn read_unless_forked(&mut self) -> Result<FeedBlock, Error> {
+        self.reach_origin().await;
         let lookout = self.lookout.alarm();
         tokio::select! {
             biased;
             evidence = lookout => Err(Error::Forked(evidence.into())),
-            read = self.read() => read,
+            read = self.read_or_inquire() => read,
         }
+    }
+
+    /// If no node has the cursor's origin the feed goes on, since it may be on a branch that only this client was shown.
+    async fn reach_origin(&self) {
+        let Some(trusted) = self.reader.cursor().epoch else { return };
+        for node in &self.nodes {
+            let (epochs, wait) = (node.verifier().epochs(), self.circuits() * grace(node.chain()));
+            if epochs.chain_in(trusted.number).is_ok()
+                || epochs.reach_origin(node.endpoint(), trusted, wait).await
+            {
+                return;
+            }
+        }
+    }
+
+    async fn read_or_inquire(&mut self) -> Result<FeedBlock, Error> {
+        let read = self.read().await;
+        let Err(Error::Proof(_) | Error::Diverged) = read else { return read };
+        let witness = &self.nodes[self.pacer.serving()];
+        let wait = self.circuits() * SEARCH_GRACES * grace(witness.chain());
+        let found = Box::pin(parting::inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
+        found.map_or(read, |evidence| Err(Error::Forked(evidence.into())))
     }
 
     async fn read(&mut self) -> Result<FeedBlock, Error> {
@@ -213,6 +236,11 @@ impl Feed {
 
     fn judge(&mut self, node: &Client, block: Option<&FeedBlock>) -> Result<Verdict, Error> {
         let chain = node.verifier().chain_in(block.map_or(0, |block| block.finality.header.epoch()))?;
+        // E13: retired keys could otherwise start a search, after which no block is credited.
+        let (theirs, ours) = (chain.epoch().number, self.reader.cursor().epoch.map_or(0, |it| it.number));
+        if !self.reader.is_searching() && theirs < ours && node.verifier().latest().is_retired(theirs) {
+            return Err(ProofError::BrokenChain.into());
+        }
         match self.reader.offer(&chain, block)? {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
             Verdict::AskAnother => Err(Error::Diverged),

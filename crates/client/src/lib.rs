@@ -23,6 +23,7 @@ mod location;
 mod lookout;
 mod nodes;
 mod pacer;
+mod parting;
 mod payment_request;
 mod pipeline;
 mod reader;

@@ -61,6 +61,11 @@ impl FeedReader {
         Self { cursor, search: None, checked: CheckedHeaders::default(), furthest: None, inherited }
     }
 
+    /// One that only searches for the link between these sides, beginning at this height.
+    pub(crate) fn searching(cursor: &Cursor, sides: [Finalization; 2], near: Height) -> Self {
+        Self { search: Some(Search::new(sides, near)), ..Self::new(cursor.clone()) }
+    }
+
     /// The last block credited.
     pub fn cursor(&self) -> &Cursor {
         &self.cursor

@@ -53,6 +53,10 @@ impl Verifier {
         self.epochs.reach(node, epoch).await
     }
 
+    pub(crate) fn epochs(&self) -> &Epochs {
+        &self.epochs
+    }
+
     /// The chain in the epoch of any proof that a client of this verifier has returned.
     pub fn chain_in(&self, epoch: u32) -> Result<Chain, ProofError> {
         self.epochs.chain_in(epoch)

@@ -1,7 +1,9 @@
 //! A feed, and nodes that serve true blocks or evidence slowly.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpListener, TcpStream};
+mod serving;
+
+use std::io::Write;
+use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Barrier};
 use std::thread;
@@ -11,29 +13,10 @@ use tessel_client::{Error, FeedUpdate, Nodes, Problem, Verifier};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Time};
 
+use serving::{say, serve};
+
 const BLOCKS: u32 = 60;
 const SLOT: Duration = Duration::from_millis(100);
-
-/// A node that hands each request's path and connection to `answer`.
-fn serve(answer: impl Fn(&str, TcpStream) + Clone + Send + 'static) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let answer = answer.clone();
-            thread::spawn(move || {
-                let head = BufReader::new(&stream).lines().map_while(Result::ok);
-                let head: String = head.take_while(|line| !line.is_empty()).collect();
-                answer(head.split(' ').nth(1).unwrap_or_default(), stream);
-            });
-        }
-    });
-    url
-}
-
-fn say(mut stream: &TcpStream, body: &str) {
-    _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
-}
 
 /// A node that writes a line of the feed after each `gap`, and how many it has written.
 fn node(lines: Vec<String>, gap: Duration) -> (String, Arc<AtomicUsize>) {

@@ -1,0 +1,108 @@
+//! Evidence of a fork in which one branch has handed over since, or both have.
+//!
+//! Votes under two origins never conflict, and the other branch's later blocks look forged. So the culprits are
+//! sought in the last epoch that both share, where a branch that has left it ends with its closing block.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Handover, Height};
+use tokio::time::timeout;
+
+use crate::{Client, FeedReader, HandoverPage, Verdict};
+
+/// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.
+pub(crate) async fn inquire(
+    nodes: &[Client],
+    witness: &Client,
+    cursor: &Cursor,
+    wait: Duration,
+) -> Option<Evidence> {
+    let ours = cursor.epoch.map_or(0, |epoch| epoch.number);
+    if ours == 0 && witness.verifier().latest().epoch().number == 0 {
+        return None;
+    }
+    let next = cursor.height + 1;
+    let theirs = within(wait, block_at(witness, next)).await?.finality.header.epoch();
+    let partings = join_all(nodes.iter().map(|node| within(wait, parting(node)))).await;
+    let shared = partings.into_iter().flatten().chain((ours != theirs).then_some(ours.min(theirs))).min()?;
+    let latest = witness.verifier().latest();
+    let chain = &latest.in_epoch(shared).filter(|_| !latest.is_retired(shared))?;
+
+    let their_end = within(wait, end_of(witness, chain, next)).await?.finalization();
+    let ends = join_all(nodes.iter().map(|node| within(wait, end_of(node, chain, next)))).await;
+    let held = cursor.finalized_by.clone().filter(|_| ours == shared);
+    let mut others =
+        Vec::from_iter(held.into_iter().chain(ends.iter().flatten().map(FeedBlock::finalization)));
+    others.retain(|end| end.target() != their_end.target());
+    others.dedup_by_key(|end| end.target());
+    for other in others {
+        let searches = nodes.iter().zip(&ends).map(|(node, end)| {
+            let near = end.as_ref().map_or(cursor.height, |end| end.finality.header.height);
+            within(
+                wait,
+                search(node, shared, FeedReader::searching(cursor, [other.clone(), their_end.clone()], near)),
+            )
+        });
+        if let Some(evidence) = join_all(searches).await.into_iter().flatten().next() {
+            return Some(witness.with_handovers(evidence));
+        }
+    }
+    None
+}
+
+async fn within<T>(wait: Duration, step: impl Future<Output = Option<T>>) -> Option<T> {
+    timeout(wait, step).await.ok()?
+}
+
+/// The epoch that a node closes with another final block than the client knows.
+async fn parting(node: &Client) -> Option<u32> {
+    let mut ours = node.verifier().latest();
+    loop {
+        let before = ours.in_epoch(ours.epoch().number.checked_sub(1)?)?;
+        let theirs = handover_after(node, &before).await;
+        if let Some(theirs) = theirs.filter(|it| it.terms.previous_origin == before.origin().hash) {
+            let differs = theirs.finality.header.checkpoint() != ours.origin();
+            return (differs && before.after(&theirs).is_ok()).then_some(before.epoch().number);
+        }
+        ours = before;
+    }
+}
+
+/// The block with which a node closes this epoch, or else the one at `height`, verified.
+async fn end_of(node: &Client, chain: &Chain, height: Height) -> Option<FeedBlock> {
+    let height = handover_after(node, chain).await.map_or(height, |it| it.finality.header.height);
+    let block = whole_block(node, height, chain.epoch().number).await?;
+    block.verify(chain, &Cursor::before(chain, &block.finality.header)).ok()?;
+    Some(block)
+}
+
+async fn search(node: &Client, epoch: u32, mut reader: FeedReader) -> Option<Evidence> {
+    loop {
+        let block = whole_block(node, reader.wanted(), epoch).await;
+        let chain =
+            node.verifier().chain_in(block.as_ref().map_or(0, |it| it.finality.header.epoch())).ok()?;
+        match reader.offer(&chain, block.as_ref()).ok()? {
+            Verdict::Forked(evidence) => return Some(evidence),
+            Verdict::Ask => {}
+            Verdict::Next | Verdict::AskAnother => return None,
+        }
+    }
+}
+
+/// One that is of a later epoch than this counts as none.
+async fn whole_block(node: &Client, height: Height, epoch: u32) -> Option<FeedBlock> {
+    let mut block = block_at(node, height).await.filter(|it| it.finality.header.epoch() <= epoch)?;
+    node.complete(&mut block.finality).await.ok()?;
+    Some(block)
+}
+
+async fn block_at(node: &Client, height: Height) -> Option<FeedBlock> {
+    node.find(&format!("/v1/blocks/{height}")).await.ok()?
+}
+
+async fn handover_after(node: &Client, chain: &Chain) -> Option<Handover> {
+    let page: HandoverPage =
+        node.find(&format!("/v1/handovers?after={}", chain.epoch().number)).await.ok()??;
+    page.handovers.into_iter().next()
+}

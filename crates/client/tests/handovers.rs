@@ -1,0 +1,83 @@
+//! A feed, and branches that part before a handover.
+
+mod serving;
+
+use std::sync::Arc;
+
+use serde_json::json;
+use tessel_client::{Error, Feed, FeedUpdate, Nodes, Verifier};
+use tessel_protocol::{Chain, Cursor, FeedBlock, Genesis, fixture};
+
+use serving::{say, serve};
+
+/// Its slots are so long that no wait runs out.
+fn chain() -> Arc<Chain> {
+    Arc::new(Chain::new(Genesis { slot_ms: 600_000, ..fixture::genesis(4) }).unwrap())
+}
+
+/// A node with blocks of these rounds, and the cursor after each. At the round `closing`, these validators leave.
+fn node(chain: &Chain, rounds: &[u32], closing: u32, left: &[u16]) -> (String, Vec<Cursor>) {
+    let (mut chain, mut parent) = (chain.clone(), None);
+    let (mut blocks, mut handovers, mut cursors) = (Vec::<FeedBlock>::new(), Vec::new(), Vec::new());
+    for &round in rounds {
+        let header = fixture::header(&chain, parent.as_ref(), round);
+        let terms = fixture::terms(&chain, *chain.parameters(), left, &[]);
+        let handover = (round == closing).then(|| fixture::handover(&chain, header.clone(), terms, 0));
+        let header = handover.as_ref().map_or(header, |it| it.finality.header.clone());
+        let block = fixture::feed_block(&chain, std::slice::from_ref(&header));
+        cursors.push(block.verify(&chain, &Cursor::before(&chain, &header)).unwrap());
+        blocks.push(block);
+        parent = handover.is_none().then_some(header);
+        chain = handover.as_ref().map_or(chain.clone(), |it| chain.after(it).unwrap());
+        handovers.extend(handover);
+    }
+    let url = serve(move |path, stream| {
+        let (route, number) = path.rsplit_once(['=', '/']).unwrap();
+        let number = number.parse().unwrap_or(0);
+        let line =
+            |block: &FeedBlock| format!("{}\n", json!(FeedUpdate::Block { block: block.clone().into() }));
+        let body = match route {
+            "/v1/feed/stream?after" => blocks.iter().skip(number).map(line).collect(),
+            "/v1/handovers?after" => json!({ "handovers": handovers.get(number..) }).to_string(),
+            "/v1/blocks" => json!(blocks.get(number - 1)).to_string(),
+            _ => String::new(),
+        };
+        say(&stream, &body);
+    });
+    (url, cursors)
+}
+
+/// The next block, or the proof of a fork, whatever each node does first.
+async fn outcome(feed: &mut Feed) -> Result<FeedBlock, Error> {
+    for _ in 0..3 {
+        if let end @ (Ok(_) | Err(Error::Forked(_))) = feed.next().await {
+            return end;
+        }
+    }
+    feed.next().await
+}
+
+#[tokio::test]
+async fn b240_a_fork_is_proved_though_one_branch_has_handed_over_since_or_both_have() {
+    let chain = chain();
+    for (ours, theirs) in [(0, 7), (4, 0), (4, 7), (6, 0), (6, 3)] {
+        let (credited, cursors) = node(&chain, &[1, 2, 4, 6], ours, &[]);
+        let (other, _) = node(&chain, &[1, 3, 7, 8, 9], theirs, &[]);
+        let nodes = Nodes::new(&[other, credited], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let end = outcome(&mut nodes.feed(cursors[3].clone())).await;
+        assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{ours} {theirs}: {end:?}");
+    }
+}
+
+#[tokio::test]
+async fn retired_keys_do_not_lead_a_feed_astray_that_resumes() {
+    let chain = chain();
+    let (honest, cursors) = node(&chain, &[1, 2, 4, 6], 2, &[1, 2, 3]);
+    for closing in [0, 7] {
+        let (liar, _) = node(&chain, &[1, 3, 7, 8], closing, &[]);
+        let nodes = Nodes::new(&[liar, honest.clone()], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let mut feed = nodes.feed(cursors[2].clone());
+        outcome(&mut feed).await.unwrap();
+        assert_eq!(feed.cursor(), cursors[3]);
+    }
+}
