@@ -49,6 +49,7 @@ BlockBytes  == 2000000
 HeaderBytes == 2000
 InlineBytes == 512
 IdleBytes   == 64
+StretchRounds == 64
 UsualBytes  == Max(1000000, Min(BlockBytes, 2 * (SlotBytes \div BeatsPerSlot)))
 Room(parent, beat) == Max(0, Min(BlockBytes, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot)) - HeaderBytes)
 
@@ -101,9 +102,11 @@ AfterHead(s, view, beats) ==
     IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + beats * BeatLength + EarlyInterval)
 
 (* After an empty block, a leader with no transfers rests for a long beat.  *)
-Rest(view)        == IF view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis THEN LongBeat ELSE 1
-OwnRest(view)     == IF view.waiting_bytes > 0 THEN 1 ELSE Rest(view)
-NextBeat(s, view) == AfterHead(s, view, Rest(view))
+(* Far above the last final block it always does, to keep proofs short.     *)
+IsInAStretch(s, view) == view.head.checkpoint.round > s.finalized + StretchRounds
+Rest(s, view)     == IF (view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis) \/ IsInAStretch(s, view) THEN LongBeat ELSE 1
+OwnRest(s, view)  == IF view.waiting_bytes > 0 /\ ~IsInAStretch(s, view) THEN 1 ELSE Rest(s, view)
+NextBeat(s, view) == AfterHead(s, view, Rest(s, view))
 
 MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE BlockBytes - HeaderBytes
 
@@ -111,7 +114,7 @@ RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 
 Date(s, view) ==
     LET parent  == view.head.beat
-        latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + OwnRest(view))
+        latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + OwnRest(s, view))
         eve     == EveOf(latest)
         isShort == view.waiting_bytes > RoomAt(s, parent, latest) /\ MostBytes(s) > InlineBytes
     IN  IF isShort /\ RoomAt(s, parent, eve) >= RoomAt(s, parent, latest) THEN eve ELSE latest
