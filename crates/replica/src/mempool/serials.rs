@@ -1,9 +1,11 @@
-//! Mending a loss in a stream of transfers, at no cost while nothing is lost.
+//! The sender's end of mending a stream of transfers. [`gaps`](super::gaps) is the leader's.
 //!
-//! A node numbers the datagrams that it sends to each leader. One that sees a number skipped asks for it at once. That matters
-//! most for a busy wallet, all of whose later transfers wait behind a lost one, and its node's next datagram soon shows the gap.
+//! A node numbers the datagrams that it sends to each leader, and keeps them in case they are asked for. All of a busy
+//! wallet's later transfers wait behind a lost one, and a far leader cuts its block before it could ask. So a busy node
+//! that has lately lost a datagram *echoes* each one a little later. While nothing is lost, nothing is sent twice.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tessel_ledger::Forward;
@@ -11,27 +13,43 @@ use tessel_protocol::{Interval, Time, ValidatorId};
 
 use crate::context::Context;
 use crate::interface::Recipients;
-use crate::message::{Message, Request};
+use crate::message::Message;
 
 /// So many datagrams are kept to be sent again, for so long.
 const MOST_KEPT: usize = 2_048;
 const KEPT_FOR: Interval = Interval::from_millis(1_000);
-/// A longer gap means that one of the two has restarted.
-const LONGEST_GAP: u32 = 1_024;
+/// How often one is sent again at most, its echo included. That bounds what a lying leader can cause.
+const MOST_COPIES: u8 = 2;
+/// A node echoes while it keeps this many. With fewer, little waits behind a lost one. With more, it may cause the loss.
+const ECHOED_WITH_KEPT: Range<usize> = 32..MOST_KEPT;
+/// Losses come in bursts, which an echo must outlast.
+const ECHO_MS: u64 = 25;
+/// For how long after a loss.
+const ECHOING_SLOTS: u32 = 2;
+
+type Number = (ValidatorId, u32);
+
+struct Kept {
+    message: Arc<Message>,
+    copies: u8,
+    was_asked_for: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Serials {
-    /// The number of the next datagram for each leader, and of the next from each peer.
-    to: BTreeMap<ValidatorId, u32>,
-    from: BTreeMap<ValidatorId, u32>,
-    /// Each is sent again once at most.
-    kept: BTreeMap<(ValidatorId, u32), Arc<Message>>,
-    by_age: VecDeque<(Time, (ValidatorId, u32))>,
+    /// The number of the next datagram for each leader.
+    next: BTreeMap<ValidatorId, u32>,
+    kept: BTreeMap<Number, Kept>,
+    /// Each with when it was first sent.
+    by_age: VecDeque<(Time, Number)>,
+    unechoed: VecDeque<(Time, Number)>,
+    /// When a datagram was last asked for twice. One that was only overtaken is asked for once.
+    lost: Option<Time>,
 }
 
 impl Serials {
     pub fn send(&mut self, cx: &mut Context, Forward { to, batch, offers }: Forward) {
-        let next = self.to.entry(to).or_default();
+        let next = self.next.entry(to).or_default();
         let serial = std::mem::replace(next, next.wrapping_add(1));
         let message = Arc::new(Message::Transfers { serial, batch, offers });
         while let Some(&(sent, oldest)) = self.by_age.front()
@@ -42,28 +60,50 @@ impl Serials {
         }
         // The pool itself repeats one that is to be acknowledged.
         if batch.is_none() {
-            self.kept.insert((to, serial), Arc::clone(&message));
+            let kept = Kept { message: Arc::clone(&message), copies: 0, was_asked_for: false };
+            self.kept.insert((to, serial), kept);
             self.by_age.push_back((cx.now, (to, serial)));
+            // A second 0 would look like a restart.
+            if self.is_echoing(cx) && serial > 0 {
+                self.unechoed.push_back((cx.now, (to, serial)));
+            }
         }
         cx.send(Recipients::One(to), message);
     }
 
-    pub fn on_datagram(&mut self, cx: &mut Context, peer: ValidatorId, serial: u32) {
-        let expected = self.from.entry(peer).or_default();
-        let is_overtaken = (1..=LONGEST_GAP).contains(&expected.wrapping_sub(serial)) && serial > 0;
-        if !is_overtaken {
-            let first = std::mem::replace(expected, serial.wrapping_add(1));
-            let count = serial.wrapping_sub(first);
-            if (1..=LONGEST_GAP).contains(&count) {
-                cx.ask(peer, Request::Transfers { first, count });
-            }
+    fn is_echoing(&self, cx: &Context) -> bool {
+        ECHOED_WITH_KEPT.contains(&self.by_age.len())
+            && self.lost.is_some_and(|at| cx.now.distance_to(at) < ECHOING_SLOTS * cx.chain.slot_duration())
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.unechoed.front().map(|&(sent, _)| sent + ECHO_MS)
+    }
+
+    pub fn echo(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        while let Some((_, number)) =
+            self.unechoed.pop_front_if(|(sent, _)| !(*sent..*sent + ECHO_MS).contains(&now))
+        {
+            self.kept.get_mut(&number).into_iter().for_each(|kept| kept.send_again(cx, number.0));
         }
     }
 
     pub fn on_request(&mut self, cx: &mut Context, leader: ValidatorId, first: u32, count: u32) {
-        let asked = self.kept.range((leader, first)..(leader, first.saturating_add(count)));
-        for key in Vec::from_iter(asked.map(|(&key, _)| key)) {
-            self.kept.remove(&key).into_iter().for_each(|message| cx.send(Recipients::One(leader), message));
+        for (_, kept) in self.kept.range_mut((leader, first)..(leader, first.saturating_add(count))) {
+            if std::mem::replace(&mut kept.was_asked_for, true) {
+                self.lost = Some(cx.now);
+            }
+            kept.send_again(cx, leader);
+        }
+    }
+}
+
+impl Kept {
+    fn send_again(&mut self, cx: &mut Context, leader: ValidatorId) {
+        if self.copies < MOST_COPIES {
+            self.copies += 1;
+            cx.send(Recipients::One(leader), Arc::clone(&self.message));
         }
     }
 }
@@ -75,32 +115,39 @@ mod tests {
 
     const PEER: ValidatorId = ValidatorId(1);
 
-    #[test]
-    fn a_gap_is_asked_for_once_and_a_restart_is_not_taken_for_one() {
-        let (mut serials, mut bench) = (Serials::default(), Bench::new());
-        for serial in [0, 1, 4, 2, 5, 0, 2, 9_000, 9_001] {
-            serials.on_datagram(&mut bench.cx, PEER, serial);
-        }
-        let effects = bench.effects();
-        let asked = effects.sent().into_iter().map(|sent| match sent {
-            (&Recipients::One(PEER), &Message::Ask(Request::Transfers { first, count })) => (first, count),
-            _ => panic!("{sent:?}"),
-        });
-        assert_eq!(Vec::from_iter(asked), [(2, 2), (1, 1)]);
+    fn send(serials: &mut Serials, bench: &mut Bench, count: usize) {
+        let forward = Forward { to: PEER, batch: None, offers: Default::default() };
+        (0..count).for_each(|_| serials.send(&mut bench.cx, forward.clone()));
+        bench.effects();
     }
 
     #[test]
-    fn a_datagram_is_sent_again_only_once_and_only_to_its_leader() {
+    fn a_datagram_is_sent_again_only_twice_and_only_to_its_leader() {
         let (mut serials, mut bench) = (Serials::default(), Bench::new());
-        let forward = Forward { to: PEER, batch: None, offers: Default::default() };
-        (0..5).for_each(|_| serials.send(&mut bench.cx, forward.clone()));
-        bench.effects();
-        let sent = [(ValidatorId(2), 0, 5), (PEER, 1, 2), (PEER, 0, u32::MAX), (PEER, 0, 5)].map(
-            |(by, first, count)| {
-                serials.on_request(&mut bench.cx, by, first, count);
-                bench.effects().sent().len()
-            },
-        );
-        assert_eq!(sent, [0, 2, 3, 0]);
+        send(&mut serials, &mut bench, 5);
+        let requests =
+            [(ValidatorId(2), 0, 5), (PEER, 1, 2), (PEER, 0, u32::MAX), (PEER, 0, 5), (PEER, 0, 5)];
+        let sent = requests.map(|(by, first, count)| {
+            serials.on_request(&mut bench.cx, by, first, count);
+            bench.effects().sent().len()
+        });
+        assert_eq!(sent, [0, 2, 5, 3, 0]);
+    }
+
+    #[test]
+    fn only_a_busy_node_echoes_and_only_for_a_while_after_a_loss() {
+        for (requests, slot, count, echoes) in
+            [(2, 1, 100, 69), (1, 1, 100, 0), (2, 1, 20, 0), (2, 2, 100, 0)]
+        {
+            let (mut serials, mut bench) = (Serials::default(), Bench::new());
+            bench.at(0, 0);
+            send(&mut serials, &mut bench, 1);
+            (0..requests).for_each(|_| serials.on_request(&mut bench.cx, PEER, 0, 1));
+            bench.at(slot, 0);
+            send(&mut serials, &mut bench, count);
+            bench.at(slot, ECHO_MS);
+            serials.echo(&mut bench.cx);
+            assert_eq!((bench.effects().sent().len(), serials.deadline()), (echoes, None));
+        }
     }
 }
