@@ -424,7 +424,7 @@ fn while_blocks_are_crowded_a_new_transfer_is_forwarded_only_if_it_passes_the_ba
     (0..22_000).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
     node.settle(&elsewhere.step().0);
     (0..200).for_each(|nonce| node.submit(2, nonce).unwrap());
-    assert_eq!(forwarded(&mut node, 2).len(), 64);
+    assert_eq!(forwarded(&mut node, 2).len(), 48);
     offer(&mut node, Origin::Client, 3, 0, 1).unwrap();
     offer(&mut node, Origin::Client, 4, 0, 2).unwrap();
     assert_eq!(wallets(&forwarded(&mut node, 2)), [4]);

@@ -292,3 +292,28 @@ fn a_batch_reads_back_and_is_shorter_for_one_senders_run() {
     assert_eq!((apart, run), (33 + 10 * 136, 65 + 10 * 104));
     assert!(longest <= Offers::MOST_BYTES);
 }
+
+#[test]
+fn a_backlog_does_not_go_from_leader_to_leader_with_an_allowance_more_for_each() {
+    let mut node = Node::among(1_200, 2);
+    (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
+    (1..=10).for_each(|round| _ = sent_for(&mut node, round));
+    let sent = Vec::from_iter((21..27).map(|round| offered(&mut node, round, 1, Time(u64::MAX)).len()));
+    assert_eq!(sent, [64, 128, 192, 192, 192, 192]);
+}
+
+/// It sends 50 in each round. Colluders then lead forty, and finalize some empty blocks.
+#[test]
+fn a_steady_wallets_whole_backlog_goes_to_the_first_honest_leader() {
+    let mut node = Node::among(1_200, 2);
+    for round in 0..100 {
+        (0..50).for_each(|nonce| node.submit(1, u64::from(50 * round + nonce)).unwrap());
+        sent_for(&mut node, round);
+        if round < 60 || round % 8 == 0 {
+            let block = node.build(if round < 60 { MAX_BODY_BYTES } else { 0 });
+            node.pool.settle(Slot(round / 10), &block);
+            node.state = block.state;
+        }
+    }
+    assert_eq!(sent_for(&mut node, 100), 2_000);
+}
