@@ -62,3 +62,13 @@ fn others_do_not_wait_for_a_payroll_and_it_is_paid_as_fast_as_blocks_allow() {
     assert!(others.max < 2_000, "{others:?}");
     assert!(payroll.count >= 29_999 && payroll.max < 6_000, "{payroll:?}");
 }
+
+/// Its node is in Tokyo, so most leaders cut before they could ask for a lost datagram.
+#[test]
+fn a_busy_wallet_does_not_fall_behind_on_lossy_links() {
+    let wallet = json!({"client": 1, "first_wallet": 2000, "per_second": 1_500, "nodes": [14]});
+    let loss = json!({"at_s": 0, "do": "delay", "one_way_ms": 15, "jitter_ms": 0, "loss_percent": 4});
+    let figures = run(json!({"wallets": 2001, "crowds": [wallet], "faults": [loss]})).figures;
+    let [others, busy] = [0, 1].map(|client| &figures.clients[&client].wait_ms);
+    assert!(busy.p50 < others.p50 + 200, "{busy:?}, and others {others:?}");
+}

@@ -102,7 +102,7 @@ impl Allowance {
     /// So many that earlier leaders have in hand do not count: about what two blocks take. Without a limit, each leader
     /// would be sent an allowance more than the one before, and soon the whole backlog.
     pub fn in_hand(&self, is_crowded: bool) -> usize {
-        self.earned.max(2 * self.unearned(is_crowded))
+        self.earned.max(self.unearned(is_crowded) * if is_crowded { 1 } else { 2 })
     }
 
     fn unearned(&self, is_crowded: bool) -> usize {

@@ -18,8 +18,12 @@ use crate::message::Message;
 /// So many datagrams are kept to be sent again, for so long.
 const MOST_KEPT: usize = 2_048;
 const KEPT_FOR: Interval = Interval::from_millis(1_000);
-/// How often one is sent again at most, its echo included. That bounds what a lying leader can cause.
+/// How often one is sent again at most, its echo included.
 const MOST_COPIES: u8 = 2;
+/// A leader may ask for this part of what it is sent, and so many more. One that lacks more is swamped, or lies, and
+/// copies would only add to the load.
+const ASKED_PART: u32 = 4;
+const MOST_ASKED_AHEAD: u32 = 64;
 /// A node echoes while it keeps this many. With fewer, little waits behind a lost one. With more, it may cause the loss.
 const ECHOED_WITH_KEPT: Range<usize> = 32..MOST_KEPT;
 /// Losses come in bursts, which an echo must outlast.
@@ -36,9 +40,15 @@ struct Kept {
 }
 
 #[derive(Default)]
+struct Stream {
+    next: u32,
+    /// So many more datagrams would make up for the requests that were answered.
+    owed: u32,
+}
+
+#[derive(Default)]
 pub(super) struct Serials {
-    /// The number of the next datagram for each leader.
-    next: BTreeMap<ValidatorId, u32>,
+    streams: BTreeMap<ValidatorId, Stream>,
     kept: BTreeMap<Number, Kept>,
     /// Each with when it was first sent.
     by_age: VecDeque<(Time, Number)>,
@@ -49,7 +59,9 @@ pub(super) struct Serials {
 
 impl Serials {
     pub fn send(&mut self, cx: &mut Context, Forward { to, batch, offers }: Forward) {
-        let next = self.next.entry(to).or_default();
+        let Stream { next, owed } = self.streams.entry(to).or_default();
+        *owed = owed.saturating_sub(1);
+        let is_swamped = *owed > ASKED_PART * MOST_ASKED_AHEAD * 3 / 4;
         let serial = std::mem::replace(next, next.wrapping_add(1));
         let message = Arc::new(Message::Transfers { serial, batch, offers });
         while let Some(&(sent, oldest)) = self.by_age.front()
@@ -64,7 +76,7 @@ impl Serials {
             self.kept.insert((to, serial), kept);
             self.by_age.push_back((cx.now, (to, serial)));
             // A second 0 would look like a restart.
-            if self.is_echoing(cx) && serial > 0 {
+            if self.is_echoing(cx) && !is_swamped && serial > 0 {
                 self.unechoed.push_back((cx.now, (to, serial)));
             }
         }
@@ -90,7 +102,12 @@ impl Serials {
     }
 
     pub fn on_request(&mut self, cx: &mut Context, leader: ValidatorId, first: u32, count: u32) {
+        let Stream { owed, .. } = self.streams.entry(leader).or_default();
         for (_, kept) in self.kept.range_mut((leader, first)..(leader, first.saturating_add(count))) {
+            if *owed >= ASKED_PART * MOST_ASKED_AHEAD {
+                break;
+            }
+            *owed += ASKED_PART;
             if std::mem::replace(&mut kept.was_asked_for, true) {
                 self.lost = Some(cx.now);
             }
@@ -132,6 +149,20 @@ mod tests {
             bench.effects().sent().len()
         });
         assert_eq!(sent, [0, 2, 5, 3, 0]);
+    }
+
+    #[test]
+    fn a_swamped_leader_is_sent_few_copies_and_no_echo() {
+        let (mut serials, mut bench) = (Serials::default(), Bench::new());
+        let copies = [1_000, 40, 40].map(|count| {
+            send(&mut serials, &mut bench, count);
+            let last = serials.streams[&PEER].next - 1;
+            for (first, count) in [(last, 1), (last, 1), (last + 1 - count as u32, 1_000)] {
+                serials.on_request(&mut bench.cx, PEER, first, count);
+            }
+            bench.effects().sent().len()
+        });
+        assert_eq!((copies, serials.deadline()), ([64, 10, 10], None));
     }
 
     #[test]
