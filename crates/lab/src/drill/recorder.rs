@@ -90,7 +90,13 @@ impl Recorder {
         headers.iter().try_for_each(|header| self.probe.time_own("copy_block", || shelf.copy(store, header)))
     }
 
-    fn record(&mut self, chain: &Chain, began: Instant, outputs: &[Output]) -> Result<()> {
+    fn record(
+        &mut self,
+        chain: &Chain,
+        began: Instant,
+        heard: Option<Fact>,
+        outputs: &[Output],
+    ) -> Result<()> {
         let at = clock::now();
         for output in outputs {
             match output {
@@ -101,7 +107,7 @@ impl Recorder {
             }
         }
         let facts = outputs.iter().flat_map(|output| self.watch.see(chain, self.me, output));
-        let facts = facts.chain(self.meter.sample(at).map(Fact::Sampled));
+        let facts = heard.into_iter().chain(facts).chain(self.meter.sample(at).map(Fact::Sampled));
         let mut entries: Vec<_> = facts.map(|fact| Entry { at, validator: self.me, fact }).collect();
         // A block holds what the pool did when the step began.
         if let Some(cut) = entries.iter().position(|entry| matches!(entry.fact, Fact::Reached(_, Stage::Cut)))
@@ -124,10 +130,13 @@ impl Machine for Recorded {
         let Some(step) = self.recorder.probe.before(&input) else { return Ok(()) };
         let is_vote = matches!(&input, Input::Message { message, .. } if is_consensus(message));
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
+        let heard = self.recorder.watch.hear(&self.chain, &input);
         let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
         let (began, result) = (Instant::now(), self.inner.handle(now, input, out));
         self.recorder.probe.after(step, began, &out[first..]);
-        if let Err(error) = copied.and_then(|()| self.recorder.record(&self.chain, began, &out[first..])) {
+        if let Err(error) =
+            copied.and_then(|()| self.recorder.record(&self.chain, began, heard, &out[first..]))
+        {
             // To go on unrecorded would make the drill prove less than it says.
             eprintln!("error: {error:#}");
             std::process::exit(2);

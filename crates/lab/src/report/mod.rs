@@ -1,9 +1,10 @@
-//! What a run writes: `report.json`, `outcomes.csv`, `blocks.csv`, `gauges.csv`, `genesis.json`, `evidence/` and `timeline.svg`.
+//! What a run writes: `report.json`, `outcomes.csv`, `blocks.csv`, `returns.csv`, `gauges.csv`, `genesis.json`, `evidence/` and `timeline.svg`.
 
 mod breakdown;
 mod figures;
 mod gauges;
 mod plot;
+mod returns;
 
 use std::collections::HashMap;
 use std::{fmt, fs, ops::Range, path::Path};
@@ -14,6 +15,7 @@ use tessel_protocol::{Chain, Rules, Slot, Time, ValidatorId};
 
 use self::breakdown::Journeys;
 pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
+use self::returns::{ReturnFigures, Returns};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::record::{Block, Fact, Record};
 use crate::scenario::{Scenario, ms};
@@ -31,6 +33,7 @@ pub struct Report {
     pub recoveries_ms: Vec<u64>,
     /// From each later start of an honest validator to its first vote.
     pub rejoin_ms: Spread,
+    pub returns: ReturnFigures,
     pub forked: bool,
     pub culprits: Vec<ValidatorId>,
     pub epochs: Vec<EpochFigures>,
@@ -120,6 +123,7 @@ impl Subject<'_> {
         });
         let unknown =
             scenario.unknown.keys().map(|field| format!("the scenario's field `{field}` was ignored"));
+        let returns = Returns::of(self);
         Report {
             scenario: scenario.name.clone(),
             seed: record.seed,
@@ -127,7 +131,8 @@ impl Subject<'_> {
             violations: verdict.violations.clone(),
             whole: Figures::of(self, journeys, 0..scenario.duration_ms()),
             recoveries_ms: verdict.recoveries_ms.clone(),
-            rejoin_ms: self.rejoins(),
+            rejoin_ms: returns.until_first_vote_ms(),
+            returns: returns.figures(),
             forked: verdict.history.fork.is_some(),
             culprits: verdict.culprits.clone(),
             epochs: self.epochs(),
@@ -157,20 +162,6 @@ impl Subject<'_> {
         self.verdict.history.epochs.chains().filter_map(figures).collect()
     }
 
-    /// A start that is followed by another before any vote is not counted.
-    fn rejoins(&self) -> Spread {
-        let mut starts: Vec<Option<Time>> = vec![None; self.scenario.validators];
-        let mut times = Vec::new();
-        for entry in self.record.entries.iter().filter(|entry| self.scenario.is_honest(entry.validator)) {
-            match (&entry.fact, starts.get_mut(entry.validator.index())) {
-                (Fact::Started, Some(start)) if entry.at > self.record.start => *start = Some(entry.at),
-                (Fact::Voted(_), Some(start)) => times.extend(start.take().map(|at| entry.at.since(at))),
-                _ => {}
-            }
-        }
-        Spread::of(times.into_iter().chain(starts.iter().flatten().map(|_| NEVER_MS)))
-    }
-
     fn write_gauges(&self, path: &Path) -> Result<()> {
         let (mut table, Record { start, readings, .. }) = (csv::Writer::from_path(path)?, self.record);
         for (name, ms) in [("", 0..self.scenario.duration_ms())].into_iter().chain(self.phases()) {
@@ -183,6 +174,7 @@ impl Subject<'_> {
     fn write_files(&self, out: &Path, report: &Report, journeys: &Journeys) -> Result<()> {
         fs::create_dir_all(out.join("evidence"))?;
         journeys.write(self, &out.join("blocks.csv"))?;
+        Returns::of(self).write(self.record.start, &out.join("returns.csv"))?;
         if !self.record.readings.is_empty() {
             self.write_gauges(&out.join("gauges.csv"))?;
         }
@@ -243,7 +235,7 @@ impl fmt::Display for Report {
             writeln!(f, "Recoveries: {:?} ms", self.recoveries_ms)?;
         }
         if self.rejoin_ms.count > 0 {
-            writeln!(f, "From restart to first vote: {}", self.rejoin_ms)?;
+            writeln!(f, "From restart to first vote: {}\n  p50/p99 ms  {}", self.rejoin_ms, self.returns)?;
         }
         if self.forked || !self.culprits.is_empty() {
             let fork = if self.forked { "The chain forked" } else { "No fork among honest validators" };
