@@ -14,7 +14,7 @@ pub type Page = Subtree<PAGE_LEVEL>;
 const CHUNK_LEVEL: u32 = 8;
 const PAGE_LEVEL: u32 = 4;
 /// There are fewer than 2^32 accounts.
-const MAX_PATH_HASHES: usize = (u32::BITS - PAGE_LEVEL) as usize;
+pub(crate) const MAX_PATH_HASHES: usize = (u32::BITS - PAGE_LEVEL) as usize;
 
 /// 2^`LEVEL` consecutive accounts (the last may have fewer), and the path from their subtree to the root.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,15 +45,19 @@ impl<const LEVEL: u32> Subtree<LEVEL> {
 impl Chunk {
     pub const PAGES: u32 = 1 << (CHUNK_LEVEL - PAGE_LEVEL);
 
+    /// Its pages without their paths, which takes no hashing.
+    pub fn bare_pages(&self) -> impl Iterator<Item = Page> {
+        let pages = (self.index * Self::PAGES..).zip(self.accounts.chunks(Page::ACCOUNTS as usize));
+        pages.map(|(index, accounts)| Page { index, accounts: accounts.to_vec(), path: Vec::new() })
+    }
+
     pub fn pages(&self) -> Vec<Page> {
-        let pages = self.accounts.chunks(Page::ACCOUNTS as usize);
-        let above = merkle::Tree::new(pages.clone().map(|accounts| tree_over(accounts).root()).collect());
-        let page = |(place, accounts): (u32, &[Account])| Page {
-            index: self.index * Self::PAGES + place,
-            accounts: accounts.to_vec(),
-            path: [&above.path(place)[..], &self.path].concat(),
-        };
-        (0..).zip(pages).map(page).collect()
+        let mut pages = Vec::from_iter(self.bare_pages());
+        let above = merkle::Tree::new(pages.iter().map(|page| tree_over(&page.accounts).root()).collect());
+        for (place, page) in (0..).zip(&mut pages) {
+            page.path = [&above.path(place)[..], &self.path].concat();
+        }
+        pages
     }
 }
 

@@ -9,6 +9,7 @@
 //! the coming leaders.
 
 mod addresses;
+mod balances;
 mod chunk;
 mod compact;
 mod directory;
@@ -26,6 +27,7 @@ mod threads;
 mod transfers;
 mod tree;
 
+pub use balances::Balances;
 pub use chunk::{Chunk, Page, Subtree};
 pub use compact::{STAMP_BYTES, operations};
 pub use draft::{Draft, Executed};

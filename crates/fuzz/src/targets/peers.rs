@@ -81,6 +81,10 @@ fn piece(piece: Piece) {
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
+        Piece::Balances { balances, .. } => {
+            let state = &SAMPLE.blocks[0].state;
+            _ = balances.with_addresses_of(state).map(|chunk| chunk.verify(&state.summary()));
+        }
         Piece::Holding(holding) => _ = holding.heights(),
         Piece::Terms(terms) => _ = terms.hash(),
         Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {}

@@ -15,6 +15,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use tessel_protocol::{Height, Interval, Signers, Time, ValidatorId};
 
+use super::download::BALANCES_BYTES;
 use super::headers::bare_block_bytes;
 use super::pace::{BURST_MS, Pace};
 use super::serving::WAITING_REQUESTS;
@@ -95,9 +96,8 @@ impl Flow {
     /// Headers have none. They are few, and a round that was skipped brings no answer.
     fn of(source: Source) -> Option<Self> {
         match source {
-            Source::Pages { height } => Some(Self::State(height)),
             Source::Shards { .. } => Some(Self::Bodies),
-            _ => None,
+            _ => source.state().map(Self::State),
         }
     }
 }
@@ -219,7 +219,8 @@ impl Asking {
                 if let Some(flow) = Flow::of(want.source) {
                     self.windows.entry((peer, flow)).or_insert_with(|| Window::new(now)).on_sent(now);
                 }
-                self.send(cx, peer, request, wanted_bytes >= BULK_BYTES && want.width > MAX_PIECES / 2);
+                let is_wide = 2 * want.bytes > MAX_PIECES as u64 * Piece::BYTES;
+                self.send(cx, peer, request, wanted_bytes >= BULK_BYTES && is_wide);
                 self.sent_at = now;
                 if self.tried[&want.key()].unsent.is_empty() {
                     break;
@@ -379,10 +380,14 @@ impl Asking {
         let took = named.map(|it| cx.now.distance_to(it.at));
         let asked = all.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
-        // A peer has all of a body's shards or a chunk's pages, or none. So only there is a piece that does not come a loss.
-        asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. });
-        let is_bare = matches!(piece, Piece::Block(block) if block.body.is_none());
-        self.pace.on_piece(cx.now, if is_bare { bare_block_bytes(cx) } else { Piece::BYTES });
+        // A peer has all of a body's shards or a state's pieces, or none. So only there is a piece that does not come a loss.
+        asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. } | Piece::Balances { .. });
+        let bytes = match piece {
+            Piece::Block(block) if block.body.is_none() => bare_block_bytes(cx),
+            Piece::Balances { .. } => BALANCES_BYTES,
+            _ => Piece::BYTES,
+        };
+        self.pace.on_piece(cx.now, bytes);
         self.answering.insert(peer);
         if asked.answered_at.replace(cx.now).is_none()
             && let Request::Pieces { source, .. } = asked.request

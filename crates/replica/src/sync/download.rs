@@ -1,13 +1,14 @@
-//! Fetching one snapshot, page by page.
+//! Fetching one snapshot, page by page. Where this node has the addresses already, a chunk's balances do for its pages.
 
 use std::sync::Arc;
 
-use tessel_ledger::{Chunk, Page, State};
+use tessel_ledger::{Balances, Chunk, Page, State};
 use tessel_protocol::{Checkpoint, Header, Time, ValidatorId};
 
 use super::asking::Want;
+use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::Source;
+use crate::message::{MAX_BALANCES, Source};
 use crate::work::Task;
 
 /// A download has stalled when a stage takes longer than this. Nobody may have the snapshot but colluders, who give a
@@ -23,6 +24,8 @@ const MOST_COPIES: usize = 4;
 const MOST_WANTED_PAGES: usize = 1 << 17;
 /// Pages go to the disk once so many have come, which is under a megabyte, and in parts of no more than 16 times that.
 const SAVED_PAGES: usize = 1_024;
+/// About what a chunk's balances take on the wire: two fragments and their spare.
+pub(super) const BALANCES_BYTES: u64 = 3_600;
 
 /// A snapshot on its way.
 pub(super) struct Download {
@@ -116,29 +119,59 @@ impl Download {
     }
 
     /// No try asks for more than the whole snapshot, copies included.
-    pub fn wants(&self) -> impl Iterator<Item = Want> {
-        self.wants_of((self.count() / self.lacking.max(1)).min(MOST_COPIES))
+    pub fn wants(&self, earlier: &State) -> Vec<Want> {
+        self.wants_of(earlier, usize::MAX, (self.count() / self.lacking.max(1)).min(MOST_COPIES))
     }
 
     /// While another way is taken, it asks only for enough to end a stage.
-    pub fn wants_aside(&self) -> impl Iterator<Item = Want> {
-        let mut room = 2 * self.count().div_ceil(STAGES);
-        self.wants_of(1).take_while(move |want| {
-            let had_room = room > 0;
-            room = room.saturating_sub(want.indices.len());
-            had_room
-        })
+    pub fn wants_aside(&self, earlier: &State) -> Vec<Want> {
+        self.wants_of(earlier, 2 * self.count().div_ceil(STAGES), 1)
     }
 
-    fn wants_of(&self, copies: usize) -> impl Iterator<Item = Want> {
-        let source = Source::Pages { height: self.header.height };
+    /// For the first pages that are lacking, until there is no more `room`.
+    fn wants_of(&self, earlier: &State, mut room: usize, copies: usize) -> Vec<Want> {
+        let (height, mut known, mut paged) = (self.header.height, Vec::new(), Vec::new());
+        let known_count = Balances::count_known_to(earlier);
         let done = if self.awaits_saved() { usize::MAX } else { self.first_lacking / Chunk::PAGES as usize };
-        self.pages.chunks(Chunk::PAGES as usize).enumerate().skip(done).filter_map(move |(chunk, pages)| {
+        for (chunk, pages) in self.pages.chunks(Chunk::PAGES as usize).enumerate().skip(done) {
             let chunk = chunk as u32;
             let lacking = (chunk * Chunk::PAGES..).zip(pages).filter(|(_, page)| page.is_none());
             let indices: Vec<_> = lacking.map(|(index, _)| index).collect();
-            (!indices.is_empty()).then(|| Want::all(source, chunk, indices, copies))
-        })
+            room = room.saturating_sub(indices.len());
+            if indices.is_empty() {
+                continue;
+            } else if chunk < known_count {
+                known.push(chunk);
+            } else {
+                paged.push(Want::all(Source::Pages { height }, chunk, indices, copies));
+            }
+            if room == 0 {
+                break;
+            }
+        }
+        let stripe = |chunk: u32| chunk / MAX_BALANCES as u32;
+        let want = |chunks: &[u32]| Want {
+            bytes: chunks.len() as u64 * BALANCES_BYTES,
+            ..Want::all(Source::Balances { height }, stripe(chunks[0]), chunks.to_vec(), copies)
+        };
+        known.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want).chain(paged).collect()
+    }
+
+    pub fn on_balances(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, balances: &Balances) {
+        let pages = self.pages.chunks(Chunk::PAGES as usize).nth(balances.index as usize);
+        if pages.is_none_or(|pages| pages.iter().all(Option::is_some)) {
+            return;
+        }
+        match balances.with_addresses_of(blocks.root_state()).filter(|it| it.verify(&self.header.state)) {
+            Some(chunk) => chunk.bare_pages().for_each(|page| self.add_unsaved(cx, page)),
+            None if self.is_anchored(blocks) => cx.distrust(from),
+            // After a fork, an honest peer's branch may have opened other accounts.
+            None => {}
+        }
+    }
+
+    pub fn is_anchored(&self, blocks: &Blocks) -> bool {
+        blocks.final_at(self.header.height).is_some_and(|block| block.checkpoint == self.block)
     }
 
     pub fn on_page(&mut self, cx: &mut Context, from: ValidatorId, page: &Page) {
@@ -148,8 +181,14 @@ impl Download {
         if !page.verify(&self.header.state) {
             return cx.distrust(from);
         }
-        self.unsaved.push(page.index);
-        self.add(cx, Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
+        self.add_unsaved(cx, Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
+    }
+
+    fn add_unsaved(&mut self, cx: &mut Context, page: Page) {
+        if self.lacks(&page) {
+            self.unsaved.push(page.index);
+            self.add(cx, page);
+        }
     }
 
     fn lacks(&self, page: &Page) -> bool {
