@@ -228,7 +228,11 @@ impl Ledger {
 
     pub fn with(parameters: Parameters) -> Self {
         let account = Account { address: Wallet::dev(0).address(), balance: 1_000_000, nonce: 0 };
-        let state = State::new(vec![account], 0).unwrap();
+        Self::from(State::new(vec![account], 0).unwrap(), parameters)
+    }
+
+    /// With other accounts at the genesis.
+    pub fn from(state: State, parameters: Parameters) -> Self {
         let genesis = Genesis { state: state.summary(), ..fixture::genesis_with(4, parameters) };
         let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
         Self { chain, blocks: vec![(None, state)] }

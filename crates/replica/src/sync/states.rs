@@ -12,9 +12,10 @@ use crate::chain::Blocks;
 use crate::context::Context;
 
 /// A state at which the chain stood still, or that a peer has begun to fetch, is kept for this long after it was the root.
-/// There are this many of each kind at most.
 const KEPT_SLOTS: u32 = 4;
-const MOST_KEPT: usize = 3;
+const MOST_STANDSTILLS: usize = 3;
+/// Those who return together do so over some seconds, and each begins on the last state that it hears of.
+const MOST_BEGUN: usize = 8;
 /// Any other is kept for this part of a slot, in which a peer can hear of its block and ask for it.
 const RECENT_PART: u32 = 4;
 
@@ -45,14 +46,14 @@ impl States {
         for kept in [&mut self.standstills, &mut self.begun] {
             kept.retain(|_, (_, at)| cx.now.distance_to(*at) < KEPT_SLOTS * slot);
         }
-        if self.standstills.len() > MOST_KEPT {
+        if self.standstills.len() > MOST_STANDSTILLS {
             self.standstills.pop_first();
         }
     }
 
     /// A peer has asked for pages of the state at this height.
     pub fn lend(&mut self, blocks: &Blocks, height: Height) -> Option<State> {
-        if let Some(recent) = self.recent.get(&height).filter(|_| self.begun.len() < MOST_KEPT) {
+        if let Some(recent) = self.recent.get(&height).filter(|_| self.begun.len() < MOST_BEGUN) {
             self.begun.insert(height, recent.clone());
         }
         let root = blocks.root();

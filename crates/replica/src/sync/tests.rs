@@ -1,3 +1,4 @@
+mod balances;
 mod restarts;
 
 use std::collections::BTreeSet;
@@ -426,25 +427,25 @@ fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_afte
 }
 
 #[test]
-fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_time_and_only_three() {
+fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_time_and_only_eight() {
     let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
     let mut in_time = Vec::new();
-    for round in 1..=5 {
+    for round in 1..=10 {
         let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
         bench.finalize(&header);
         bench.sync();
-        bench.at(round / 5, 600 * u64::from(round % 5));
+        bench.at(round / 10, 300 * u64::from(round % 10));
         states.review(&bench.cx, &bench.blocks);
         in_time.push(states.lend(&bench.blocks, Height(round - 1)).is_some());
         tip = Some(header);
     }
-    assert_eq!(in_time, [false, true, true, true, false]);
+    assert_eq!(in_time, [&[false][..], &[true; 8], &[false]].concat());
     let mut kept_in = |slot| {
         bench.at(slot, 0);
         states.review(&bench.cx, &bench.blocks);
-        Vec::from_iter((0..=5).filter(|&height| states.lend(&bench.blocks, Height(height)).is_some()))
+        Vec::from_iter((0..=10).filter(|&height| states.lend(&bench.blocks, Height(height)).is_some()))
     };
-    assert_eq!([kept_in(3), kept_in(5)], [vec![1, 2, 3, 5], vec![5]]);
+    assert_eq!([kept_in(3), kept_in(5)], [vec![1, 2, 3, 4, 5, 6, 7, 8, 10], vec![10]]);
 }
 
 /// B188. With so many bodies, executing them took longer than all the rest.
@@ -792,7 +793,8 @@ fn a_state_that_is_whole_gives_way_to_a_later_one_only_if_that_is_far_ahead() {
     (1..=10).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
     assert_eq!(node.aim(8_000), Some(10));
     for page in ledger.state(10).chunk(0).unwrap().pages() {
-        node.catch_up.on_page(&mut node.bench.cx, ValidatorId(1), node.headers[9].checkpoint(), &page);
+        let download = node.catch_up.download_of(node.headers[9].checkpoint()).unwrap();
+        download.on_page(&mut node.bench.cx, ValidatorId(1), &page);
     }
     let aims = Vec::from_iter((1..=17).map(|later| {
         node.bench.at(10 + 10 * later, 0);

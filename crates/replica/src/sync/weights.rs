@@ -2,9 +2,10 @@
 //!
 //! Work is counted in bytes of pages. Certified headers give every figure. Peers choose only which of them come first.
 
-use tessel_ledger::Page;
+use tessel_ledger::{Balances, Chunk, Page};
 use tessel_protocol::{Header, StateSummary};
 
+use super::download::BALANCES_BYTES;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::Piece;
@@ -13,19 +14,24 @@ use crate::message::Piece;
 const BODY_BYTE_WEIGHT: u64 = 4;
 /// Blocks are executed and synced one after another, so even an empty one takes about as long as this.
 const BLOCK_WEIGHT: u64 = 8_000;
+/// A chunk whose addresses are known takes about as long to hash and save as its balances take to come.
+const KNOWN_CHUNK_WEIGHT: u64 = 2 * BALANCES_BYTES;
+/// This part of the backlog that a node allows itself takes a shared host two seconds, while L12 has it wait for three to five.
+const PROMPT_PART: u64 = 3;
 /// A smaller state comes in half a second at the usual pace, which many blocks cannot beat however small they are.
 const LARGE_STATE_BYTES: u64 = 12_000_000;
 
 /// Bodies that one round trip brings are never worth a hole.
 pub(super) fn state_is_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
     let left = Left::up_to(blocks, last);
-    left.body_bytes > cx.limits.prefetch_bytes && left.weight() > page_bytes(&last.state)
+    left.body_bytes > cx.limits.prefetch_bytes && left.weight() > state_weight(blocks, &last.state)
 }
 
-/// Whether the bodies would take so long, six seconds at least, that a state is worth fetching though the chain moves on.
+/// Whether the bodies would take so long that a state is worth fetching though the chain moves on.
 pub(super) fn state_is_far_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
     let left = Left::up_to(blocks, last);
-    left.body_bytes > cx.limits.backlog_bytes && left.weight() > 2 * page_bytes(&last.state)
+    left.body_bytes > cx.limits.backlog_bytes / PROMPT_PART
+        && left.weight() > 2 * state_weight(blocks, &last.state)
 }
 
 /// On a quiet chain with many accounts, that holds even for a node that has missed many blocks.
@@ -42,6 +48,12 @@ pub(super) fn bodies_may_be_lighter(cx: &Context, blocks: &Blocks) -> bool {
     let state = root.header.as_ref().map_or(&cx.chain.genesis().state, |header| &header.state);
     page_bytes(state) > LARGE_STATE_BYTES
         && blocks.frontier() <= root.checkpoint.round + cx.limits.segment_headers as u32
+}
+
+fn state_weight(blocks: &Blocks, state: &StateSummary) -> u64 {
+    let known = Balances::count_known_to(blocks.root_state());
+    let pages = Page::count(state).saturating_sub(known * Chunk::PAGES);
+    u64::from(known) * KNOWN_CHUNK_WEIGHT + u64::from(pages) * Piece::BYTES
 }
 
 fn page_bytes(state: &StateSummary) -> u64 {

@@ -77,7 +77,8 @@ impl Node {
             }
             for index in asked.into_iter().take(most - given) {
                 let page = &pages[index as usize];
-                self.catch_up.on_page(&mut self.bench.cx, ValidatorId(1), header.checkpoint(), page);
+                let download = self.catch_up.download_of(header.checkpoint());
+                download.into_iter().for_each(|it| it.on_page(&mut self.bench.cx, ValidatorId(1), page));
                 given += 1;
             }
         }
