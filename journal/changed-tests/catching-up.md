@@ -15,3 +15,11 @@ These tested the fixed pace and the single ration, which [entry 98](../98-conges
 
 By reading: as strict about what users are promised. The lab's meters, which bound what a peer can cost, are unchanged. The ration's test now pins a larger figure, six times as many requests a second for those that find nothing,
 which is a change of the rule. The tests of helpers and of the pace kept their bounds, in the settings for which those rules exist. No test here now shows that one busy helper is preferred to a silent signer on quick links.
+
+## With balances in place of pages
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `sync/slow.rs`: a snapshot that is nearly whole; one that has stalled | A state of 1,024 pages, which the upstream gives out by their number | A state of 1,024 chunks, whose balances it gives out by their number. It gives no pages | The follower has every address from the genesis, and so asks for no page. The counts, times and assertions are the same |
+| `sync/tests.rs`: states that are kept for those who asked in time | Three of four | Eight of nine | The rule changed |
+| `sync/tests.rs`: tries at the last state of a chain that moves | Two slots long, and 16 slots apart | Half a slot long, and from half a slot to 16 apart | The rule changed |

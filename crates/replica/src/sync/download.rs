@@ -113,7 +113,9 @@ impl Download {
     }
 
     pub fn review(&mut self, cx: &Context) {
-        let patience = PATIENCE_SLOTS * cx.chain.slot_duration();
+        // Peers keep a fleeting state for four slots, so one that comes any slower cannot be finished.
+        let slot = cx.chain.slot_duration();
+        let patience = if self.is_fleeting { slot / 2 } else { PATIENCE_SLOTS * slot };
         self.stage.is_late =
             !self.is_whole() && !self.awaits_saved() && cx.now.distance_to(self.stage.began_at) > patience;
     }

@@ -450,16 +450,17 @@ fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_
 
 /// B188. With so many bodies, executing them took longer than all the rest.
 #[test]
-fn a_validator_with_far_more_bodies_than_state_to_fetch_tries_the_last_state_once_though_the_chain_moves() {
+fn a_validator_with_far_more_bodies_than_state_tries_the_last_state_ever_more_seldom_while_the_chain_moves() {
     let mut node = Behind::among_many();
     node.bench.cx.limits.backlog_bytes = 100;
-    let aims = Vec::from_iter((11..29).map(|slot| {
+    let tries = Vec::from_iter((11..64).filter(|&slot| {
         node.bench.at(slot, 0);
         node.hear_of(slot, 1);
-        node.aim(0);
-        node.aim(0)
+        let [_, aim, _, after_half_a_slot] = [0, 0, 2_001, 0].map(|ms| node.aim(ms));
+        assert_eq!(after_half_a_slot.filter(|_| slot > 11), None);
+        aim == Some(slot)
     }));
-    assert_eq!(aims, [vec![Some(11); 3], vec![None; 13], vec![Some(27); 2]].concat());
+    assert_eq!(tries, [11, 12, 13, 15, 19, 27, 43, 59]);
 }
 
 #[test]

@@ -134,7 +134,7 @@ fn known_b37_clients_wait_while_every_block_of_a_stretch_is_executed_again_as_it
     );
 }
 
-/// A follower that is far behind, and a state of 1,024 pages. Peers have its snapshot of `BEGUN`, and give no other.
+/// A follower that is far behind, and a state of 1,024 pieces, each a chunk's balances. Peers have its snapshot of `BEGUN`, and give no other.
 struct Trickle {
     history: History,
     upstream: Store,
@@ -146,7 +146,7 @@ const PAGES: u32 = 1_024;
 impl Trickle {
     fn new() -> Self {
         let limits = Limits { segment_headers: 64, ..small() };
-        let history = History::with_idle_accounts(16 * PAGES - 1, limits, 48, |_| true);
+        let history = History::with_idle_accounts(256 * PAGES - 1, limits, 48, |_| true);
         let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
         history.publish(&upstream, Slot(44));
         Self { history, upstream }
@@ -164,7 +164,8 @@ impl Trickle {
                 return denial(request, self.history.answer(&self.upstream, request));
             };
             let is_given = |index: &u32| match *source {
-                Source::Pages { height } => height == BEGUN && *index >= first_page,
+                Source::Balances { height } => height == BEGUN && *index >= first_page,
+                Source::Pages { .. } => false,
                 Source::Bodies => *index <= last_body,
                 _ => true,
             };
