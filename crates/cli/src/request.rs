@@ -8,7 +8,8 @@ use qrcode::QrCode;
 use qrcode::render::{svg, unicode::Dense1x2};
 use serde_json::json;
 use tessel_client::{PaymentRequest, PaymentRequestError};
-use tessel_node::{files, founding::read_chain};
+use tessel_node::{devnet, files};
+use tessel_protocol::Genesis;
 
 use crate::printout::{Format, Printout};
 use crate::wallet::{self, Named};
@@ -39,11 +40,13 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, format: Format) -> Result<Printout> {
-        let chain = read_chain(&self.genesis)?;
-        let to = Named::parse(&self.to).and_then(|it| it.address_on(&chain)).context("--to")?;
+        // Nothing is verified here, so a customer need not wait while every validator's key is checked.
+        let genesis: Genesis = files::read_json(&self.genesis, files::LARGE, "a genesis")?;
+        let (payee, is_development) = (Named::parse(&self.to).context("--to")?, genesis.name == devnet::NAME);
+        let to = payee.check_use(is_development).and_then(|()| payee.address()).context("--to")?;
         ensure!(!to.is_weak(), PaymentRequestError::WeakAddress);
-        wallet::check_payee(to, &chain)?;
-        let uri = PaymentRequest { chain: chain.id(), to, amount: self.amount, tag: self.tag }.to_string();
+        wallet::check_payee_use(to, is_development)?;
+        let uri = PaymentRequest { chain: genesis.id(), to, amount: self.amount, tag: self.tag }.to_string();
         let code = QrCode::new(&uri)?;
         if let Some(file) = &self.qr {
             let is_svg = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("svg"));

@@ -113,14 +113,18 @@ fn list(tree: &Tree, first: u32, count: u32, out: &Path) -> Result<Printout> {
 
 /// Refuses a development wallet however it was named, as when its address is left in a script from a trial.
 pub fn check_payee(payee: Address, chain: &Chain) -> Result<()> {
-    if devnet::is_development(chain) {
+    check_payee_use(payee, devnet::is_development(chain))
+}
+
+pub fn check_payee_use(payee: Address, is_development_chain: bool) -> Result<()> {
+    if is_development_chain {
         return Ok(());
     }
     static KNOWN: LazyLock<HashMap<Address, u32>> = LazyLock::new(|| {
         (0..KNOWN_DEVELOPMENT_WALLETS).map(|number| (Wallet::dev(number).address(), number)).collect()
     });
     KNOWN.get(&payee).map_or(Ok(()), |&number| {
-        Named::Development(number).check_on(chain).context("the payee is a development wallet")
+        Named::Development(number).check_use(false).context("the payee is a development wallet")
     })
 }
 
