@@ -48,6 +48,8 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 - [A signing record that tells a torn write from rot](07-signing-record.md) (7)
 - [Room without a timetable, and starting without a clock](56-room-and-starting.md) (56)
 - [Keys at rest: cold wallets, and keystores](61-keys-at-rest.md) (61)
+- [Passwords for wallets](209-passwords-for-wallets.md) (209)
+- [Wallets with several holders](210-shared-keys.md) (210)
 - [The keep vote, sitting out, and the hurry](84-the-keep-vote.md) (84)
 - [The entry vote](85-the-entry-vote.md) (85)
 - [Listening after a reboot](86-listening-after-a-reboot.md) (86)
@@ -310,6 +312,7 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [One black-box rig](108-one-rig.md) (108)
 - [The promises, run by run](109-the-promises-run-by-run.md) (109)
 - [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
+- [Payment requests](208-payment-requests.md) (208)
 
 Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-run-only-once.md).
 
