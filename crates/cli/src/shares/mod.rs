@@ -1,6 +1,6 @@
 //! A wallet whose key no machine holds: any `t` of its `n` holders sign together, by FROST (RFC 9591).
 //!
-//! The holders' commands talk through a [folder](folder) that people carry between machines. Each command runs
+//! The holders' commands talk through a folder that people carry between machines. Each command runs
 //! from its first message to its last, and keeps its one-time secrets in memory alone. So no crash, and no restored
 //! file, can bring back a signing nonce, whose second use would give away the share. See journal/210.
 
