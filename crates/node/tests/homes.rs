@@ -130,7 +130,7 @@ fn a_config_with_a_mistake_is_refused() {
         (format!("keep_body = 5\n{good}"), "unknown field `keep_body`"),
         (format!("workers = 0\n{good}"), "workers must be"),
         (format!("keep_bodies = 5\n{}", good.replace("archive = false", "archive = true")), "an archive"),
-        (format!("{good}[follower]\nupstreams = ['http://a']"), "either"),
+        (good.split("[validator]").take(1).collect(), "a [follower] section"),
     ] {
         assert!(Config::parse(&text).unwrap_err().to_string().contains(complaint), "{text}");
     }

@@ -221,8 +221,13 @@ fn every_founder_is_replaced_and_the_chain_goes_on_without_them() {
         let exits = Vec::from_iter(registry.departed.iter().map(|it| it.reason));
         assert_eq!(exits, [Exit::Rotated, Exit::Rotated, Exit::Left, Exit::Convicted]);
         assert_eq!([2, 3].map(|owner| network.account(network.escrow(owner)).0), [DEPOSIT - 2, 0]);
-        let upstream = Upstream::new(&network.gate().url()).unwrap();
-        assert_eq!(code(upstream.hand_in(&network.evidence(&[0, 1, 2])).await), "retired_keys");
+        for node in network.nodes.values() {
+            Upstream::new(&node.url()).unwrap().hand_in(&network.evidence(&[0, 1, 2])).await.unwrap();
+            assert!(
+                node.handle().evidence().unwrap().proves_fork(&network.devnet.chain)
+                    && !node.handle().is_halted()
+            );
+        }
         network.fund(8).await;
     });
 
@@ -231,6 +236,11 @@ fn every_founder_is_replaced_and_the_chain_goes_on_without_them() {
     std::fs::remove_dir_all(&network.configs[4].data).unwrap();
     network.start(4);
     runtime.block_on(network.await_voting(4));
+    // This one keeps the fork, and loses the handovers that retired its keys.
+    network.nodes.remove(&6);
+    std::fs::remove_dir_all(network.configs[6].store_path()).unwrap();
+    network.start(6);
+    runtime.block_on(network.await_voting(6));
     network.nodes.remove(&5);
     runtime.block_on(network.order(8, SeatAction::Withdraw { amount: DEPOSIT - 1 }));
     assert_eq!(network.account(Wallet::dev(8).address()).0, devnet::FIRST_BALANCE - 12);

@@ -88,6 +88,15 @@ impl Store {
         handovers.try_fold(chain.clone(), |chain, it| chain.after(&it)).map_err(StoreError::damaged)
     }
 
+    /// The same by all the handovers that it [shows](Self::handovers_to_show), as far as they are of this chain's branch.
+    /// Whether evidence halts a node goes by this, so that the loss of its store changes nothing.
+    pub fn furthest(&self, chain: &Chain) -> Chain {
+        let mut handovers = self.handovers_to_show(chain.epoch().number);
+        let (Ok(chain) | Err(chain)) =
+            handovers.try_fold(chain.clone(), |chain, it| chain.after(&it).or(Err(chain)));
+        chain
+    }
+
     /// The slot of a stored block, given the chain in any epoch. Its body cannot be read without that.
     pub(crate) fn slot_of(&self, chain: &Chain, block: &Header) -> Slot {
         let began = block.epoch().checked_sub(1).and_then(|closed| self.handover(closed));

@@ -90,7 +90,7 @@ impl EvidenceFile {
     }
 
     /// All that the file or the store holds. Either may have been lost, or put back from a copy.
-    /// Also the handovers that lead to the epoch of the file's evidence.
+    /// Also the handovers that the store had when the file was written.
     pub fn join(
         &self,
         fs: &dyn Fs,
@@ -114,6 +114,7 @@ impl EvidenceFile {
             // Culprits and quorums are those of the evidence's own epoch.
             let chain = handovers
                 .iter()
+                .take(kept.epoch_number() as usize)
                 .try_fold(chain.clone(), |chain, it| chain.after(it))
                 .map_err(StoreError::damaged)?;
             for charge in stored.charges {

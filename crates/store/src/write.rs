@@ -80,7 +80,7 @@ impl Store {
         let mut transaction = Transaction::new(self);
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
         if let Some(((_, file), evidence)) = writer.guards.as_ref().zip(evidence) {
-            let handovers = self.handovers_to_show(0).take(evidence.epoch_number() as usize).collect();
+            let handovers = self.handovers_to_show(0).collect();
             file.save(&*self.shared.folder.fs, evidence, handovers)?;
         }
         let (mut records, bodies) = transaction.finish();

@@ -17,11 +17,6 @@ pub enum Rejection {
     Refused(#[from] Refusal),
     #[error(transparent)]
     Seat(#[from] SeatError),
-    #[error(
-        "so many of that epoch's keys have left that they could sign such a fork by themselves, so it halts no node; \
-         keep the file, and if it came from a node, stop using that one"
-    )]
-    Retired,
     #[error("{0}")]
     Malformed(String),
     #[error("{0}")]
@@ -93,7 +88,7 @@ impl Rejection {
                 StatusCode::GONE
             }
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
-            Self::Seat(_) | Self::Retired => StatusCode::CONFLICT,
+            Self::Seat(_) => StatusCode::CONFLICT,
             Self::Malformed(_) => StatusCode::BAD_REQUEST,
             Self::NotFound(_) | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
@@ -109,7 +104,6 @@ impl Rejection {
         match self {
             Self::Refused(refusal) => (refusal.code(), refusal.retry()),
             Self::Seat(_) => ("seat_refused", false),
-            Self::Retired => ("retired_keys", false),
             Self::Malformed(_) => ("malformed", false),
             Self::NotFound(_) => ("not_found", true),
             Self::Lacking { .. } => Self::Refused(Refusal::HistoryUnavailable).code(),

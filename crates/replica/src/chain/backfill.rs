@@ -42,7 +42,7 @@ impl Blocks {
         let is_new = store.anchored()?.is_none()
             && store.certificates_from(0, 1)?.is_empty()
             && store.stored_after(Round(0))?.is_empty()
-            && store.evidence()?.is_none_or(|evidence| !evidence.proves_fork(chain));
+            && store.evidence()?.is_none_or(|evidence| !evidence.halts(&store.furthest(chain)));
         if !is_new || trusted.handovers.is_empty() {
             return Ok(false);
         }

@@ -37,11 +37,6 @@ fn conflict(blocks: &Blocks, chain: &Chain, theirs: &Certificate) -> Result<Opti
     Ok(ours.map(|ours| Offence::votes(Certificate::clone(ours), theirs.clone())))
 }
 
-/// E13: such a fork is not even kept, since a node that is catching up would be shown it, and halt.
-fn is_by_retired_keys(cx: &Context, chain: &Chain, offence: &Offence) -> bool {
-    offence.is_fork(chain) && cx.chain.is_retired(chain.epoch().number)
-}
-
 impl Closed {
     pub(super) fn keep(&mut self, evidence: Arc<Evidence>) {
         self.evidence.extend((!evidence.charges.is_empty()).then(|| (evidence.epoch_number(), evidence)));
@@ -102,9 +97,7 @@ impl Closed {
         chain: &Chain,
         offence: Offence,
     ) {
-        if !is_by_retired_keys(cx, chain, &offence)
-            && self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain))
-        {
+        if self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain)) {
             match offence.verify(chain) {
                 Ok(offence) => self.add(cx, blocks, chain, &offence),
                 Err(_) => cx.distrust(from),
@@ -115,10 +108,12 @@ impl Closed {
     /// Records an offence that was verified in this epoch, if it is news. The one that halts this node goes to everyone.
     pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
         let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
-        if is_by_retired_keys(cx, chain, offence) || !Arc::make_mut(&mut evidence).add(offence, chain) {
+        if !Arc::make_mut(&mut evidence).add(offence, chain) {
             return;
         }
-        let (offence, is_fork) = (Offence::clone(offence), offence.is_fork(chain));
+        // E13: a fork that retired keys could have signed by themselves is only an offence.
+        let is_fork = offence.is_fork(chain) && !cx.chain.is_retired(chain.epoch().number);
+        let offence = Offence::clone(offence);
         self.keep(Arc::clone(&evidence));
         if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
             cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));

@@ -43,10 +43,24 @@ pub struct Epochs {
     has_hurried: bool,
 }
 
-/// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover.
+/// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover,
+/// and in a rival one.
 fn is_heard(cx: &Context, from: ValidatorId, when: &When) -> bool {
-    let was_member = || matches!(when, When::Earlier(then) if then.members().contains(from));
+    let was_member = || match when {
+        When::Earlier(then) => then.members().contains(from),
+        when => matches!(when, When::Rival(_)),
+    };
     cx.peers.me().is_none() || cx.chain.members().contains(from) || was_member()
+}
+
+/// Two branches may each have ejected the other's honest validators, who would then never meet and find the fork.
+fn look_in_on_a_leaver(cx: &mut Context) {
+    let (peers, members) = (cx.chain.peers().numbers(), cx.chain.members());
+    let leavers = Vec::from_iter(peers.iter().copied().filter(|&peer| !members.contains(peer)));
+    if cx.peers.me().is_some() && !leavers.is_empty() {
+        let leaver = leavers[cx.random_below(leavers.len())];
+        cx.ask(leaver, Request::Status { nonce: 0 });
+    }
 }
 
 impl Epochs {
@@ -133,6 +147,7 @@ impl Epochs {
         self.has_hurried = false;
         self.early.age();
         self.closed.enter(cx);
+        look_in_on_a_leaver(cx);
         self.inherited.ask(cx, blocks)
     }
 

@@ -20,7 +20,8 @@ const UNSYNCED: Rejection = Rejection::Busy("the evidence is not on its disk yet
 /// Hand this node an evidence file.
 ///
 /// It verifies each offence that is news to it, at the caller's expense, and passes it on to its peers. It
-/// halts on proof of a fork. The answer comes once all that is on its disk. Given in every phase.
+/// halts on proof of a fork, unless keys that have left could have signed it.
+/// The answer comes once all that is on its disk. Given in every phase.
 #[utoipa::path(post, path = "/v1/evidence", tag = "node", request_body = Evidence,
     responses((status = OK, body = EvidenceStatus, description = "The node holds all that the file proves.")))]
 pub async fn hand_in(
@@ -47,7 +48,7 @@ pub async fn hand_in(
 /// The evidence to serve. A node halts a sync before it has the proof on its disk, and must not deny it meanwhile.
 pub(super) async fn to_serve(api: &Api) -> Result<Arc<Evidence>, Rejection> {
     let synced = async {
-        while api.node.is_halted() && !held(api).proves_fork(&api.node.chain()) {
+        while api.node.is_halted() && !held(api).halts(&api.node.chain()) {
             tokio::time::sleep(SYNC_POLL_INTERVAL).await;
         }
         held(api)
@@ -72,9 +73,6 @@ fn news(api: &Api, evidence: Evidence) -> Result<(Chain, Vec<Offence>), Rejectio
     let chain = &api.node.chain().in_epoch(evidence.epoch_number()).ok_or(EvidenceError::OtherEpoch)?;
     let (evidence, held) = (Evidence { handovers: Vec::new(), ..evidence }, held_in(api, chain));
     evidence.check_form(chain)?;
-    if evidence.proves_fork(chain) && !evidence.halts(&api.node.chain()) && !api.node.is_halted() {
-        return Err(Rejection::Retired);
-    }
     let offences = evidence.charges.into_iter().map(|charge| charge.offence);
     let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, chain)).collect();
     news.sort_by_key(|offence| !offence.is_fork(chain));
@@ -85,19 +83,19 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
     loop {
         let (latest, held) = (held(api), held_in(api, chain));
         // After a fork a node takes no evidence of any other epoch.
-        if latest.epoch != held.epoch && latest.proves_fork(&api.node.chain()) {
+        if latest.epoch != held.epoch && latest.halts(&api.node.chain()) {
             return EvidenceStatus {
                 culprits: latest.charges.iter().map(|it| it.culprits.len()).sum(),
                 halted: true,
             };
         }
-        let (culprits, halted) = (held.culprits(chain), held.proves_fork(chain));
+        let (culprits, has_fork) = (held.culprits(chain), held.proves_fork(chain));
         let is_held = |offence: &Offence| {
             let named = offence.culprits(chain);
-            named.intersection(&culprits) == named && (halted || !offence.is_fork(chain))
+            named.intersection(&culprits) == named && (has_fork || !offence.is_fork(chain))
         };
         if news.iter().all(is_held) {
-            return EvidenceStatus { culprits: culprits.count(), halted };
+            return EvidenceStatus { culprits: culprits.count(), halted: held.halts(&api.node.chain()) };
         }
         tokio::time::sleep(SYNC_POLL_INTERVAL).await;
     }

@@ -171,3 +171,54 @@ fn a_block_closes_its_epoch_exactly_if_it_holds_a_change_that_is_due() {
         assert!(!is_valid(soon) && !is_valid(late));
     }
 }
+
+#[test]
+fn an_order_needs_its_payment_and_no_other_transfer_from_an_escrow_goes_unsigned() {
+    use tessel_protocol::{Account, Genesis, SeatAction, SeatOrder, escrow};
+    let owner = Wallet::dev(0);
+    let first = Account { address: owner.address(), balance: 100, nonce: 0 };
+    let genesis = fixture::genesis_with(4, fixture::PARAMETERS.with_seats(100, 10, 4));
+    let chain =
+        &Chain::new(Genesis { state: State::new(vec![first], 0).unwrap().summary(), ..genesis }).unwrap();
+    let state =
+        State::new(vec![first, Account { address: escrow(chain.id(), first.address), ..first }], 0).unwrap();
+    let parent = Header { state: state.summary(), ..fixture::header(chain, None, 1) };
+    let start = || Execution::start(chain, Some(&parent), &state, Default::default(), Beat(8)).unwrap();
+    let action = SeatAction::Withdraw { amount: 5 };
+    let order = SeatOrder {
+        chain: chain.id(),
+        owner: first.address,
+        fee: 1,
+        nonce: 0,
+        last_valid_slot: Slot(9),
+        action,
+    };
+    let (payment, signed_by) =
+        (order.transfer(), |wallet: &Wallet| [Operation::Request(wallet.sign_order(order.clone()).into())]);
+    let body = |operations: &[Operation], payments: &[Transfer]| {
+        let mut draft = start().draft;
+        Body::new(
+            chain.rules(),
+            [draft.operate(operations, 999).unwrap(), draft.pay(payments)].concat().into(),
+        )
+    };
+    let (pool, operations) =
+        (Pool::new(chain, Default::default(), state.clone(), Slot(0)), signed_by(&owner));
+    let cut = start().cut(
+        &pool,
+        Preamble { stamp: None, operations: [operations.clone(), operations.clone()].concat() },
+        999,
+    );
+    assert_eq!(cut.bytes, body(&operations, &[payment]).bytes());
+    let paid = start().apply(chain, body(&operations, &[payment])).unwrap().executed.state;
+    assert_eq!(Vec::from_iter(paid.accounts().map(|it| it.balance)), [105, 94]);
+    for (operations, payments) in [
+        (&operations[..], &[][..]),
+        (&[], &[payment]),
+        (&signed_by(&Wallet::dev(1)), &[payment]),
+        (&operations, &[Transfer { amount: 6, ..payment }]),
+        (&operations, &[payment, Transfer { nonce: 1, ..payment }]),
+    ] {
+        assert!(start().apply(chain, body(operations, payments)).is_none(), "{payments:?}");
+    }
+}

@@ -1,0 +1,371 @@
+//! E9 to E13, block by block, on chains whose every handover is verified.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use tessel_protocol::fixture::{self, Credulous};
+use tessel_protocol::{Account, Address, Approval, Chain, Enactment, Evidence, Exit, Newcomer, Offence};
+use tessel_protocol::{Certificate, FinalityProof, Handover, NetworkKey, Signature, Vote};
+use tessel_protocol::{
+    Operation, Parameters, Registry, Role, Rules, SeatAction, SeatError, SeatOrder, SeatRequest,
+};
+use tessel_protocol::{SigningKey, Slot, Statement, ValidatorEntry, ValidatorId, Wallet, encode, escrow};
+
+const EPOCH_SLOTS: u32 = 8;
+const DEPOSIT: u64 = 100;
+const NO_SIGNATURE: Signature = Signature([0; 96]);
+
+/// A chain that believes validators' signatures. Development wallet `K` is owner `K`, and its escrow starts with a deposit.
+struct World {
+    chain: Chain,
+    registry: Arc<Registry>,
+    accounts: BTreeMap<Address, Account>,
+}
+
+fn owner(number: u16) -> Address {
+    Wallet::dev(number.into()).address()
+}
+
+fn newcomer(key: u16) -> Newcomer {
+    Newcomer {
+        validator: fixture::entry(key),
+        address: ([192, 0, 2, 1], 7_400).into(),
+        consent: NO_SIGNATURE,
+    }
+}
+
+fn join(key: u16) -> SeatAction {
+    SeatAction::Join { newcomer: newcomer(key) }
+}
+
+fn rotate(key: u16) -> SeatAction {
+    SeatAction::Rotate { newcomer: newcomer(key) }
+}
+
+fn claim(founder: u16) -> SeatAction {
+    SeatAction::Claim { validator: ValidatorId(founder), consent: NO_SIGNATURE }
+}
+
+impl World {
+    fn new(founders: u16, seats: u16) -> Self {
+        Self::under(founders, fixture::PARAMETERS.with_seats(EPOCH_SLOTS, DEPOSIT, seats))
+    }
+
+    fn under(founders: u16, parameters: Parameters) -> Self {
+        let chain =
+            Chain::with_scheme(fixture::genesis_with(founders, parameters), Box::new(Credulous)).unwrap();
+        Self { chain, registry: Arc::default(), accounts: BTreeMap::new() }
+    }
+
+    fn account(&self, address: Address) -> Account {
+        self.accounts.get(&address).copied().unwrap_or(Account { address, balance: DEPOSIT, nonce: 0 })
+    }
+
+    fn escrow(&self, number: u16) -> Account {
+        self.account(escrow(self.chain.id(), owner(number)))
+    }
+
+    fn members(&self) -> Vec<u16> {
+        self.chain.validators().map(|it| it.0).collect()
+    }
+
+    fn exits(&self) -> Vec<(u16, Exit)> {
+        self.registry.departed.iter().map(|it| (it.number.0, it.reason)).collect()
+    }
+
+    /// A block so many slots after the origin, and the handover if it closes the epoch.
+    fn block(&mut self, slots: u32, operation: Option<Operation>) -> Result<(), SeatError> {
+        let header =
+            fixture::header(&self.chain, None, self.chain.slot_of(self.chain.epoch().beat).0 + slots);
+        let mut enactment = Enactment::new(&self.chain, None, Arc::clone(&self.registry), header.beat);
+        operation.iter().try_for_each(|it| enactment.verify(it, |address| Some(self.account(*address))))?;
+        for payment in enactment.payments() {
+            let Account { address, balance, nonce } = self.account(payment.from);
+            assert_eq!(payment.nonce, nonce);
+            let balance = balance.checked_sub(payment.cost().unwrap()).unwrap();
+            self.accounts.insert(address, Account { address, balance, nonce: nonce + 1 });
+        }
+        let (extension, registry) = enactment.finish();
+        let Role::Closing { terms: named } = extension.unwrap().role else {
+            self.registry = registry.unwrap_or_else(|| Arc::clone(&self.registry));
+            return Ok(());
+        };
+        self.registry = registry.unwrap_or_default();
+        let terms = self.registry.terms.clone().or(self.chain.terms_by(operation.as_slice()));
+        let terms = terms.unwrap_or(self.chain.next_terms());
+        assert_eq!(terms.hash(), named);
+        let header = fixture::in_role(header, Role::Closing { terms: named });
+        let (vote, signers) = (
+            Vote::Finalize { target: header.checkpoint() },
+            self.chain.members().set_of(self.chain.validators()),
+        );
+        let certificate = Certificate { vote, signers, signature: NO_SIGNATURE };
+        let finality = FinalityProof { header, descendants: Vec::new().into(), certificate };
+        self.chain = self.chain.after(&Handover { finality, terms }).unwrap();
+        Ok(())
+    }
+
+    fn signed(&self, number: u16, action: SeatAction) -> SeatRequest {
+        let (chain, nonce) = (self.chain.id(), self.escrow(number).nonce);
+        let order =
+            SeatOrder { chain, owner: owner(number), fee: 1, nonce, last_valid_slot: Slot(9_999), action };
+        Wallet::dev(number.into()).sign_order(order)
+    }
+
+    fn request(&mut self, request: SeatRequest) -> Result<(), SeatError> {
+        self.block(1, Some(Operation::Request(request.into())))
+    }
+
+    fn order(&mut self, number: u16, action: SeatAction) -> Result<(), SeatError> {
+        self.request(self.signed(number, action))
+    }
+
+    fn offence(&self, epoch: u32, culprits: &[u16]) -> Offence {
+        let then = self.chain.in_epoch(epoch).unwrap();
+        let [first, second] =
+            [0, 1].map(|it| fixture::certificate(&then, fixture::justify(1, 2, it), culprits.to_vec()));
+        Offence::votes(first, second)
+    }
+
+    fn accuse(&mut self, epoch: u32, culprit: u16) -> Result<(), SeatError> {
+        let offence = self.offence(epoch, &[culprit]);
+        self.block(1, Some(Operation::Accuse { epoch, culprit: ValidatorId(culprit), offence }))
+    }
+
+    /// Ends the epoch after a roll call that all answer but the members with these numbers, and the candidates with these keys.
+    fn close(&mut self, silent: &[u16]) {
+        let signers =
+            self.chain.members().set_of(self.chain.validators().filter(|it| !silent.contains(&it.0)));
+        _ = self.block(1, Some(Operation::Present { signers, signature: NO_SIGNATURE }));
+        let names = Vec::from_iter(silent.iter().map(|key| format!("validator {key}")));
+        for candidate in
+            Arc::clone(&self.registry).candidates().filter(|it| !names.contains(&it.validator.name))
+        {
+            let (vote_key, epoch) = (candidate.validator.vote_key, self.chain.epoch().number);
+            self.request(SeatRequest::Ready { vote_key, epoch, signature: NO_SIGNATURE }).unwrap();
+        }
+        self.block(EPOCH_SLOTS, None).unwrap();
+    }
+}
+
+#[test]
+fn joiners_sit_in_their_order_one_at_a_handover_if_they_are_ready_and_there_is_a_seat() {
+    let mut world = World::new(4, 6);
+    (10..14).for_each(|it| world.order(it, join(it)).unwrap());
+    for size in [5, 6, 6] {
+        world.close(&[10]);
+        assert_eq!(world.chain.size(), size);
+    }
+    let numbers = [10, 11, 12, 13].map(|it| world.chain.members().number_of(&fixture::entry(it).vote_key));
+    assert_eq!(numbers, [None, Some(ValidatorId(4)), Some(ValidatorId(5)), None]);
+    (0..4).for_each(|_| world.close(&[10]));
+    assert_eq!(Vec::from_iter(world.registry.queue.iter().map(|it| it.owner)), [owner(13)]);
+    world.order(10, SeatAction::Withdraw { amount: DEPOSIT - 2 }).unwrap();
+}
+
+#[test]
+fn a_set_of_four_lets_one_go_only_as_another_sits_and_its_deposit_thaws_after_31_epochs() {
+    let (mut world, withdraw) = (World::new(4, 4), SeatAction::Withdraw { amount: 1 });
+    world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
+    world.close(&[]);
+    assert_eq!(
+        (world.members(), world.order(0, withdraw.clone())),
+        (vec![0, 1, 2, 3], Err(SeatError::InUse))
+    );
+    world.order(10, join(10)).unwrap();
+    world.close(&[]);
+    assert_eq!((world.members(), world.exits()), (vec![1, 2, 3, 4], vec![(0, Exit::Left)]));
+    for _ in 0..31 {
+        assert_eq!(world.order(0, withdraw.clone()), Err(SeatError::Frozen(Slot(33 * EPOCH_SLOTS))));
+        world.close(&[]);
+    }
+    assert_eq!((world.order(0, withdraw), world.accuse(0, 0)), (Ok(()), Err(SeatError::NoCulprit)));
+
+    // Its number goes to another key, which does not answer for it.
+    world.order(10, rotate(11)).unwrap();
+    world.close(&[]);
+    assert_eq!((world.members(), world.accuse(0, 0)), (vec![0, 1, 2, 3], Err(SeatError::NoCulprit)));
+    assert_eq!(world.order(12, join(0)), Err(SeatError::KeyTaken));
+}
+
+#[test]
+fn an_offence_burns_the_deposit_once_and_a_rotation_is_no_way_out() {
+    let mut world = World::new(7, 7);
+    world.order(0, claim(0)).and(world.order(0, rotate(10))).unwrap();
+    world.close(&[]);
+    assert_eq!((world.accuse(0, 0), world.accuse(0, 0)), (Ok(()), Err(SeatError::Convicted)));
+    assert_eq!(world.escrow(0).balance, 0);
+    world.order(1, claim(1)).and(world.order(1, SeatAction::Leave {})).unwrap();
+    world.close(&[]);
+    assert_eq!(world.exits(), [(0, Exit::Rotated), (7, Exit::Convicted)]);
+    let framing = Operation::Accuse { epoch: 0, culprit: ValidatorId(2), offence: world.offence(0, &[3]) };
+    assert_eq!(world.block(1, Some(framing)), Err(SeatError::NoCulprit));
+}
+
+#[test]
+fn seven_missed_roll_calls_in_a_row_cost_the_seat_if_a_quorum_has_answered_each() {
+    let mut world = World::new(7, 7);
+    world.order(6, claim(6)).unwrap();
+    for (silent, epochs) in [(&[6][..], 6), (&[], 1), (&[6], 6), (&[4, 5, 6], 9)] {
+        (0..epochs).for_each(|_| world.close(silent));
+        assert_eq!(world.exits(), []);
+    }
+    world.close(&[6]);
+    assert_eq!((world.exits(), world.escrow(6).balance), (vec![(6, Exit::Absent)], DEPOSIT - 1));
+}
+
+#[test]
+fn nobody_leaves_whom_the_next_quorum_needs() {
+    let mut world = World::new(6, 6);
+    world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
+    world.close(&[4, 5]);
+    assert_eq!(world.exits(), []);
+    world.close(&[5]);
+    assert_eq!(world.exits(), [(0, Exit::Left)]);
+}
+
+#[test]
+fn a_chain_gets_seats_by_a_change_and_no_change_moves_one() {
+    let mut world = World::under(4, fixture::PARAMETERS);
+    assert_eq!(world.order(10, join(10)), Err(SeatError::OldRules(Rules::V4)));
+    let mut change = |deposit, joined| {
+        let to = fixture::PARAMETERS.with_seats(EPOCH_SLOTS, deposit, 5);
+        let approval = Approval::new(fixture::change(&world.chain, to), Slot(0));
+        world.block(1, Some(fixture::approved(&world.chain, approval, &[0, 1, 2, 3]))).unwrap();
+        assert_eq!((world.order(10, join(10)), world.chain.size()), (joined, 4));
+    };
+    change(0, Err(SeatError::Closed));
+    change(DEPOSIT, Ok(()));
+    change(1, Err(SeatError::Queued));
+    world.close(&[]);
+    assert_eq!(world.chain.size(), 5);
+}
+
+#[test]
+fn a_bad_or_repeated_order_is_refused_for_its_own_reason() {
+    let mut world = World::new(4, 9);
+    let first = world.signed(10, join(10));
+    world.request(first.clone()).and(world.order(0, claim(0))).unwrap();
+    world.order(12, SeatAction::Withdraw { amount: 1 }).unwrap();
+    let as_entry = |validator| SeatAction::Join { newcomer: Newcomer { validator, ..newcomer(11) } };
+    let named = |name: &str| as_entry(ValidatorEntry { name: name.into(), ..fixture::entry(11) });
+    let with_key = |network_key| as_entry(ValidatorEntry { network_key, ..fixture::entry(11) });
+    let short = SeatError::Unfunded { escrow: world.escrow(12).address, held: DEPOSIT - 2, needed: DEPOSIT };
+    assert_eq!(world.request(first), Err(SeatError::Nonce(1)));
+    for (number, action, refusal) in [
+        (10, join(11), SeatError::Queued),
+        (0, join(11), SeatError::HasSeat),
+        (12, join(11), short),
+        (11, join(10), SeatError::KeyTaken),
+        (11, with_key(fixture::entry(1).network_key), SeatError::KeyTaken),
+        (11, with_key(NetworkKey([0; 32])), SeatError::NetworkKey),
+        (11, named("validator 10"), SeatError::NameTaken),
+        (11, named(""), SeatError::Name),
+        (11, named("a\nb"), SeatError::Name),
+        (11, named(&"a".repeat(65)), SeatError::Name),
+        (11, claim(0), SeatError::Owned),
+        (11, claim(4), SeatError::Owned),
+        (11, rotate(11), SeatError::NoSeat),
+        (11, SeatAction::Leave {}, SeatError::NoSeat),
+        (10, SeatAction::Withdraw { amount: 1 }, SeatError::InUse),
+    ] {
+        assert_eq!(world.order(number, action), Err(refusal));
+    }
+}
+
+#[test]
+fn a_key_must_prove_itself_and_agree_to_its_very_owner() {
+    let world = World::new(4, 5);
+    let chain = Chain::new(world.chain.genesis().clone()).unwrap();
+    let consent = |key, number| chain.consent(&fixture::key(key), owner(number)).unwrap();
+    let verify = |action| world.signed(10, action).verify(&chain, &world.registry).map(drop);
+    let joining =
+        |validator, consent| SeatAction::Join { newcomer: Newcomer { validator, consent, ..newcomer(10) } };
+    let claiming = |consent| SeatAction::Claim { validator: ValidatorId(1), consent };
+    assert_eq!(
+        [joining(fixture::entry(10), consent(10, 10)), claiming(consent(1, 10))].map(verify),
+        [Ok(()), Ok(())]
+    );
+    let unproved = ValidatorEntry { proof_of_possession: consent(10, 10), ..fixture::entry(10) };
+    for action in [
+        joining(fixture::entry(10), consent(10, 11)),
+        joining(unproved, consent(10, 10)),
+        claiming(consent(2, 10)),
+        claiming(consent(1, 11)),
+    ] {
+        assert_eq!(verify(action), Err(SeatError::NoConsent));
+    }
+    let signature =
+        chain.scheme().aggregate(&[&fixture::key(1).sign(&chain.message(&Statement::Present))]).unwrap();
+    let present = |numbers: &[u16]| Operation::Present {
+        signers: chain.members().set_of(numbers.iter().copied().map(ValidatorId)),
+        signature,
+    };
+    assert_eq!(
+        [&[1][..], &[1, 2]].map(|it| present(it).verify(&chain, &world.registry)),
+        [Ok(()), Err(SeatError::BadSignature)]
+    );
+}
+
+#[test]
+fn a_fork_halts_until_keys_that_have_left_could_sign_it_with_the_liars_of_today() {
+    let mut world = World::new(7, 7);
+    let fork = Evidence::of(world.offence(0, &[0, 1, 2, 3, 4]), &world.chain);
+    for (founder, halts) in [(0, true), (1, true), (2, false)] {
+        world.order(founder, claim(founder)).and(world.order(founder, rotate(10 + founder))).unwrap();
+        world.close(&[]);
+        assert_eq!((fork.proves_fork(&world.chain), fork.halts(&world.chain)), (true, halts));
+    }
+}
+
+#[test]
+fn one_in_a_hundred_changes_at_a_handover() {
+    let mut world = World::new(201, 300);
+    for founder in 0..5 {
+        world.order(founder, claim(founder)).and(world.order(founder, SeatAction::Leave {})).unwrap();
+        world.order(300 + founder, join(300 + founder)).unwrap();
+    }
+    world.close(&[]);
+    let terms = world.registry.terms.as_ref().unwrap();
+    assert_eq!((terms.left.len(), terms.seated.len()), (3, 3));
+    assert!(encode(&world.registry).len() < 3_000, "members with nothing to say take no room");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// Terms that verifiers refuse would stop the chain for good.
+    #[test]
+    fn whatever_is_ordered_every_handover_verifies_and_leaves_a_quorum_that_was_heard(
+        steps in prop::collection::vec((0..9u8, 0..8u16, 0..24u16), 80),
+    ) {
+        let mut world = World::new(5, 7);
+        for (kind, number, key) in steps {
+            let before = world.chain.clone();
+            let renamed = ValidatorEntry { name: format!("validator {number}"), ..fixture::entry(key) };
+            _ = match kind {
+                0 => world.order(number, join(key)),
+                1 => world.order(number, rotate(key)),
+                2 => world.order(number, SeatAction::Rotate { newcomer: Newcomer { validator: renamed, ..newcomer(key) } }),
+                3 => world.order(number, claim(number)),
+                4 => world.order(number, SeatAction::Leave {}),
+                5 => world.order(number, SeatAction::Withdraw { amount: key.into() }),
+                6 => world.accuse(before.epoch().number / 2, key),
+                _ => {
+                    let silent = [number, key];
+                    world.close(&silent);
+                    let is_heard = |it: &ValidatorId| !before.members().contains(*it) || !silent.contains(&it.0);
+                    let heard = world.chain.validators().filter(is_heard).count();
+                    prop_assert!(world.chain.members() == before.members() || heard >= world.chain.quorum());
+                    Ok(())
+                }
+            };
+            prop_assert!((4..=7).contains(&world.chain.size()));
+            let mut owners = Vec::from_iter(world.registry.seats.iter().filter_map(|it| it.owner));
+            owners.sort();
+            prop_assert!(owners.is_sorted_by(|a, b| a < b));
+            prop_assert!(world.registry.seats.iter().all(|it| world.chain.members().contains(it.number)));
+        }
+    }
+}
