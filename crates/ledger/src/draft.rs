@@ -94,10 +94,9 @@ impl Draft {
         &self.parts
     }
 
-    /// A body's transfers after the parts so far, if it has those right after its stamp.
+    /// A body's transfers after the parts so far, if its transfers begin with those.
     pub fn rest_of<'a>(&self, body: &'a [u8]) -> Option<&'a [u8]> {
-        let all = if self.parts.is_empty() { transfers_in(body) } else { split_stamp(body).1 };
-        self.parts.iter().try_fold(all, |rest, part| rest.strip_prefix(&part[..]))
+        self.parts.iter().try_fold(transfers_in(body), |rest, part| rest.strip_prefix(&part[..]))
     }
 
     /// Executes a body, or what is left of it, and checks its signatures.
@@ -116,7 +115,7 @@ impl Draft {
         write_stamp(stamp)
     }
 
-    /// Puts operations into a block that holds no transfer yet, if they fit `most_bytes`, and returns their bytes.
+    /// Puts operations before a block's transfers, if they fit `most_bytes`, and returns their bytes.
     pub fn operate(&mut self, operations: &[Operation], most_bytes: usize) -> Option<Vec<u8>> {
         let bytes = Some(write_operations(operations)).filter(|bytes| bytes.len() <= most_bytes)?;
         self.bytes += bytes.len();

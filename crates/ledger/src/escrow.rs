@@ -1,11 +1,11 @@
-//! The transfers from escrows that a block's operations call for. They come first, and nobody signs them.
+//! The transfers from escrows that a block's operations call for. Nobody signs them.
 
 use tessel_protocol::{Chain, SignedTransfer, Transfer, WalletSignature};
 
 use crate::{Draft, Executed, InvalidBlock};
 
 impl Draft {
-    /// Makes these payments in a block that holds no transfer yet, and returns their bytes. Any that fails is left out.
+    /// Makes these payments, and returns their bytes. Any that fails is left out.
     pub fn pay(&mut self, payments: &[Transfer]) -> Vec<u8> {
         let mut bytes = Vec::new();
         for &transfer in payments {
@@ -16,7 +16,7 @@ impl Draft {
         bytes
     }
 
-    /// As [`Self::apply`], for a body that must begin with these payments. An id covers its nonce, so none can come twice.
+    /// As [`Self::apply`], for a body that must hold these payments. An id covers its nonce, so none can come twice.
     pub fn apply_paying(
         self,
         payments: &[Transfer],
@@ -31,6 +31,7 @@ impl Draft {
             let signed = batch.iter().filter(|(_, id, _)| !unsigned.contains(id));
             chain.scheme().verify_transfers(&Vec::from_iter(signed.copied()))
         })?;
-        executed.transfers.list().starts_with(payments).then_some(executed).ok_or(InvalidBlock::Malformed)
+        let is_paid = unsigned.iter().all(|id| executed.transfers.ids().contains(id));
+        is_paid.then_some(executed).ok_or(InvalidBlock::Malformed)
     }
 }

@@ -53,7 +53,7 @@ impl Enactment {
         self.role == Role::Trailing {}
     }
 
-    /// The transfers that the block must begin with. Nobody signs them.
+    /// The transfers that the block must hold. Nobody signs them.
     pub fn payments(&self) -> &[Transfer] {
         &self.payments
     }
@@ -110,9 +110,10 @@ impl Enactment {
     ) -> Result<(), SeatError> {
         match request {
             SeatRequest::Order { order, .. } => {
-                let payment = order.payment(&self.chain, self.slot, accounts)?;
+                // In this order, so that nobody is told to pay for an order that would fail all the same.
+                order.check_turn(self.slot, &accounts)?;
                 let edit = self.registry.judge(&self.chain, self.slot, order)?;
-                self.pay(payment)?;
+                self.pay(order.payment(&self.chain, accounts)?)?;
                 edit.into_iter().for_each(|edit| self.registry_mut().edit(edit));
             }
             SeatRequest::Ready { vote_key, epoch, .. } => {
@@ -127,7 +128,7 @@ impl Enactment {
         Ok(())
     }
 
-    /// Each escrow pays once, and before anyone pays it, so the parent's accounts say what it can.
+    /// Each escrow pays once, and other transfers can only add to it, so the parent's accounts say what it can.
     fn pay(&mut self, payment: Transfer) -> Result<(), SeatError> {
         if self.payments.iter().any(|it| it.from == payment.from) {
             return Err(SeatError::Busy);

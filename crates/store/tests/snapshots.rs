@@ -221,3 +221,35 @@ fn a_start_adds_up_more_transfers_than_there_are_accounts() {
     blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
     assert_eq!(world.load(&store).unwrap().summary(), blocks[6].header.state);
 }
+
+#[test]
+fn a_registry_stays_while_a_snapshot_or_a_later_block_names_it_and_a_damaged_one_reads_as_missing() {
+    use tessel_protocol::{Extension, Registry, ValidatorId};
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let store = Store::new(disk.clone(), world.chain.id()).unwrap();
+    let registry = |number: u32| {
+        Arc::new(Registry { present: [ValidatorId(number as u16)].into(), ..Registry::default() })
+    };
+    let (mut parent, is_held) =
+        (None::<Arc<Header>>, |number| store.registry(registry(number).hash()) == Some(registry(number)));
+    // Every other block changes it, and none of those has a snapshot.
+    for height in 1..=600 {
+        let extension =
+            Some(Extension { registry: registry(height / 2).hash(), ..Extension::plain(0) }.into());
+        let header =
+            Arc::new(Header { extension, ..fixture::header(&world.chain, parent.as_deref(), height) });
+        write(&store, |batch| {
+            batch.anchor(Arc::clone(&header));
+            match height {
+                21 | 31 => batch.skip_to(Arc::clone(&header), world.genesis.clone()),
+                _ if height % 2 == 0 => batch.registry(Arc::clone(&header), registry(height / 2)),
+                _ => {}
+            }
+        })
+        .unwrap();
+        parent = Some(header);
+    }
+    assert_eq!(Vec::from_iter((1..=300).filter(|&it| is_held(it))), Vec::from_iter(10..=300));
+    flip(&disk, &files_in(&disk, "store/registries")[0].0, 64);
+    assert!(!is_held(10) && is_held(11));
+}

@@ -2,30 +2,38 @@
 //!
 //! An owner can change the registry only a few times in an epoch, since every change is written to every node's disk.
 
-use super::{Candidate, Newcomer, Pending, Registry, SeatAction, SeatError, SeatOrder};
+use super::{Candidate, Newcomer, Pending, Registry, SeatAction, SeatError, SeatOrder, escrow};
 use crate::{Account, Address, Chain, Slot, Transfer, ValidatorId};
 
 impl SeatOrder {
-    /// Its transfer, if that can be the escrow's next in a block of this slot.
+    /// Whether it can be the escrow's next in a block of this slot.
+    pub(crate) fn check_turn(
+        &self,
+        slot: Slot,
+        accounts: impl Fn(&Address) -> Option<Account>,
+    ) -> Result<(), SeatError> {
+        match accounts(&escrow(self.chain, self.owner)).map_or(0, |it| it.nonce) {
+            _ if self.last_valid_slot < slot => Err(SeatError::Expired(self.last_valid_slot)),
+            nonce if nonce != self.nonce => Err(SeatError::Nonce(nonce)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its transfer, if the escrow can pay that.
     pub(crate) fn payment(
         &self,
         chain: &Chain,
-        slot: Slot,
         accounts: impl Fn(&Address) -> Option<Account>,
     ) -> Result<Transfer, SeatError> {
         let (transfer, fees) = (self.transfer(), chain.fees());
-        let (held, nonce) = accounts(&transfer.from).map_or((0, 0), |it| (it.balance, it.nonce));
+        let held = accounts(&transfer.from).map_or(0, |it| it.balance);
         let opens = transfer.to != transfer.from && accounts(&transfer.to).is_none();
         let least_fee = if opens { fees.with_opening() } else { fees.least };
         // An escrow that holds nothing may have no account, even where fees are 0.
         let floor =
             if matches!(self.action, SeatAction::Join { .. }) { chain.parameters().deposit } else { 1 };
         let needed = transfer.cost().map(|cost| cost.max(floor));
-        if self.last_valid_slot < slot {
-            Err(SeatError::Expired(self.last_valid_slot))
-        } else if self.nonce != nonce {
-            Err(SeatError::Nonce(nonce))
-        } else if self.fee < least_fee {
+        if self.fee < least_fee {
             Err(SeatError::FeeTooLow(least_fee))
         } else if needed.is_none_or(|needed| held < needed) {
             Err(SeatError::Unfunded { escrow: transfer.from, held, needed: needed.unwrap_or(u64::MAX) })

@@ -88,3 +88,59 @@ impl Attempt {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Extension, Tenure};
+
+    use super::*;
+    use crate::message::Piece;
+    use crate::testing::{Bench, Ledger};
+
+    #[test]
+    fn after_a_snapshot_the_registry_comes_from_one_honest_peer_and_then_outlasts_a_restart() {
+        let seats = (0..2_048).map(|number| Tenure {
+            number: ValidatorId(number),
+            address: Some(([192, 0, 2, 1], 1).into()),
+            ..Tenure::default()
+        });
+        let (registry, ledger) = (Registry { seats: seats.collect(), ..Registry::default() }, Ledger::new());
+        let extension = Some(Extension { registry: registry.hash(), ..Extension::plain(0) }.into());
+        let (header, mut bench) = (Header { extension, ..ledger.child(0, 1, &[]) }, Bench::on(&ledger));
+        bench.offer(&header, &[]);
+        bench.certify(header.link());
+        bench.finalize(&header);
+        bench.blocks.skip_to(&mut bench.cx, header.clone().into(), ledger.state(0).clone());
+        let can_go_on =
+            |it: &Bench| it.blocks.start_child(&it.cx.chain, header.checkpoint(), header.beat + 1).is_some();
+        let (mut fetching, forged) =
+            (Fetching::default(), Registry { seats: registry.seats[1..].into(), ..registry.clone() });
+        // It takes two requests. Peer 1 is silent, and peer 2 lies.
+        for _ in 0..5 {
+            assert_eq!(fetching.review(&mut bench.cx, &bench.blocks).is_none(), can_go_on(&bench));
+            for (peer, request) in bench.effects().asked().into_iter().filter(|(peer, _)| peer.0 != 1) {
+                let Request::Pieces { indices, .. } = request else { panic!("it asks for {request:?}") };
+                let shown =
+                    Some(tessel_protocol::encode(if peer.0 == 2 { &forged } else { &registry }).into());
+                for piece in RecordPage::cut(
+                    Piece::Registry,
+                    header.height,
+                    shown,
+                    RecordPage::DATAGRAM_BYTES,
+                    &indices,
+                ) {
+                    let Piece::Registry(page) = piece else { unreachable!() };
+                    fetching.on_page(&mut bench.cx, peer, &page);
+                }
+            }
+            for notice in bench.effects().notices {
+                let Notice::Registry { block, registry } = notice else { continue };
+                bench.blocks.add_registry(block, registry);
+            }
+            bench.cx.now = bench.cx.now + 500;
+        }
+        bench.sync();
+        let bench = bench.restart();
+        assert!(can_go_on(&bench) && bench.blocks.registry(Some(&header)).as_deref() == Some(&registry));
+    }
+}

@@ -11,6 +11,8 @@ use crate::context::Context;
 const MOST_REQUESTS: usize = 256;
 /// These take no deposit, so they must not crowd the others out.
 const MOST_WITHDRAWALS: usize = 64;
+/// With more, anyone could make every proposal take two datagrams.
+const WITHDRAWALS_PER_BLOCK: usize = 2;
 /// A peer's is held for so long, since it sends it to other leaders in each slot.
 const HELD_SLOTS: u32 = 3;
 
@@ -83,6 +85,7 @@ impl Requests {
     }
 
     pub fn operations(&self) -> impl Iterator<Item = Operation> {
-        self.0.iter().map(|it| Operation::Request(it.request.shared()))
+        let others = self.0.partition_point(|it| !is_withdrawal(&it.request));
+        self.0.iter().take(others + WITHDRAWALS_PER_BLOCK).map(|it| Operation::Request(it.request.shared()))
     }
 }

@@ -6,7 +6,6 @@ use tessel_protocol::{Account, Address, Enactment, Operation};
 /// Besides its Borsh, an operation takes its length and at most one transfer.
 const OPERATION_OVERHEAD_BYTES: usize = 160;
 
-#[derive(Clone)]
 pub(super) struct Operating {
     pub enactment: Enactment,
     pub parent: State,

@@ -202,7 +202,7 @@ fn an_order_needs_its_payment_and_no_other_transfer_from_an_escrow_goes_unsigned
             [draft.operate(operations, 999).unwrap(), draft.pay(payments)].concat().into(),
         )
     };
-    let (pool, operations) =
+    let (mut pool, operations) =
         (Pool::new(chain, Default::default(), state.clone(), Slot(0)), signed_by(&owner));
     let cut = start().cut(
         &pool,
@@ -212,6 +212,22 @@ fn an_order_needs_its_payment_and_no_other_transfer_from_an_escrow_goes_unsigned
     assert_eq!(cut.bytes, body(&operations, &[payment]).bytes());
     let paid = start().apply(chain, body(&operations, &[payment])).unwrap().executed.state;
     assert_eq!(Vec::from_iter(paid.accounts().map(|it| it.balance)), [105, 94]);
+
+    // The parts that have left already stay of use, to the leader and to its voters.
+    let own = Transfer { from: first.address, tag: None, ..payment };
+    pool.admit(owner.sign(own).verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+    let mut begun = start();
+    begun.fill_ahead(&pool, 999);
+    let part = Body::new(chain.rules(), Bytes::copy_from_slice(begun.take_part(1).unwrap()));
+    let cut = start().go_on_from(begun, &pool, 999).cut(
+        &pool,
+        Preamble { stamp: None, operations: operations.to_vec() },
+        999,
+    );
+    let (whole, voter) = (Body::new(chain.rules(), cut.bytes), start().after(start().begin(chain, &[part])));
+    assert!(voter.bytes_done(&whole) > 0);
+    assert_eq!(voter.apply(chain, whole).unwrap().executed.transfers.list(), [own, payment]);
+
     for (operations, payments) in [
         (&operations[..], &[][..]),
         (&[], &[payment]),
