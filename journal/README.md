@@ -201,6 +201,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
 | [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
+| [190](190-deposits-as-transfers.md) | Where are deposits and the registry of seats? | In accounts with no key, and in a file by its hash | Yes |
+| [191](191-taking-and-leaving-a-seat.md) | How does a node take a seat, or leave it? | It follows until then, and changes its peers in place | Yes |
+| [192](192-retired-keys.md) | Which forks no longer halt a node? | Those that keys which have left could sign | Yes, but for B390 |
 | [200](200-a-bridge-across-handovers.md) | How does a contract follow 1,200 validators that change? | Pages of 16 keys, copied when one changes. The watchers need not sign handovers | 1.1 million gas for a handover, and 10.1 with twelve newcomers |
 | [201](201-retired-keys-in-the-sdk.md) | Can retired keys stop a client's feed? | Not one that resumes from a cursor | Three ways closed |
 | [202](202-a-journal-that-stops-growing.md) | Can a bounded journal pay each id once? | If the ids count up | 11.6 MB for 115.7 after a million orders |
@@ -451,3 +454,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B333](B333-an-approval-that-came-back.md) | A void approval came back once its change was undone | Fixed |
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
 | [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
+| [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |

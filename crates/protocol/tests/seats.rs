@@ -320,6 +320,21 @@ fn a_fork_halts_until_keys_that_have_left_could_sign_it_with_the_liars_of_today(
 }
 
 #[test]
+fn known_b390_retired_keys_can_halt_or_mislead_whoever_knows_only_the_genesis() {
+    let mut world = World::new(4, 4);
+    for founder in 0..3 {
+        world.order(founder, claim(founder)).and(world.order(founder, rotate(10 + founder))).unwrap();
+        world.close(&[]);
+    }
+    let first = world.chain.at_genesis();
+    let second_past = fixture::handover(first, fixture::header(first, None, 99), first.next_terms(), 0);
+    assert!(
+        Evidence::of(world.offence(0, &[0, 1, 2]), first).halts(first) && first.after(&second_past).is_ok(),
+        "B390 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
+#[test]
 fn one_in_a_hundred_changes_at_a_handover() {
     let mut world = World::new(201, 300);
     for founder in 0..5 {
