@@ -119,6 +119,7 @@ impl Client {
         }
         let chain = self.complete(&mut proof.finality).await?;
         proof.verify(&chain)?;
+        self.verifier.check_unretired(proof.finality.header.epoch())?;
         Ok(Some(proof))
     }
 
@@ -166,6 +167,7 @@ impl Client {
         }
         let chain = self.complete(proof.reason.finality_mut()).await?;
         proof.verify(&chain)?;
+        self.verifier.check_age(&transfer, &proof.reason.finality().header)?;
         Ok(proof)
     }
 
@@ -215,7 +217,8 @@ impl Client {
         let evidence: Evidence = self.endpoint.get("/v1/evidence").await?;
         let chain = &self.chain_in(evidence.epoch_number()).await?;
         let fork = evidence.fork(chain).filter(|&fork| fork.clone().verify(chain).is_ok());
-        Ok(fork.map(|fork| self.with_handovers(Evidence::of(fork.clone(), chain))))
+        let fork = fork.map(|fork| self.with_handovers(Evidence::of(fork.clone(), chain)));
+        Ok(fork.filter(|fork| fork.halts(&self.verifier.latest())))
     }
 
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {

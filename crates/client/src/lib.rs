@@ -29,6 +29,7 @@ mod pipeline;
 mod reader;
 mod resolver;
 mod runs;
+mod seats;
 mod statement;
 mod types;
 mod upstream;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use tessel_protocol::{Chain, FinalityProof, Handover, ProofError, Receipt, Verified};
+use tessel_protocol::{Chain, FinalityProof, Handover, Header, ProofError, Receipt, Transfer, Verified};
 
 use crate::epochs::Epochs;
 use crate::runs::{MOST_DESCENDANTS, Runs};
@@ -13,6 +13,8 @@ use crate::{Endpoint, Error};
 const REMEMBERED_CERTIFICATES: usize = 64;
 /// A proof may run through any number of descendants.
 const REMEMBERED_DESCENDANTS: usize = 256;
+/// A transfer that is valid for this long after an epoch's end is not of its time. It is half of the usual epoch.
+const OUTLIVING_MS: u64 = 12 * 3_600_000;
 
 /// A chain, its handovers, and the latest proofs of finality checked against it. Clones share their memory, so one
 /// verifier should serve all of a program's clients.
@@ -99,7 +101,21 @@ impl Verifier {
     }
 
     pub fn receipt(&self, receipt: &Receipt) -> Result<(), ProofError> {
-        receipt.verify_with(&self.chain, &self.finality(&receipt.finality)?)
+        receipt.verify_with(&self.chain, &self.finality(&receipt.finality)?)?;
+        self.check_age(&receipt.transfer, &receipt.finality.header)
+    }
+
+    /// E13: keys that have left can sign anything, so their word says nothing of the present.
+    pub(crate) fn check_unretired(&self, epoch: u32) -> Result<(), ProofError> {
+        if self.latest().is_retired(epoch) { Err(ProofError::Retired(epoch)) } else { Ok(()) }
+    }
+
+    /// They can speak only for transfers of their own time. So they cannot settle one that is being sent now.
+    pub(crate) fn check_age(&self, transfer: &Transfer, block: &Header) -> Result<(), ProofError> {
+        let Ok(next) = self.chain_in(block.epoch().saturating_add(1)) else { return Ok(()) };
+        let is_later =
+            next.start_of(transfer.last_valid_slot) > next.time_of(next.epoch().beat) + OUTLIVING_MS;
+        if is_later { self.check_unretired(block.epoch()) } else { Ok(()) }
     }
 }
 

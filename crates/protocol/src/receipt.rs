@@ -15,6 +15,8 @@ use crate::{Descendants, Handover, Height, TermsError, Verified, Vote, merkle};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
+    #[error("it is from epoch {0}, most of whose validators have left: ask a node that is up to date")]
+    Retired(u32),
     #[error("the proof has version {0}, which is not that of the header in it")]
     Version(u32),
     #[error("the proof is for another chain")]

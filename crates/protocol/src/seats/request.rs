@@ -70,7 +70,7 @@ impl Newcomer {
     /// With this, the terms of the largest change of the largest set fit one message.
     pub const MOST_NAME_BYTES: usize = 64;
 
-    fn verify(&self, chain: &Chain, owner: Address) -> Result<(), SeatError> {
+    pub fn verify(&self, chain: &Chain, owner: Address) -> Result<(), SeatError> {
         let ValidatorEntry { name, network_key, .. } = &self.validator;
         if !(1..=Self::MOST_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
             return Err(SeatError::Name);
