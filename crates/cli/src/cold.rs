@@ -13,7 +13,7 @@ use serde_json::json;
 use tessel_client::{AccountStatus, Client};
 use tessel_node::files::{SMALL, read_json};
 use tessel_node::{founding::read_chain, now, seed};
-use tessel_protocol::{Address, Chain, SignedTransfer, Transfer, Wallet};
+use tessel_protocol::{Address, Chain, SignedTransfer, Slot, Transfer, Wallet};
 
 use crate::mnemonic::Words;
 use crate::printout::{Format, Printout};
@@ -69,13 +69,27 @@ pub struct Build {
 pub struct Sign {
     /// What `tessel transfer build` wrote.
     unsigned: PathBuf,
+    #[command(flatten)]
+    signing: Signing,
+    /// A new file for the signed transfer.
+    #[arg(long, value_name = "FILE", required_unless_present = "folder")]
+    out: Option<PathBuf>,
+    /// With a share: a new folder for this transfer, which the holders carry between them. Leave the command
+    /// running until it ends. The last to end writes signed.json there.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["out", "mnemonic"])]
+    folder: Option<PathBuf>,
+}
+
+/// A key on a machine with no network, and a person who checks what it signs.
+#[derive(clap::Args)]
+pub struct Signing {
     /// This machine's own copy of the genesis.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
-    genesis: PathBuf,
-    /// The payer's key file, your share of its key, or dev:K.
+    pub genesis: PathBuf,
+    /// The wallet's key file, or dev:K. With --folder, your share of its key.
     #[arg(long, value_name = "WALLET", required_unless_present = "mnemonic", conflicts_with = "mnemonic")]
     key: Option<String>,
-    /// Or the mnemonic that the payer's wallet comes from.
+    /// Or the mnemonic that the wallet comes from.
     #[arg(long, value_name = "FILE", requires = "index")]
     mnemonic: Option<PathBuf>,
     /// Which of the mnemonic's wallets it is.
@@ -91,20 +105,13 @@ pub struct Sign {
     passphrase_verbatim: bool,
     /// Refuse a higher fee. [default: ten times the chain's fee for paying a new account]
     #[arg(long)]
-    max_fee: Option<u64>,
+    pub max_fee: Option<u64>,
     /// Do not ask. Whatever is in the file gets signed.
     // It gains signing with nobody there, which was not measured. Off, since the file comes from a machine
     // that the signer does not trust. Turn it on only where something else has checked the file. See
     // journal/61.
     #[arg(long)]
     yes: bool,
-    /// A new file for the signed transfer.
-    #[arg(long, value_name = "FILE", required_unless_present = "folder")]
-    out: Option<PathBuf>,
-    /// With a share: a new folder for this transfer, which the holders carry between them. Leave the command
-    /// running until it ends. The last to end writes signed.json there.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["out", "mnemonic"])]
-    folder: Option<PathBuf>,
 }
 
 /// Online, with no key: send a signed transfer, wait until it is final, and verify its receipt.
@@ -180,11 +187,11 @@ impl Build {
 impl Sign {
     fn run(self) -> Result<Printout> {
         let (chain, transfer) =
-            (read_chain(&self.genesis)?, read_json(&self.unsigned, SMALL, "an unsigned transfer")?);
+            (read_chain(&self.signing.genesis)?, read_json(&self.unsigned, SMALL, "an unsigned transfer")?);
         check(&transfer, &chain)?;
-        fees::check(transfer.fee, &chain, self.max_fee)?;
+        fees::check(transfer.fee, &chain, self.signing.max_fee)?;
         let mut json = json!({ "id": transfer.id(), "transfer": transfer });
-        let out = match (&self.folder, &self.key) {
+        let out = match (&self.folder, &self.signing.key) {
             (Some(folder), Some(key)) => {
                 let share = Share::open(key.as_ref()).context("--key")?;
                 self.confirm(share.address, &transfer, &chain)?;
@@ -198,7 +205,7 @@ impl Sign {
                 signed
             }
             _ => {
-                let (payer, out) = (self.payer(&chain)?, self.out.clone().context("give --out")?);
+                let (payer, out) = (self.signing.wallet(&chain)?, self.out.clone().context("give --out")?);
                 self.confirm(payer.address(), &transfer, &chain)?;
                 write(&out, &payer.sign(transfer))?;
                 out
@@ -211,11 +218,16 @@ impl Sign {
 
     fn confirm(&self, payer: Address, transfer: &Transfer, chain: &Chain) -> Result<()> {
         ensure!(payer == transfer.from, "the transfer is from {}, and this key is {payer}", transfer.from);
+        self.signing.confirm(&describe(transfer, chain), chain)
+    }
+}
+
+impl Signing {
+    pub fn confirm(&self, description: &str, chain: &Chain) -> Result<()> {
         if !self.yes {
             write!(
                 stderr(),
-                "{}\n  chain   {}\nCompare this with the order. Type yes to sign it: ",
-                describe(transfer, chain),
+                "{description}\n  chain   {}\nCompare this with the order. Type yes to sign it: ",
                 explain::chain(chain)
             )?;
             let mut answer = String::new();
@@ -225,7 +237,7 @@ impl Sign {
         Ok(())
     }
 
-    fn payer(&self, chain: &Chain) -> Result<Wallet> {
+    pub fn wallet(&self, chain: &Chain) -> Result<Wallet> {
         match (&self.key, self.mnemonic.clone(), self.index) {
             (Some(key), ..) => {
                 let key = Named::parse(key).context("--key")?;
@@ -267,15 +279,18 @@ fn check(transfer: &Transfer, chain: &Chain) -> Result<u64> {
 }
 
 fn describe(transfer: &Transfer, chain: &Chain) -> String {
-    let last = transfer.last_valid_slot;
+    format!("{}\n{}", explain::transfer(transfer), validity(transfer.last_valid_slot, chain))
+}
+
+pub fn validity(last: Slot, chain: &Chain) -> String {
     let left = match chain.start_of(last).since(now()) {
         0 => "which has come".into(),
         ms => format!("in about {} min", ms.div_ceil(60_000)),
     };
-    format!("{}\n  valid   up to slot {last}, {left} by this machine's clock", explain::transfer(transfer))
+    format!("  valid   up to slot {last}, {left} by this machine's clock")
 }
 
 /// Synced, and never over another file: that could be a key, or the only record of what was signed.
-fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn write(path: &Path, value: &impl Serialize) -> Result<()> {
     seed::write_text(path, &serde_json::to_string_pretty(value)?)
 }

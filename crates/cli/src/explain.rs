@@ -49,10 +49,13 @@ pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
 pub fn later_epoch(EpochId { number, origin }: EpochId) -> String {
     format!(
         "\n\nThis is in epoch {number}, whose validators follow from the genesis and the handovers in the file. That \
-         assumes that no quorum of an earlier epoch has colluded, even after it left.\nTo be sure, have a source that \
+         assumes that no quorum of that epoch or an earlier one has colluded, even after it left.\nTo be sure, have a source that \
          you trust confirm the origin of epoch {number}: {origin}"
     )
 }
+
+pub const FOUNDERS_MAY_HAVE_LEFT: &str = "\n\nThis is in epoch 0, whose validators are those of the genesis. That assumes \
+    that no quorum of them has colluded, even after it left.";
 
 pub fn undecided(transfer: &Transfer, retry: &str) -> String {
     let (id, slot) = (transfer.id(), transfer.last_valid_slot);

@@ -11,6 +11,7 @@ use tessel_protocol::{Fees, Parameters, Time};
 use crate::balances;
 use crate::keys::Entry;
 use crate::printout::Printout;
+use crate::validator::SeatOptions;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -42,9 +43,11 @@ pub struct Arguments {
     /// [default: 400000 for each block, from 2000000 to 8000000]
     #[arg(long, value_name = "BYTES")]
     slot_bytes: Option<u32>,
-    /// Close an epoch after so many slots: 21600 are a day.
-    #[arg(long, default_value_t = Parameters::DEFAULT.epoch_slots, value_name = "SLOTS")]
-    epoch_slots: u32,
+    /// Close an epoch after so many slots. Only then can validators change, so with 0 they never do. [default: a day's]
+    #[arg(long, value_name = "SLOTS")]
+    epoch_slots: Option<u32>,
+    #[command(flatten)]
+    seats: SeatOptions,
     /// The least that any transfer burns.
     #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
     least_fee: u64,
@@ -66,15 +69,13 @@ impl Arguments {
         let start = self.start.map_or(now() + 300_000, |seconds| Time(seconds.saturating_mul(1_000)));
         let accounts = balances::read(&self.balances, self.name == devnet::NAME)?;
         let fees = Fees { least: self.least_fee, opening: self.opening_fee };
+        let paced = Parameters::paced(self.slot_ms, self.blocks_per_slot, self.slot_bytes);
+        let parameters = Parameters { fees, seats: peers.len() as u16, ..paced };
         let founding = Founding {
             name: self.name,
             start,
             slot_ms: self.slot_ms,
-            parameters: Parameters {
-                fees,
-                ..Parameters::paced(self.slot_ms, self.blocks_per_slot, self.slot_bytes)
-                    .with_epoch_slots(self.epoch_slots)
-            },
+            parameters: self.seats.founding(parameters, self.epoch_slots, self.slot_ms)?,
             validators,
             accounts,
         };

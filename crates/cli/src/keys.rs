@@ -12,7 +12,7 @@ use tessel_protocol::ValidatorEntry;
 use crate::printout::Printout;
 use crate::saving::{self, save};
 
-const ENTRY_FILE: &str = "entry.json";
+pub const ENTRY_FILE: &str = "entry.json";
 
 /// All that a founder publishes. It holds no secret.
 #[derive(Serialize, Deserialize)]
@@ -83,8 +83,9 @@ impl Command {
         let entry = Entry { validator, address: identity.address.clone() };
         save(Some(&entry_file), &entry)?;
         let (secret, public) = (key_file.display(), entry_file.display());
-        let mut text =
-            format!("Keep {secret} secret, and back it up.\nSend {public} to whoever assembles the genesis.");
+        let mut text = format!(
+            "Keep {secret} secret, and back it up.\nSend {public} to whoever assembles the genesis, or see `tessel validator` for a chain that runs."
+        );
         if std::env::var_os(PASSWORD_FILE_VARIABLE).is_none() {
             text += "\nThe key has no password. `tessel keys password` gives it one.";
         }

@@ -33,6 +33,7 @@ mod statement;
 mod status;
 mod table;
 mod upgrade;
+mod validator;
 mod verify;
 mod wallet;
 
@@ -95,6 +96,8 @@ enum Command {
     Signer(signer::Command),
     #[command(subcommand)]
     Upgrade(upgrade::Command),
+    #[command(subcommand)]
+    Validator(validator::Command),
 }
 
 impl Command {
@@ -129,6 +132,7 @@ impl Command {
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),
             Self::Upgrade(command) => block_on(command.run()),
+            Self::Validator(command) => block_on(command.run(format)),
         }
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, raise};
 use serde_json::json;
 use tessel_client::Endpoint;
-use tessel_node::config::{CONFIG_FILE, KEY_FILE, LogFormat};
+use tessel_node::config::{CONFIG_FILE, FollowerConfig, KEY_FILE, LogFormat};
 use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
@@ -31,12 +31,13 @@ pub struct Init {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     http: SocketAddr,
     /// Where datagrams are received. [default: any address, of IPv6 too if peers.txt has one, and the port of --address, or else of peers.txt]
-    #[arg(long, value_name = "IP:PORT", conflicts_with = "follow")]
+    #[arg(long, value_name = "IP:PORT")]
     udp: Option<SocketAddr>,
-    /// This machine's public address, if the validator has moved from the one in peers.txt. It is announced to the others.
-    #[arg(long, value_name = "IP:PORT", conflicts_with = "follow")]
+    /// This machine's public address, if peers.txt has another for it, or none. It is announced to the others.
+    #[arg(long, value_name = "IP:PORT")]
     address: Option<SocketAddr>,
-    /// Be a follower of the node with this API. Repeat it to name several.
+    /// Be a follower of the node with this API. Repeat it to name several. With --address or --udp, be a validator
+    /// that follows them while its key has no seat.
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
     /// Keep every block's transfers for ever.
@@ -52,23 +53,33 @@ impl Init {
         let chain = Arc::new(founding::read_chain(&network.join(GENESIS_FILE))?);
         let (home, file) = (self.home.display(), self.home.join(CONFIG_FILE));
         let mut text = format!("Wrote {}. Start the node with: tessel node --home {home}", file.display());
-        if !self.follow.is_empty() {
-            self.follow
-                .iter()
-                .try_for_each(|url| Endpoint::from_address(url, None).map(drop))
-                .context("--follow")?;
+        self.follow
+            .iter()
+            .try_for_each(|url| Endpoint::from_address(url, None).map(drop))
+            .context("--follow")?;
+        if !self.follow.is_empty() && self.address.or(self.udp).is_none() {
             Config { archive: self.archive, ..Config::follower(&network, self.follow, self.http) }
                 .write(&self.home)?;
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
         let keys = Keys::read(&self.home.join(KEY_FILE))
             .context("a validator needs the key from `tessel keys new`")?;
-        let me = keys.validator(&chain)?;
+        let me = match keys.validator(&chain) {
+            Err(_) if self.address.is_some() && !self.follow.is_empty() => None,
+            founder => Some(founder.context("to join a chain that runs, give --address and --follow")?),
+        };
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
-        let udp = self.udp.map_or_else(|| self.usual_udp(&peers, peers[me.index()].port()), Ok)?;
+        let udp = self
+            .udp
+            .map_or_else(|| self.usual_udp(&peers, me.map_or(0, |me| peers[me.index()].port())), Ok)?;
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
+        config.follower = (!self.follow.is_empty()).then_some(FollowerConfig { upstreams: self.follow });
         let config = config.write(&self.home)?;
+        if me.is_none() {
+            text += "\nIts key has no seat yet. Ask for one with `tessel validator join` or `rotate`.";
+            return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
+        }
         let mut signer = config.open_signer(&chain)?;
         // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
         let late_ms = now().since(chain.genesis().start);

@@ -6,11 +6,12 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_client::{CURRENT_WITHIN_SLOTS, PendingChange, READY_WITHIN_SLOTS, Release, Upgrades, Validators};
 use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
-use tessel_protocol::{Chain, ValidatorId};
+use tessel_protocol::{Chain, Rules, ValidatorId};
 
 use crate::printout::Printout;
 use crate::remote::{Remote, diagnose};
 use crate::upgrade;
+use crate::validator::queue;
 
 /// A list of validators is cut short after this many, unless all are asked for.
 const LISTED_VALIDATORS: usize = 12;
@@ -39,6 +40,9 @@ impl Arguments {
         let status = client.endpoint().status().await.map_err(Into::into);
         let (status, chain) = (diagnose(status, &client).await?, client.chain());
         ensure!(status.chain == chain.id(), "the node is on another chain, {}", status.chain);
+        // A node that has halted may have lost its handovers.
+        let chain = &client.chain_in(status.epoch).await.unwrap_or_else(|_| client.verifier().latest());
+        let seats = client.endpoint().seats().await.ok().filter(|_| chain.rules() >= Rules::V6);
         let attendance: Validators = client.endpoint().get("/v1/validators").await?;
         let upgrades = client.endpoint().get::<Upgrades>("/v1/upgrades").await.ok();
         let (exit, verdict) = match verdict(&status, &attendance) {
@@ -47,7 +51,11 @@ impl Arguments {
         };
 
         let NodeStatus { name, phase, validators, quorum, slot, height, known_height, .. } = &status;
-        let role = status.validator.map_or("follower".into(), |me| format!("validator {}", named(chain, me)));
+        let role = status
+            .validator
+            .map_or(if seats.is_some() { "follower, with no seat" } else { "follower" }.into(), |me| {
+                format!("validator {}", named(chain, me))
+            });
         let detail = status.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
         let mut lines = vec![
             format!("state      {verdict}"),
@@ -72,6 +80,8 @@ impl Arguments {
         }
         lines.extend(self.releases(chain, &attendance));
         lines.extend(upgrades.iter().flat_map(|it| self.upgrades(chain, status.validator, it)));
+        let most = if self.all { usize::MAX } else { LISTED_VALIDATORS };
+        lines.extend(seats.iter().flat_map(|seats| queue::lines(&seats.registry, chain, most)));
         if status.validator.is_none() {
             lines.push(
                 "           A follower sees only who signs certificates. A validator can tell the rest."
@@ -81,6 +91,7 @@ impl Arguments {
 
         let mut json = json!(status);
         json["upgrades"] = json!(upgrades);
+        json["seats"] = json!(seats);
         json["own_votes"] = json!(attendance.own_votes);
         json["incompatible"] = json!(Vec::from_iter(attendance.incompatible()));
         for presence in Presence::ALL {
@@ -150,7 +161,7 @@ impl Arguments {
 }
 
 /// The name is quoted, since its validator chose it.
-fn named(chain: &Chain, validator: ValidatorId) -> String {
+pub fn named(chain: &Chain, validator: ValidatorId) -> String {
     let entry = chain.members().get(validator);
     format!("#{validator} {:?}", entry.map_or("", |entry| &entry.name))
 }

@@ -10,6 +10,7 @@ use tessel_protocol::{Approval, Chain, Change, Fees, Parameters, Rules, Slot};
 use crate::printout::Printout;
 use crate::remote::diagnose;
 use crate::signer::Home;
+use crate::validator::SeatOptions;
 
 /// Change the parameters of a running chain. `tessel status` shows who approves what.
 #[derive(Subcommand)]
@@ -29,6 +30,8 @@ pub struct Approve {
     home: Home,
     #[command(flatten)]
     new: New,
+    #[command(flatten)]
+    seats: SeatOptions,
     /// Make the change no earlier than this, in seconds since 1970: try $(date -d '2030-05-01 12:00 UTC' +%s).
     #[arg(long, value_name = "SECONDS")]
     not_before: Option<u64>,
@@ -38,7 +41,6 @@ pub struct Approve {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = true)]
 struct New {
     /// How many blocks a slot may hold. The most is 40.
     #[arg(long)]
@@ -95,7 +97,12 @@ impl Approve {
         let (from, slot) = (*chain.parameters(), |seconds| slot_at(&chain, seconds));
         let change = Change {
             from,
-            to: self.new.after(from),
+            to: self.seats.changing(
+                self.new.after(from),
+                self.new.epoch_slots,
+                chain.genesis().slot_ms,
+                chain.size(),
+            )?,
             earliest: self.not_before.map_or(Ok(Slot(0)), slot).context("--not-before")?,
             deadline: self.deadline.map(slot).transpose().context("--deadline")?,
         };
@@ -175,7 +182,7 @@ fn short_id(change: &Change) -> String {
     change.id().to_string()[..16].to_owned()
 }
 
-fn values(parameters: &Parameters) -> [(&'static str, u64); 6] {
+fn values(parameters: &Parameters) -> [(&'static str, u64); 8] {
     [
         ("rules", parameters.rules.0.into()),
         ("blocks-per-slot", parameters.blocks_per_slot.into()),
@@ -183,12 +190,15 @@ fn values(parameters: &Parameters) -> [(&'static str, u64); 6] {
         ("least-fee", parameters.fees.least),
         ("opening-fee", parameters.fees.opening),
         ("epoch-slots", parameters.epoch_slots.into()),
+        ("deposit", parameters.deposit),
+        ("seats", parameters.seats.into()),
     ]
 }
 
 /// By the names of their options.
 pub fn list(parameters: &Parameters) -> String {
-    values(parameters).map(|(name, value)| format!("{name} {value}")).join(", ")
+    let all = values(parameters).map(|(name, value)| format!("{name} {value}"));
+    all[..all.len() - if parameters.rules >= Rules::V6 { 0 } else { 2 }].join(", ")
 }
 
 pub fn describe(change: &Change) -> String {

@@ -10,7 +10,7 @@ use tessel_node::files;
 use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
     AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Handover, Height,
-    ProofError, Receipt, json,
+    ProofError, Receipt, Rules, json,
 };
 
 use crate::compare::{self, Claims};
@@ -101,12 +101,15 @@ impl Arguments {
                     &if files.len() == 1 { error } else { error.context(path.display().to_string()) },
                 )
             };
-            let (text, mut json, claims) =
+            let (mut text, mut json, claims) =
                 match file.check(&chain).or_else(|error| file.borrowing(&files, &chain).ok_or(error)) {
                     Ok(proved) => proved,
                     Err(error) => return Ok(named(error).on(&chain)),
                 };
             unwanted = unwanted.or_else(|| self.check_wanted(file.kind, &json, to).err().map(named));
+            if chain.rules() >= Rules::V6 && json.get("epoch").is_none() {
+                text += explain::FOUNDERS_MAY_HAVE_LEFT;
+            }
             (json["valid"], json["kind"]) = (true.into(), file.kind.into());
             only = (files.len() == 1).then(|| Printout::new(format!("Valid. {text}"), json));
             all.push((path.as_path(), claims));

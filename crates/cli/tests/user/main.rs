@@ -15,6 +15,7 @@ mod operator;
 mod payroll;
 mod proxy;
 mod saved;
+mod seats;
 mod secrets;
 mod shares;
 mod shell;

@@ -17,7 +17,12 @@ fn guide(home: &str, url: &str) -> [String; 3] {
 #[test]
 fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
-    found_with(&shell, &addresses[..2], -5, "--slot-ms 2000 --blocks-per-slot 4 --slot-bytes 2000000");
+    found_with(
+        &shell,
+        &addresses[..2],
+        -5,
+        "--slot-ms 2000 --blocks-per-slot 4 --slot-bytes 2000000 --epoch-slots 0",
+    );
     let [url, other, follower] = [0, 1, 2].map(|number| format!("http://{}", addresses[number]));
     let ([approve, status, withdraw], [second, ..]) = (guide("v0", &url), guide("v1", &other));
     shell.fails(&approve, "the node must be running");

@@ -1,0 +1,55 @@
+//! The queue and the departures, as `tessel status` prints them.
+
+use tessel_protocol::{Candidate, Chain, Departure, Exit, Pending, Registry};
+
+use crate::status::named;
+
+/// Up to `most` lines of each kind: the next in the queue, and the last to have left.
+pub fn lines(registry: &Registry, chain: &Chain, most: usize) -> Vec<String> {
+    let troubled =
+        registry.seats.iter().filter(|it| it.convicted || it.missed > 0).map(|it| match it.convicted {
+            true => format!("{} is convicted, and leaves once the set can spare it", named(chain, it.number)),
+            false => format!("{} has missed the last {} roll calls", named(chain, it.number), it.missed),
+        });
+    let kinds = [
+        ("queue", Vec::from_iter(registry.queue.iter().map(|it| waiting(it, chain)))),
+        ("at risk", troubled.collect()),
+        ("left", registry.departed.iter().rev().map(departure).collect()),
+    ];
+    let labelled = kinds.into_iter().flat_map(|(label, mut lines)| {
+        let more = lines.len().saturating_sub(most);
+        lines.truncate(most);
+        lines.extend((more > 0).then(|| format!("and {more} more, which --all names")));
+        lines.into_iter().map(move |line| format!("{label:<10} {line}"))
+    });
+    labelled.collect()
+}
+
+fn waiting(Pending { leaves, candidate, .. }: &Pending, chain: &Chain) -> String {
+    let leaver = leaves.map(|number| named(chain, number));
+    let Some(Candidate { validator, ready, missed, cancelled, .. }) = candidate else {
+        return format!("{} leaves", leaver.unwrap_or_default());
+    };
+    let state = match (cancelled, ready, missed) {
+        (true, ..) => "its owner has taken that back".into(),
+        (_, true, _) => "its node is ready".into(),
+        (.., 0) => "its node has yet to answer this epoch's roll call".into(),
+        _ => format!("its node has missed the last {missed} roll calls, so see that it runs"),
+    };
+    format!("{:?} {}; {state}", validator.name, leaver.map_or("joins".into(), |it| format!("replaces {it}")))
+}
+
+fn departure(Departure { number, name, reason, convicted, epoch, thaws, owner, .. }: &Departure) -> String {
+    let why = match reason {
+        Exit::Convicted => "it signed conflicting messages",
+        Exit::Absent => "it was absent too long",
+        Exit::Rotated => "its owner replaced its key",
+        Exit::Left => "its owner asked",
+    };
+    let deposit = match (owner, convicted) {
+        (None, _) => String::new(),
+        (_, true) => "; its deposit is burned".into(),
+        _ => format!("; its deposit is frozen until slot {thaws}"),
+    };
+    format!("#{number} {name:?} before epoch {epoch}, since {why}{deposit}")
+}
