@@ -52,8 +52,14 @@ pub struct Conditions {
 impl Conditions {
     /// The conditions before any fault.
     pub fn new(scenario: &Scenario) -> Self {
+        // Standbys are spread over the regions as the founders are.
+        let founder = |node| match scenario.number_of(node).index().checked_sub(scenario.validators) {
+            Some(place) => ValidatorId((place * scenario.validators / scenario.standby) as u16),
+            None => scenario.number_of(node),
+        };
         let lot = |validator| Lot {
-            region: Network::region(validator, scenario.validators),
+            region: Network::region(founder(validator), scenario.validators),
+            down: scenario.number_of(validator) != validator,
             twins: scenario.behaviour(validator) == Some(Behaviour::Twins),
             ..Lot::default()
         };
@@ -85,6 +91,10 @@ impl Conditions {
                 Action::Pause { .. } => lot.paused = !lot.down,
                 Action::Resume { .. } => lot.paused = false,
                 Action::Change(_)
+                | Action::Join { .. }
+                | Action::Leave { .. }
+                | Action::Rotate { .. }
+                | Action::Claim { .. }
                 | Action::Wipe { .. }
                 | Action::SnapshotDisk { .. }
                 | Action::RestoreDisk { .. } => {}

@@ -1,8 +1,8 @@
 //! The epochs of a run, on every branch.
 
-use tessel_protocol::{Chain, Evidence, EvidenceError, Handover, Signers, Slot, Time};
+use tessel_protocol::{Chain, Evidence, EvidenceError, Handover, Hash, Signers, Slot, Time};
 
-use crate::record::{Block, Fact, Record};
+use crate::record::{Block, Record};
 
 /// Each as a handover has verified it, in the order in which they came to light.
 pub struct Epochs(Vec<(Chain, Option<Handover>)>);
@@ -13,15 +13,8 @@ impl Epochs {
     }
 
     pub fn of(genesis: &Chain, record: &Record) -> Self {
-        let closings = record.entries.iter().filter_map(|entry| match &entry.fact {
-            Fact::Closed(handover) => Some(&**handover),
-            _ => None,
-        });
-        let mut handovers =
-            Vec::from_iter(closings.chain(record.witnesses.iter().flat_map(|it| &it.handovers)));
-        handovers.sort_by_key(|handover| handover.terms.epoch);
         let mut epochs = Self::new(genesis);
-        handovers.into_iter().for_each(|handover| epochs.learn(handover));
+        record.handovers().into_iter().for_each(|handover| epochs.learn(handover));
         epochs
     }
 
@@ -30,6 +23,15 @@ impl Epochs {
         let closed = self.chains().find(|it| is_new && it.origin().hash == handover.terms.previous_origin);
         let next = closed.and_then(|closed| closed.after(handover).ok());
         self.0.extend(next.map(|next| (next, Some(handover.clone()))));
+    }
+
+    pub fn first(&self) -> &Chain {
+        &self.0[0].0
+    }
+
+    pub fn begun_by(&self, origin: Hash) -> Option<(&Chain, &Handover)> {
+        let (chain, handover) = self.0.iter().find(|(chain, _)| chain.origin().hash == origin)?;
+        Some((chain, handover.as_ref()?))
     }
 
     pub fn chains(&self) -> impl Iterator<Item = &Chain> {
@@ -43,7 +45,7 @@ impl Epochs {
 
     /// After a fork, it is that of the rival epochs by which the block is earliest. One that nobody recorded counts as the first.
     pub fn of_block(&self, block: &Block) -> &Chain {
-        self.numbered(block.epoch).min_by_key(|chain| chain.time_of(block.beat)).unwrap_or(&self.0[0].0)
+        self.numbered(block.epoch).min_by_key(|chain| chain.time_of(block.beat)).unwrap_or(self.first())
     }
 
     pub fn time_of(&self, block: &Block) -> Time {
@@ -65,7 +67,7 @@ impl Epochs {
 
     /// With the handovers that lead to its epoch, as a file has it.
     pub fn for_saving(&self, evidence: &Evidence) -> Evidence {
-        let beginning = |origin| self.0.iter().find(|(chain, _)| chain.origin().hash == origin)?.1.as_ref();
+        let beginning = |origin| self.begun_by(origin).map(|(_, handover)| handover);
         let last = evidence.epoch.and_then(|epoch| beginning(epoch.origin));
         let back = std::iter::successors(last, |handover| beginning(handover.terms.previous_origin));
         let handovers = Vec::from_iter(back.cloned()).into_iter().rev().collect();

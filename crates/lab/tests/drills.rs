@@ -270,3 +270,15 @@ fn load_carries_on_from_the_nonces_that_it_finds() {
         assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["transfers"]["finalized"], 100);
     }
 }
+
+#[test]
+fn validators_join_rotate_and_are_ejected() {
+    let report = Drill::new(json!({"name": "seats", "validators": 4, "standby": 1, "epoch_slots": 3, "duration_s": 24,
+        "load": {"per_second": 50, "wallets": 100},
+        "byzantine": [{"validators": [3], "behaviour": "double_vote", "from_s": 10}],
+        "expect": {"members_at_end": [0, 1, 2, 4], "burned": [3]},
+        "faults": [{"at_s": 0, "do": "claim", "validators": [3]}, {"at_s": 0, "do": "join", "validators": [4]},
+            {"at_s": 0, "do": "rotate", "validators": [0]}]}))
+    .run();
+    assert_eq!(report["transfers"]["finalized"], report["transfers"]["submitted"]);
+}

@@ -12,7 +12,7 @@ const WALLETS: u32 = 40;
 
 /// Epochs of 12 s, from the genesis at 0.
 fn story(validators: usize, duration_s: f64, faults: Value) -> Value {
-    json!({"validators": validators, "duration_s": duration_s, "epoch_slots": 3, "network": "world", "traces": [],
+    json!({"validators": validators, "duration_s": duration_s, "rules": 5, "epoch_slots": 3, "network": "world", "traces": [],
         "load": {"per_second": 8, "wallets": WALLETS}, "faults": faults})
 }
 
@@ -76,7 +76,7 @@ fn a_handover_adds_under_a_second_to_the_wait() {
     [4, 16].into_par_iter().for_each(|validators| {
         let mut story = story(validators, 60.0, json!([]));
         let with = play(&story, 1, &["crosses a handover at once"]);
-        story["epoch_slots"] = json!(0);
+        (story["rules"], story["epoch_slots"]) = (json!(4), json!(0));
         let without = play(&story, 1, &[]);
         assert!(with.epochs.len() > 5 && without.epochs.len() == 1);
         let [with, without] = [with, without].map(|report| report.whole.wait_ms.max);
@@ -209,7 +209,7 @@ fn a_change_waits_for_five_sixths_or_else_for_its_deadline() {
     [(1, 4.0..8.0), (2, 24.0..32.0)].into_par_iter().for_each(|(silent, expected_s)| {
         let change = json!([{"at_s": 4, "do": "change", "blocks_per_slot": 10, "slot_bytes": 3_000_000, "deadline_slots": 6}]);
         let mut story = story(7, 40.0, change);
-        story["epoch_slots"] = json!(0);
+        (story["rules"], story["epoch_slots"]) = (json!(4), json!(0));
         story["byzantine"] = json!([{"validators": Vec::from_iter(0..silent), "behaviour": "silent"}]);
         let report = play(&story, 1, &[]);
         let [_, new] = &report.epochs[..] else { panic!("{:?}", report.epochs) };

@@ -103,7 +103,9 @@ impl Devnet {
         let key_file = &config.validator.as_ref().context("a validator's config needs [validator]")?.key;
         self.plan.keys(validator).write(key_file)?;
         // The key file did not exist, so nothing has been signed from this home.
-        config.open_signer(&self.chain)?.raise(Marks::default())?;
+        if self.chain.members().contains(validator) {
+            config.open_signer(&self.chain)?.raise(Marks::default())?;
+        }
         Ok(config)
     }
 

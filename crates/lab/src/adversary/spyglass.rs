@@ -15,7 +15,7 @@ pub struct Spyglass(Arc<Mutex<Vec<Option<Timers>>>>);
 impl Spyglass {
     pub fn for_scenario(scenario: &Scenario) -> Option<Self> {
         let is_wanted = scenario.byzantine.iter().any(|group| group.behaviour.reads_timers());
-        is_wanted.then(|| Self(Arc::new(Mutex::new(vec![None; scenario.validators]))))
+        is_wanted.then(|| Self(Arc::new(Mutex::new(vec![None; scenario.nodes()]))))
     }
 
     pub fn watch(&self, validator: ValidatorId, machine: &dyn Machine, skew_ms: i64) {

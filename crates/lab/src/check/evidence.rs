@@ -26,11 +26,13 @@ pub(super) fn check(
     let verdicts: BTreeMap<_, _> =
         distinct.into_par_iter().map(|(bytes, evidence)| (bytes, epochs.verify(evidence))).collect();
     let convinces = |evidence: &Evidence| {
-        evidence.proves_fork(chain) && evidence.culprits(chain).count() >= run.overlap()
+        evidence.proves_fork(chain)
+            && evidence.culprits(epochs.of_evidence(evidence).unwrap_or(chain)).count()
+                >= run.sets.accused_by(evidence).overlap()
     };
     for (holder, evidence) in held() {
         match &verdicts[&encode(evidence)] {
-            Ok(convicted) => culprits.extend(convicted.iter()),
+            Ok(convicted) => culprits.extend(run.sets.accused_by(evidence).holders(convicted)),
             Err(error) => {
                 findings.violate(Promise::Evidence, || {
                     format!("validator {holder}'s evidence is invalid: {error}")
@@ -63,7 +65,8 @@ pub(super) fn check(
     // No node can keep what was on a disk that the scenario took from it.
     let mut was_proved = false;
     for (holder, evidence) in run.record.discarded_evidence.iter().filter(|it| run.is_honest(it.0)) {
-        let is_just = epochs.verify(evidence).is_ok_and(|named| !named.iter().any(|it| run.is_honest(it)));
+        let named = epochs.verify(evidence).map(|seats| run.sets.accused_by(evidence).holders(&seats));
+        let is_just = named.is_ok_and(|named| !named.into_iter().any(|it| run.is_honest(it)));
         if !is_just {
             let detail = || format!("validator {holder}'s lost disk held false evidence");
             findings.violate(Promise::NoFalseAccusation, detail);

@@ -85,7 +85,8 @@ impl<'a> Judge<'a> {
             return Some(format!("credited height {} with no quorum for that", block.height));
         }
         let liars = run.scenario.ids().filter(|&id| !run.is_honest(id)).count();
-        let mut honest = run.scenario.ids().filter(|&id| liars < run.overlap() && run.is_honest(id));
+        let can_fork = run.are_a_third(|id| !run.is_honest(id));
+        let mut honest = run.scenario.ids().filter(|&id| !can_fork && run.is_honest(id));
         let other = honest.find(|&node| self.first_conflict(run.reports(node)).is_some())?;
         Some(format!("and validator {other} are on two branches, with only {liars} Byzantine"))
     }
@@ -97,12 +98,13 @@ impl<'a> Judge<'a> {
 
     fn bad_proof(&self, chain: &Chain, epochs: &Epochs) -> Option<String> {
         let (_, evidence) = self.witness.proof.as_ref()?;
+        let set = self.run.sets.accused_by(evidence);
         match epochs.verify(evidence) {
             Err(error) => Some(format!("holds invalid evidence: {error}")),
-            Ok(culprits) if culprits.iter().any(|it| self.run.is_honest(it)) => {
+            Ok(culprits) if set.holders(&culprits).into_iter().any(|it| self.run.is_honest(it)) => {
                 Some("accuses an honest validator".into())
             }
-            Ok(culprits) if culprits.count() < self.run.overlap() || !evidence.proves_fork(chain) => {
+            Ok(culprits) if culprits.count() < set.overlap() || !evidence.proves_fork(chain) => {
                 Some("stopped on evidence of no fork".into())
             }
             Ok(_) => None,
@@ -163,7 +165,7 @@ impl<'a> Judge<'a> {
     /// With no fork, it has what an honest node with all the bodies had some time before the end.
     fn lag(&self) -> Option<String> {
         let run = self.run;
-        let can_fork = run.scenario.ids().filter(|&id| !run.is_honest(id)).count() >= run.overlap();
+        let can_fork = run.are_a_third(|id| !run.is_honest(id));
         let since = run.record.end - run.slots_ms(CATCH_UP_SLOTS);
         let archives =
             self.sources.iter().filter(|&&node| !can_fork && self.settled <= since && self.is_archive(node));

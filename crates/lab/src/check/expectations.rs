@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Height, Offence, Time, ValidatorId};
 
-use super::{Findings, Promise, Run};
+use super::{Findings, Promise, Run, seats};
 use crate::record::{Block, Fact};
-use crate::scenario::{Action, Fault};
+use crate::scenario::{Action, Fault, Group};
+use crate::wallets::Wallets;
 
 /// The end of a run, in which a validator must have voted to count as rejoined.
 const LAST_SLOTS: u64 = 5;
 
-pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
+pub(super) fn check(run: &Run, chain: &Chain, wallets: &Wallets, findings: &mut Findings) {
     let expect = &run.scenario.expect;
     let mut miss = |detail: String| findings.violate(Promise::Expectation, || detail);
     let (heights, rounds) =
@@ -34,8 +35,22 @@ pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
     let late = run.honest_entries().filter(|entry| entry.at + run.slots_ms(LAST_SLOTS) >= run.record.end);
     let voting: BTreeSet<_> =
         late.filter(|entry| matches!(entry.fact, Fact::Voted(_))).map(|entry| entry.validator).collect();
-    for who in expect.voting_at_end.iter().filter(|who| !voting.contains(who)) {
+    let members = run.sets.numbered(u32::MAX).nodes();
+    for who in expect.voting_at_end.iter().filter(|who| members.contains(who) && !voting.contains(who)) {
         miss(format!("validator {who} did not vote in the last {LAST_SLOTS} slots"));
+    }
+    if let Some(wanted) = &expect.members_at_end {
+        let holder =
+            |number| run.scenario.ids().filter(|&node| run.scenario.number_of(node) == number).last();
+        if members != wanted.iter().filter_map(holder).collect() {
+            miss(format!("the last epoch has the nodes {:?}", Vec::from_iter(members.iter().map(|it| it.0))));
+        }
+    }
+    if let Some(wanted) = &expect.burned {
+        let burned = Group::from_iter(seats::burned(run, chain, wallets));
+        if burned != *wanted {
+            miss(format!("the deposits of {:?} were burned", Vec::from_iter(burned.iter().map(|it| it.0))));
+        }
     }
     if let Some(wanted) = expect.signers_killed {
         let killed = signers_killed(run);

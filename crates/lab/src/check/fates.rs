@@ -143,7 +143,7 @@ impl<'a> Fates<'a> {
     ) {
         let expiry = chain.start_of(run.last_valid_slot(chain)) - run.slots_ms(1);
         // A third that signed conflicting votes can finalize a branch that only they ever report.
-        let third_offended = signatures.offenders().count() >= run.overlap();
+        let third_offended = run.are_a_third(|node| signatures.offenders().any(|it| it == node));
         for answer in &run.record.answers {
             let forked =
                 history.fork.is_some() || history.halted || (third_offended && !run.is_honest(answer.node));

@@ -85,7 +85,7 @@ impl History {
         offenders: &BTreeSet<ValidatorId>,
         findings: &mut Findings,
     ) {
-        if let Some([a, b]) = self.fork.filter(|_| offenders.len() < run.overlap()) {
+        if let Some([a, b]) = self.fork.filter(|_| !run.are_a_third(|node| offenders.contains(&node))) {
             let count = offenders.len();
             let detail =
                 || format!("{a:?} and {b:?} are both final, yet only {count} signed conflicting votes");

@@ -20,7 +20,7 @@ struct Whereabouts {
 
 pub(super) fn check(run: &Run, epochs: &Epochs, signatures: &Signatures, findings: &mut Findings) {
     check_parameters(run, epochs, findings);
-    let mut all = vec![Whereabouts::default(); run.scenario.validators];
+    let mut all = vec![Whereabouts::default(); run.scenario.nodes()];
     for (tag, entry) in run.tagged_entries().filter(|(_, entry)| run.is_honest(entry.validator)) {
         let (who, at) = (entry.validator, entry.at);
         let Whereabouts { epoch, signed } = &mut all[who.index()];
@@ -48,7 +48,10 @@ pub(super) fn check(run: &Run, epochs: &Epochs, signatures: &Signatures, finding
                 }
                 *signed = (number, at);
             }
-            Fact::Distrusted(peer) if run.is_honest(peer) => {
+            Fact::Distrusted(seat)
+                if let Some(&peer) = run.sets.all()[run.sets.place_of(*epoch)].0.get(&seat)
+                    && run.is_honest(peer) =>
+            {
                 violate(Promise::NoFalseAccusation, format!("took honest validator {peer} for a liar"));
             }
             _ => {}

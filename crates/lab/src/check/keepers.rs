@@ -4,43 +4,52 @@ use tessel_protocol::{Chain, Height, ValidatorId};
 use tessel_replica::Era;
 
 use super::{Findings, Promise, Run, finality::disks_replaced};
+use crate::epochs::Epochs;
 use crate::record::{Entry, Fact};
+use crate::seating::recent_keepers;
 
 /// A keeper's word is good for eight slots, and the pruning may then wait for a slow disk.
 const STALE_SLOTS: u64 = 16;
 
-pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
+pub(super) fn check(run: &Run, epochs: &Epochs, findings: &mut Findings) {
+    let mut chains = vec![epochs.first(); run.scenario.nodes()];
     for Entry { at, validator, fact } in run.honest_entries() {
+        let chain = &mut chains[validator.index()];
+        match fact {
+            Fact::Started => *chain = epochs.first(),
+            Fact::Entered { origin, .. } => *chain = epochs.begun_by(origin.hash).map_or(*chain, |it| it.0),
+            _ => {}
+        }
         let Fact::Pruned { heights, holders } = fact else { continue };
         let (first, last) = (heights.start, heights.end - 1);
         let (limits, what) = (run.scenario.shared_limits(), format!("heights {first} to {last}"));
-        for era in Era::covering(&limits, heights.clone()) {
-            let keepers = era.keepers(chain);
-            // A liar may have confirmed anything, and a disk may have been lost just after it was confirmed.
-            let may_have_confirmed = |keeper: &&ValidatorId| {
-                holders.contains(keeper)
-                    || !run.is_honest(**keeper)
-                    || disks_replaced(run, **keeper)
-                        .any(|lost| lost <= *at && *at <= lost + run.slots_ms(STALE_SLOTS))
-            };
+        // A liar may have confirmed anything, and a disk may have been lost just after it was confirmed.
+        let may_have_confirmed = |keeper: &&ValidatorId| {
+            holders.contains(keeper)
+                || !run.is_honest(**keeper)
+                || disks_replaced(run, **keeper)
+                    .any(|lost| lost <= *at && *at <= lost + run.slots_ms(STALE_SLOTS))
+        };
+        let flaw = |keepers: Vec<ValidatorId>| {
             let (confirmed, all) = (keepers.iter().filter(may_have_confirmed).count(), keepers.len());
-            if keeps(run, chain, *validator, era.start()) {
+            if run.scenario.is_archive(*validator) || keepers.contains(validator) {
+                return Some(", which it keeps".into());
+            }
+            (2 * confirmed <= all).then(|| format!(" when {confirmed} of their {all} keepers had them"))
+        };
+        for era in Era::covering(&limits, heights.clone()) {
+            if let Some(flaws) = recent_keepers(era, chain).map(flaw).collect::<Option<Vec<String>>>() {
                 findings.violate(Promise::BlocksKept, || {
-                    format!("validator {validator} pruned {what}, which it keeps")
-                });
-            } else if 2 * confirmed <= all {
-                findings.violate(Promise::BlocksKept, || {
-                    format!(
-                        "validator {validator} pruned {what} when {confirmed} of their {all} keepers had them"
-                    )
+                    format!("validator {validator} pruned {what}{}", flaws[0])
                 });
             }
         }
     }
 }
 
-/// Whether a validator must never drop the body of this height.
-pub(super) fn keeps(run: &Run, chain: &Chain, validator: ValidatorId, height: Height) -> bool {
-    run.scenario.is_archive(validator)
-        || Era::of(&run.scenario.shared_limits(), height).is_kept_by(chain, validator)
+/// Whether a validator must never drop the body of this height, being its keeper in every epoch.
+pub(super) fn keeps(run: &Run, epochs: &Epochs, validator: ValidatorId, height: Height) -> bool {
+    let era = Era::of(&run.scenario.shared_limits(), height);
+    let is_keeper = |chain: &Chain| chain.members().contains(validator) && era.is_kept_by(chain, validator);
+    run.scenario.is_archive(validator) || epochs.chains().all(is_keeper)
 }

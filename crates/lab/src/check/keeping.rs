@@ -9,7 +9,7 @@ use super::{Findings, History, Promise, Run, finality::disk_replaced, keepers};
 use crate::record::{Bodies, Entry, Fact};
 
 pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut Findings) {
-    keepers::check(run, chain, findings);
+    keepers::check(run, &history.epochs, findings);
     let mut entries: BTreeMap<ValidatorId, Vec<&Entry>> = BTreeMap::new();
     run.honest_entries().for_each(|entry| entries.entry(entry.validator).or_default().push(entry));
     let (mut stores, mut lifelong) = (Vec::new(), BTreeSet::new());
@@ -28,7 +28,7 @@ pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut 
         if let Some(height) = reported_again(facts.clone()) {
             findings.violate(Promise::BlocksKept, || format!("validator {who} went back to height {height}"));
         }
-        let lost = lost_by_one(run, chain, history, who, facts, bodies);
+        let lost = lost_by_one(run, history, who, facts, bodies);
         if let Some(lost) = describe(&lost) {
             findings
                 .violate(Promise::BlocksKept, || format!("validator {who} had, and no longer holds, {lost}"));
@@ -37,7 +37,7 @@ pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut 
         lifelong.extend((replaced < run.record.start).then_some(who));
     }
     // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
-    let is_excused = run.scenario.validators - lifelong.len() >= run.scenario.quorum();
+    let is_excused = run.sets.all().iter().any(|set| set.count(|it| !lifelong.contains(&it)) >= set.quorum());
     let losses = [
         describe(&lost_by_all(run, chain, history, &stores, &lifelong))
             .map(|lost| format!("no honest store holds {lost}")),
@@ -75,7 +75,6 @@ fn reported_again<'a>(facts: impl Iterator<Item = &'a Fact>) -> Option<Height> {
 /// The final blocks that a node reported or voted to finalize, other than by a snapshot, and has dropped too soon.
 fn lost_by_one<'a>(
     run: &Run,
-    chain: &Chain,
     history: &History,
     who: ValidatorId,
     facts: impl Iterator<Item = &'a Fact>,
@@ -98,9 +97,9 @@ fn lost_by_one<'a>(
         };
         had.extend(block.filter(|it| !skipped.contains(&it.height)).map(|it| (it.height, it.checkpoint)));
     }
-    let owed = had
-        .iter()
-        .filter(|&(&height, _)| height >= oldest_kept(run, tip) || keepers::keeps(run, chain, who, height));
+    let owed = had.iter().filter(|&(&height, _)| {
+        height >= oldest_kept(run, tip) || keepers::keeps(run, &history.epochs, who, height)
+    });
     owed.filter(|&(&height, &block)| !bodies.has(height, Some(block))).map(|(&height, _)| height).collect()
 }
 

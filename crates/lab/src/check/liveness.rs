@@ -51,7 +51,7 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) -> Ve
 /// Whether a chain that was stalled, or depended on others, gets its quorum as `next` begins.
 fn revives(run: &Run, history: &History, last: &Epoch, next: &Epoch) -> bool {
     let just_finalized = |&(_, at): &(_, Time)| at <= next.from && next.from.since(at) < run.slots_ms(2);
-    last.quorum.intersection(&next.quorum).count() < run.scenario.quorum()
+    !last.shares_a_quorum_with(next)
         || (next.timely && !last.timely && !history.blocks.iter().any(just_finalized))
 }
 
@@ -68,7 +68,7 @@ fn check_recovery(run: &Run, stretch: &[Epoch], findings: &mut Findings) -> Opti
     let what = if recovered.is_some() { "resumed only" } else { "had not resumed everywhere" };
     let detail = format!("the quorum was back at {when}, and finality {what} after {took} ms");
     let late = from + took > deadline;
-    if late && members.len() >= run.scenario.quorum() && early.iter().all(|epoch| epoch.timely) {
+    if late && early.iter().all(|epoch| epoch.timely && members.len() >= epoch.needed) {
         findings.violate(Promise::Recovery, || detail);
     } else if late || recovered.is_none() {
         findings

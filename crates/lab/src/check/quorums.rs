@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Time, ValidatorId};
 
-use super::{Run, old_records};
+use super::{Run, old_records, sets::Set};
 use crate::conditions::Conditions;
 use crate::record::Fact;
 use crate::scenario::{Action, Group, Network, REGIONS, Scenario};
@@ -14,16 +14,40 @@ const CONNECTED_LOSS_PERCENT: f64 = 10.0;
 /// With more loss than this, repeats make its delay longer than promise 5 assumes.
 const TIMELY_LOSS_PERCENT: f64 = 5.0;
 
-/// A stretch between two faults.
+/// A stretch between two faults, or changes of the validators.
 pub(super) struct Epoch {
     pub from: Time,
     pub to: Time,
     /// A connected honest quorum, or nobody.
     pub quorum: BTreeSet<ValidatorId>,
+    /// How many make a quorum of the set that those have come to.
+    pub needed: usize,
     /// Whether its delays are under half a slot, so that promise 5 applies.
     pub timely: bool,
     /// Whether it is timely, and its links are no slower than `world`'s are with slots of 4 s.
     pub fast: bool,
+}
+
+impl Epoch {
+    pub fn shares_a_quorum_with(&self, next: &Self) -> bool {
+        self.quorum.intersection(&next.quorum).count() >= self.needed.min(next.needed).max(1)
+    }
+}
+
+/// Each time that an honest node first enters an epoch with other validators than its last, in order of time.
+fn reseatings<'a>(run: &'a Run) -> Vec<(Time, ValidatorId, (u32, &'a Set))> {
+    let mut reached = vec![(0, &run.sets.all()[0]); run.scenario.nodes()];
+    let entries = run.honest_entries().filter_map(|entry| {
+        let Fact::Entered { epoch, origin } = entry.fact else { return None };
+        let (last, set) = (&mut reached[entry.validator.index()], run.sets.under(origin.hash));
+        (epoch > last.0 && !std::ptr::eq(set, last.1)).then(|| {
+            *last = (epoch, set);
+            (entry.at.max(run.record.start), entry.validator, *last)
+        })
+    });
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|&(at, ..)| at);
+    entries
 }
 
 pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
@@ -34,6 +58,10 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
     times.extend(endings.map(|fault| start + fault.at_ms() + 1));
     let absences = old_records::absences(run);
     times.extend(absences.iter().flat_map(|absence| [absence.from, absence.until]));
+    let reseatings = reseatings(run);
+    times.extend(reseatings.iter().map(|&(at, ..)| at));
+    let mut reseatings = reseatings.into_iter().peekable();
+    let mut reached = vec![(0, &run.sets.all()[0]); run.scenario.nodes()];
     times.retain(|&time| time < end);
     times.extend([start, end]);
     times.sort();
@@ -62,20 +90,27 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
         }
         let absent = absences.iter().filter(|absence| (absence.from..absence.until).contains(&from));
         away.extend(absent.map(|absence| absence.validator));
+        while let Some((_, who, place)) = reseatings.next_if(|&(at, ..)| at <= from) {
+            reached[who.index()] = place;
+        }
         let quorum = |timely| {
             let sides = (0..conditions.sides().max(1)).map(|side| members(run, &conditions, side, timely));
             let voters = sides.map(|mut side| {
                 side.retain(|who| voteless_until.get(who).is_none_or(|&until| until <= from));
                 side.retain(|who| !away.contains(who));
-                side
+                let (_, set) = side.iter().map(|who| reached[who.index()]).max_by_key(|&(epoch, _)| epoch)?;
+                Some((&side & &set.nodes(), set.quorum()))
             });
-            voters.max_by_key(BTreeSet::len).filter(|side| side.len() >= run.scenario.quorum())
+            voters.flatten().filter(|(side, needed)| side.len() >= *needed).max_by_key(|(side, _)| side.len())
         };
         match quorum(true) {
-            Some(quorum) => {
-                Epoch { from, to, fast: is_fast(run, &conditions, &quorum), quorum, timely: true }
+            Some((quorum, needed)) => {
+                Epoch { from, to, fast: is_fast(run, &conditions, &quorum), quorum, needed, timely: true }
             }
-            None => Epoch { from, to, quorum: quorum(false).unwrap_or_default(), timely: false, fast: false },
+            None => {
+                let (quorum, needed) = quorum(false).unwrap_or_default();
+                Epoch { from, to, quorum, needed, timely: false, fast: false }
+            }
         }
     };
     times.windows(2).map(epoch).collect()

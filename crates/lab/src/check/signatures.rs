@@ -2,15 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Checkpoint, Round, Time, ValidatorId, Vote};
+use tessel_protocol::{Checkpoint, Round, Time, ValidatorId, Vote};
 use tessel_replica::Tag;
 
 use super::{Findings, Promise, Run};
 use crate::record::Fact;
 
+/// A vote, with its epoch and when it first left.
+type Cast<'a> = (Option<Tag>, &'a Vote, Time);
+
 pub(super) struct Signatures {
     /// Those who signed conflicting votes.
     offenders: Vec<ValidatorId>,
+    /// One for each set of validators.
+    quorums: Vec<Quorums>,
+    clock_slack_ms: u64,
+}
+
+struct Quorums {
     /// For each checkpoint that a quorum voted to finalize: when that quorum was complete, and the
     /// earliest such time of any checkpoint that sorts after it.
     finalized: BTreeMap<Checkpoint, (Time, Time)>,
@@ -18,12 +27,11 @@ pub(super) struct Signatures {
     ended: BTreeMap<Round, Time>,
     /// The validators whose signatures are unknown are enough to certify anything.
     blind: bool,
-    clock_slack_ms: u64,
 }
 
 impl Signatures {
-    pub fn check(run: &Run, chain: &Chain, findings: &mut Findings) -> Self {
-        let mut votes = vec![Vec::new(); chain.size()];
+    pub fn check(run: &Run, findings: &mut Findings) -> Self {
+        let mut votes = vec![Vec::new(); run.scenario.nodes()];
         let mut proposals = BTreeMap::new();
         for (epoch, entry) in run.tagged_entries() {
             match (&entry.fact, votes.get_mut(entry.validator.index())) {
@@ -39,7 +47,7 @@ impl Signatures {
             }
         }
         let mut offenders = Vec::new();
-        for (validator, votes) in chain.validators().zip(&mut votes) {
+        for (validator, votes) in run.scenario.ids().zip(&mut votes) {
             votes.sort_by_key(|&(epoch, vote, at)| (epoch, vote.span().target, vote, at));
             votes.dedup_by_key(|&mut (epoch, vote, _)| (epoch, vote));
             // E1: only votes under one origin conflict.
@@ -52,28 +60,41 @@ impl Signatures {
                 findings.violate(Promise::HonestSigning, detail);
             }
         }
-        let votes =
-            Vec::from_iter(votes.iter().map(|own| own.iter().map(|&(_, vote, at)| (vote, at)).collect()));
-        Self::with_quorums(run, chain, &votes, offenders)
+        let quorums = (0..run.sets.all().len()).map(|place| Quorums::new(run, place, &votes)).collect();
+        Self { offenders, quorums, clock_slack_ms: run.record.clock_slack_ms }
     }
 
-    /// Colluders can pass signatures around unseen, and a power cut can eat the end of a record, so
-    /// those validators are taken to have signed everything.
-    fn with_quorums(
-        run: &Run,
-        chain: &Chain,
-        votes: &[Vec<(&Vote, Time)>],
-        offenders: Vec<ValidatorId>,
-    ) -> Self {
+    pub fn offenders(&self) -> impl Iterator<Item = ValidatorId> {
+        self.offenders.iter().copied()
+    }
+
+    /// S8: whether, by `at`, a certificate of this round or a later one could exist.
+    pub fn could_have_ended(&self, round: Round, at: Time) -> bool {
+        self.quorums.iter().any(|it| it.have_ended(round, at + self.clock_slack_ms))
+    }
+
+    /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later round.
+    pub fn could_be_final(&self, block: Checkpoint, at: Time) -> bool {
+        self.quorums.iter().any(|it| it.have_finalized(block, at + self.clock_slack_ms))
+    }
+}
+
+impl Quorums {
+    /// Those of the set at `place`. Colluders can pass signatures around unseen, and a power cut can eat the end of a
+    /// record, so those validators are taken to have signed everything.
+    fn new(run: &Run, place: usize, votes: &[Vec<Cast>]) -> Self {
+        let set = &run.sets.all()[place];
         let cut = |id| {
             run.scenario.faults.iter().any(|f| f.outside && f.action.ends_process() && f.action.names(id))
         };
-        let seen: BTreeSet<_> =
-            chain.validators().filter(|&id| run.is_honest(id) && run.is_recorded(id) && !cut(id)).collect();
-        let needed = run.scenario.quorum().saturating_sub(chain.size() - seen.len());
+        let mut seen = set.nodes();
+        seen.retain(|&id| run.is_honest(id) && run.is_recorded(id) && !cut(id));
+        let needed = set.quorum().saturating_sub(set.0.len() - seen.len());
+        let by_epoch = seen.iter().flat_map(|id| votes[id.index()].chunk_by(|a, b| a.0 == b.0));
+        let votes = by_epoch.filter(|cast| run.sets.place_of(cast[0].0) == place).flatten();
+        let votes = Vec::from_iter(votes.map(|&(_, vote, at)| (vote, at)));
         let mut times: BTreeMap<Checkpoint, Vec<Time>> = BTreeMap::new();
-        for (vote, at) in seen.iter().flat_map(|id| &votes[id.index()]).filter(|(vote, _)| vote.is_finalize())
-        {
+        for (vote, at) in votes.iter().filter(|(vote, _)| vote.is_finalize()) {
             times.entry(vote.target()).or_default().push(*at);
         }
         let (mut finalized, mut later) = (BTreeMap::new(), Time(u64::MAX));
@@ -84,45 +105,41 @@ impl Signatures {
                 later = later.min(complete);
             }
         }
-        let ended = endings(run, &seen, votes, needed);
-        Self { offenders, finalized, ended, blind: needed == 0, clock_slack_ms: run.record.clock_slack_ms }
+        Self { finalized, ended: endings(run, place, &seen, &votes, needed), blind: needed == 0 }
     }
 
-    pub fn offenders(&self) -> impl Iterator<Item = ValidatorId> {
-        self.offenders.iter().copied()
+    fn have_ended(&self, round: Round, at: Time) -> bool {
+        self.blind || self.ended.range(round..).next().is_some_and(|(_, &ended)| ended <= at)
     }
 
-    /// S8: whether, by `at`, a certificate of this round or a later one could exist.
-    pub fn could_have_ended(&self, round: Round, at: Time) -> bool {
-        self.blind
-            || self.ended.range(round..).next().is_some_and(|(_, &ended)| ended <= at + self.clock_slack_ms)
-    }
-
-    /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later round.
-    pub fn could_be_final(&self, block: Checkpoint, at: Time) -> bool {
+    fn have_finalized(&self, block: Checkpoint, at: Time) -> bool {
         let own = self.finalized.get(&block).map(|&(complete, _)| complete);
         let later = self.finalized.range(block..).find(|(other, _)| other.round > block.round);
         let later = later.map(|(_, &(complete, later))| complete.min(later));
-        self.blind || own.into_iter().chain(later).any(|complete| complete <= at + self.clock_slack_ms)
+        self.blind || own.into_iter().chain(later).any(|complete| complete <= at)
     }
 }
 
 /// When `needed` of the `seen` had first cast one vote in each round, or in a later one. `None` stands for a skip.
 fn endings(
     run: &Run,
+    place: usize,
     seen: &BTreeSet<ValidatorId>,
-    votes: &[Vec<(&Vote, Time)>],
+    votes: &[(&Vote, Time)],
     needed: usize,
 ) -> BTreeMap<Round, Time> {
     let mut skips = BTreeMap::new();
-    for entry in &run.record.entries {
-        if let (Fact::VotedToSkip(round), true) = (&entry.fact, seen.contains(&entry.validator)) {
+    for (tag, entry) in run.tagged_entries() {
+        if let Fact::VotedToSkip(round) = &entry.fact
+            && seen.contains(&entry.validator)
+            && run.sets.place_of(tag) == place
+        {
             skips.entry((*round, entry.validator)).or_insert(entry.at);
         }
     }
     let mut times: BTreeMap<(Round, Option<&Vote>), Vec<Time>> = BTreeMap::new();
     skips.into_iter().for_each(|((round, _), at)| times.entry((round, None)).or_default().push(at));
-    for &(vote, at) in seen.iter().flat_map(|id| &votes[id.index()]) {
+    for &(vote, at) in votes {
         times.entry((vote.target().round, Some(vote))).or_default().push(at);
     }
     let (mut ended, mut earliest) = (BTreeMap::new(), Time(u64::MAX));
@@ -136,7 +153,7 @@ fn endings(
 
 /// S5, among different votes in order of their target numbers. If any two conflict, then some vote
 /// shares its target with the one before it, or has a lower source.
-fn conflict<'a>(votes: &[(Option<Tag>, &'a Vote, Time)]) -> Option<(&'a Vote, &'a Vote)> {
+fn conflict<'a>(votes: &[Cast<'a>]) -> Option<(&'a Vote, &'a Vote)> {
     votes.windows(2).map(|pair| (pair[0].1, pair[1].1)).find(|(first, second)| {
         let (first, second) = (first.span(), second.span());
         first.target == second.target || second.source < first.source

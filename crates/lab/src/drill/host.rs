@@ -49,6 +49,7 @@ impl Host {
         };
         let progress = Arc::new(Progress::default());
         let clients = self.start_clients(start, Arc::clone(&progress))?;
+        super::owners::start(&self.site, &self.chain, start)?;
         let sampler = self.start_sampler(start, &progress)?;
 
         let mut display = Display::new(start, self.site.scenario.duration_ms());
@@ -136,9 +137,8 @@ impl Host {
     /// Waits until every honest validator votes and has a final block, and returns a slot's start soon after.
     fn await_life(&self, fleet: &mut Fleet, log: &Log) -> Result<Time> {
         let Site { scenario, layout, logs, .. } = &*self.site;
-        let honest = scenario.ids().filter(|&validator| scenario.is_honest(validator));
-        let endpoints = honest
-            .map(|validator| Endpoint::from_address(&format!("http://{}", layout.address(validator)), None));
+        let honest = self.chain.validators().filter(|&validator| scenario.is_honest(validator));
+        let endpoints = honest.map(|validator| Endpoint::from_address(&layout.url(validator), None));
         let mut waiting = endpoints.collect::<Result<Vec<_>, _>>()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         // Every validator checks every other's key, which takes a while when they share a machine.
@@ -187,7 +187,7 @@ impl Host {
             chain: Arc::clone(&self.chain),
             wallets: Arc::clone(&self.wallets),
             directory: Directory::with_second_choices(scenario, &layout.second_choices(scenario, *host)),
-            urls: scenario.ids().map(|validator| format!("http://{}", layout.address(validator))).collect(),
+            urls: scenario.ids().map(|validator| layout.url(validator)).collect(),
             start,
             last_valid_slot: scenario.last_valid_slot(&self.chain, start),
             give_up: self.give_up(start),

@@ -1,7 +1,7 @@
 //! Who runs what. Every host works this out for itself from the same few facts, so a drill needs no
 //! controller.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::{collections::BTreeSet, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +21,7 @@ const FALLBACK_NODES: usize = 32;
 pub struct Layout {
     /// See [`digest`].
     pub scenario: Hash,
+    /// With the nodes that have no seat at first.
     pub validators: usize,
     pub seed: u64,
     /// When slot 0 starts.
@@ -43,7 +44,7 @@ impl Layout {
     pub fn plan(&self, scenario: &Scenario) -> devnet::Plan {
         devnet::Plan {
             seed: self.seed,
-            validators: self.validators as u16,
+            validators: scenario.validators as u16,
             wallets: scenario.funded_wallets(),
             start: self.genesis,
             slot_ms: scenario.slot_ms,
@@ -81,6 +82,15 @@ impl Layout {
         format!("{}:{}", self.hosts[self.host_of(validator)], self.port(validator.into()))
     }
 
+    pub fn url(&self, validator: ValidatorId) -> String {
+        format!("http://{}", self.address(validator))
+    }
+
+    /// What a newcomer tells the chain.
+    pub fn public_address(&self, validator: ValidatorId) -> Option<SocketAddr> {
+        self.address(validator).to_socket_addrs().ok()?.find(SocketAddr::is_ipv4)
+    }
+
     /// Hosts that are loopback addresses share a machine, so each listens only on its own.
     pub fn listen(&self, instance: Instance) -> SocketAddr {
         let own = self.hosts[self.host_of(instance.validator)].parse().ok().filter(IpAddr::is_loopback);
@@ -110,6 +120,9 @@ impl Layout {
 
     /// The nodes to which a host's clients turn.
     pub fn second_choices(&self, scenario: &Scenario, host: usize) -> Vec<ValidatorId> {
-        scenario.ids().sample(&mut Xoshiro256PlusPlus::seed_from_u64(self.seed ^ host as u64), FALLBACK_NODES)
+        scenario
+            .ids()
+            .take(scenario.validators + scenario.standby)
+            .sample(&mut Xoshiro256PlusPlus::seed_from_u64(self.seed ^ host as u64), FALLBACK_NODES)
     }
 }

@@ -14,6 +14,7 @@ mod layout;
 mod log;
 pub mod merge;
 mod operator;
+mod owners;
 mod probes;
 mod recorder;
 mod schedule;
@@ -86,6 +87,10 @@ pub struct Options {
 pub fn run(options: Options) -> Result<bool> {
     let mut scenario = Scenario::read(&options.scenario)?;
     if let Some(validators) = options.validators {
+        ensure!(
+            scenario.nodes() == scenario.validators,
+            "--validators does not go with `standby` or `rotate`"
+        );
         scenario.validators = validators;
         scenario.validate()?;
     }
@@ -140,7 +145,7 @@ impl Options {
         };
         let layout = Layout {
             scenario: layout::digest(&scenario),
-            validators: scenario.validators,
+            validators: scenario.nodes(),
             seed: self.seed.or(self.start().map(drawn)).unwrap_or_else(|| rand::random::<u32>().into()),
             genesis: match self.start {
                 Some(_) => NOMINAL_START - WARM_UP_SLOTS * u64::from(scenario.slot_ms),

@@ -1,8 +1,8 @@
 //! Stands between a replica and its node, and logs what passes before the node acts on it. So no
 //! signature can leave a validator and be missing from the record.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, PoisonError};
 use std::{fs, io, path::PathBuf, time::Instant};
 
 use anyhow::Result;
@@ -13,9 +13,9 @@ use tessel_replica::{Event, Fault, Input, Machine, Output, Status};
 use tessel_store::Store;
 
 use super::log::{Line, Log};
-use super::{probes::NodeProbe, site::Site, stores::Shelf};
+use super::{probes::NodeProbe, site::Site, stores::Shelf, wire::SharedSeating};
 use crate::record::{Entry, Fact, Sample, Stage, is_consensus};
-use crate::{clock, conditions::Instance, watch::Watch};
+use crate::{clock, conditions::Instance, scenario::Scenario, seating::Seating, watch::Watch};
 
 const SAMPLE_MS: u64 = 4000;
 
@@ -24,6 +24,8 @@ pub struct Recorder {
     log: Log,
     evidence_file: PathBuf,
     watch: Watch,
+    scenario: Scenario,
+    seating: Arc<SharedSeating>,
     meter: Meter,
     probe: NodeProbe,
     last_entry: Time,
@@ -39,7 +41,7 @@ pub struct Recorder {
 
 struct Recorded {
     inner: Box<dyn Machine>,
-    chain: Arc<Chain>,
+    seating: Seating,
     store: Store,
     recorder: Recorder,
 }
@@ -61,6 +63,8 @@ impl Recorder {
             log,
             evidence_file: file("evidence"),
             watch: Watch::of_every_stage(),
+            scenario: site.scenario.clone(),
+            seating: Arc::default(),
             meter,
             probe,
             last_entry: now,
@@ -76,8 +80,24 @@ impl Recorder {
         Arc::clone(&self.meter.sent_bytes)
     }
 
-    pub fn around(self, inner: Box<dyn Machine>, chain: &Arc<Chain>, store: &Store) -> Box<dyn Machine> {
-        Box::new(Recorded { inner, chain: Arc::clone(chain), store: store.clone(), recorder: self })
+    /// What the wire reads.
+    pub fn seating(&self) -> Arc<SharedSeating> {
+        Arc::clone(&self.seating)
+    }
+
+    pub fn around(self, inner: Box<dyn Machine>, store: &Store) -> Box<dyn Machine> {
+        Box::new(Recorded {
+            seating: self.reseat(&inner.status().chain),
+            inner,
+            store: store.clone(),
+            recorder: self,
+        })
+    }
+
+    fn reseat(&self, chain: &Chain) -> Seating {
+        let seating = || Seating::new(chain, &self.scenario);
+        *self.seating.lock().unwrap_or_else(PoisonError::into_inner) = Some(seating());
+        seating()
     }
 
     fn copy_final_blocks(&mut self, store: &Store) -> Result<()> {
@@ -92,7 +112,7 @@ impl Recorder {
 
     fn record(
         &mut self,
-        chain: &Chain,
+        seating: &Seating,
         began: Instant,
         heard: Option<Fact>,
         outputs: &[Output],
@@ -106,7 +126,8 @@ impl Recorder {
                 _ => {}
             }
         }
-        let facts = outputs.iter().flat_map(|output| self.watch.see(chain, self.me, output));
+        let facts =
+            outputs.iter().flat_map(|output| self.watch.see(&seating.chain, seating.seat(self.me), output));
         let facts = heard.into_iter().chain(facts).chain(self.meter.sample(at).map(Fact::Sampled));
         let mut entries: Vec<_> = facts.map(|fact| Entry { at, validator: self.me, fact }).collect();
         // A block holds what the pool did when the step began.
@@ -130,12 +151,15 @@ impl Machine for Recorded {
         let Some(step) = self.recorder.probe.before(&input) else { return Ok(()) };
         let is_vote = matches!(&input, Input::Message { message, .. } if is_consensus(message));
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
-        let heard = self.recorder.watch.hear(&self.chain, &input);
+        let heard = self.recorder.watch.hear(&self.seating.chain, &input);
         let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
         let (began, result) = (Instant::now(), self.inner.handle(now, input, out));
         self.recorder.probe.after(step, began, &out[first..]);
+        if out[first..].iter().any(|output| matches!(output, Output::Event(Event::Entered { .. }))) {
+            self.seating = self.recorder.reseat(&self.inner.status().chain);
+        }
         if let Err(error) =
-            copied.and_then(|()| self.recorder.record(&self.chain, began, heard, &out[first..]))
+            copied.and_then(|()| self.recorder.record(&self.seating, began, heard, &out[first..]))
         {
             // To go on unrecorded would make the drill prove less than it says.
             eprintln!("error: {error:#}");

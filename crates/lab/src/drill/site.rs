@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tessel_node::devnet::{self, Devnet};
-use tessel_node::{Config, founding};
+use tessel_node::{Config, config::FollowerConfig, founding};
 use tessel_protocol::{Hash, ValidatorId};
 
 use super::layout::Layout;
@@ -80,7 +80,13 @@ impl Site {
         if let Some(validator) = &mut config.validator {
             validator.key = devnet::home(&self.data, instance.validator).join(&validator.key);
             validator.pace_mbit_s = self.pace_mbit_s.unwrap_or(validator.pace_mbit_s);
+            if !self.scenario.is_founder(instance.validator) {
+                validator.address = self.layout.public_address(instance.validator);
+            }
         }
+        let upstreams = self.scenario.upstreams(instance.validator).into_iter().map(|it| self.layout.url(it));
+        config.follower =
+            Some(FollowerConfig { upstreams: upstreams.collect() }).filter(|it| !it.upstreams.is_empty());
         config.data = self.disk(instance);
         config.trace = self.trace(instance.validator);
         config.keep_bodies = self.scenario.keep_bodies;
@@ -111,7 +117,8 @@ impl Site {
                 let home = devnet::home(&self.data, validator);
                 devnet.write_home(&home, validator, &self.config(validator.into())).map(drop)
             })?;
-            let peers: Vec<_> = self.scenario.ids().map(|validator| self.layout.address(validator)).collect();
+            let peers: Vec<_> =
+                devnet.chain.validators().map(|validator| self.layout.address(validator)).collect();
             devnet.write_shared(&self.data, &peers)?;
         }
         write_json(&self.file(), self)?;

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -15,6 +16,7 @@ use super::host::Host;
 use super::log::{Line, Log};
 use super::site::Site;
 use crate::check::execute;
+use crate::epochs::Epochs;
 use crate::record::{Entry, Fact};
 use crate::stores::{Reopener, StoredBlock, read_final, take_stock};
 
@@ -73,17 +75,29 @@ impl Host {
     pub fn check_stores(&self, start: Time, end: Time, log: &Log) -> Result<()> {
         let mut blocks = Shelf::open(&self.site)?.blocks()?;
         let shelved: HashSet<_> = blocks.iter().map(|block| block.header.checkpoint()).collect();
-        for block in self.reopen_stores(&shelved, end, log)? {
+        let epochs = Mutex::new(Epochs::new(&self.chain));
+        for block in self.reopen_stores(&shelved, &epochs, end, log)? {
             if !blocks.contains(&block) {
                 blocks.push(block);
             }
         }
-        self.execute_final_blocks(&blocks, start, log)
+        self.execute_final_blocks(
+            &blocks,
+            &epochs.into_inner().unwrap_or_else(PoisonError::into_inner),
+            start,
+            log,
+        )
     }
 
-    fn execute_final_blocks(&self, blocks: &[StoredBlock], start: Time, log: &Log) -> Result<()> {
+    fn execute_final_blocks(
+        &self,
+        blocks: &[StoredBlock],
+        epochs: &Epochs,
+        start: Time,
+        log: &Log,
+    ) -> Result<()> {
         let Site { scenario, layout, .. } = &*self.site;
-        let mut executions = execute(&self.chain, self.wallets.accounts(), blocks);
+        let mut executions = execute(epochs, self.wallets.accounts(), blocks);
         if layout.hosts.len() > 1 {
             // The record must be small enough to carry home. Receipts will tell where the workload's own transfers are.
             let last_valid_slot = scenario.last_valid_slot(&self.chain, start);
@@ -97,7 +111,13 @@ impl Host {
     }
 
     /// Logs what each store holds, and whether it starts a node. Returns the final blocks that are not `shelved`.
-    fn reopen_stores(&self, shelved: &HashSet<Checkpoint>, end: Time, log: &Log) -> Result<Vec<StoredBlock>> {
+    fn reopen_stores(
+        &self,
+        shelved: &HashSet<Checkpoint>,
+        epochs: &Mutex<Epochs>,
+        end: Time,
+        log: &Log,
+    ) -> Result<Vec<StoredBlock>> {
         let genesis = State::new(self.wallets.accounts(), 0)?;
         let reopener = Reopener::new(&self.chain, &genesis);
         let honest = self.site.validators().into_par_iter().filter(|&id| self.site.scenario.is_honest(id));
@@ -106,6 +126,9 @@ impl Host {
             let reopen = || {
                 let store = Store::open(config.store_path(), self.chain.id())?;
                 let (bodies, unshelved) = take_stock(&store, |block| shelved.contains(block))?;
+                for handover in (0..store.epoch()).filter_map(|closed| store.handover(closed)) {
+                    epochs.lock().unwrap_or_else(PoisonError::into_inner).learn(&handover);
+                }
                 reopener.reopen(store, config.open_signer(&self.chain)?, end)?;
                 anyhow::Ok((Fact::Holds(bodies), unshelved))
             };

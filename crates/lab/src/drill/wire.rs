@@ -11,6 +11,7 @@ use tessel_network::{Datagram, Wire};
 use super::schedule::Schedule;
 use crate::clock;
 use crate::conditions::{Conditions, Instance};
+use crate::seating::Seating;
 
 /// What IPv4 and UDP add to each datagram.
 const HEADER_BYTES: u64 = 28;
@@ -19,6 +20,8 @@ const MAX_DELAYED_DATAGRAMS: usize = 200_000;
 /// Delays are rounded to this, so that the datagrams of one broadcast leave in a few batches.
 const GRAIN_US: u64 = 500;
 
+/// That of the replica's epoch, once it has started.
+pub type SharedSeating = Mutex<Option<Seating>>;
 type Socket = Arc<Mutex<Box<dyn Wire>>>;
 /// A datagram, and the grain of time in which it is due.
 type Delayed = (u64, Datagram);
@@ -28,6 +31,7 @@ pub struct Links {
     pub conditions: Conditions,
     pub schedule: Arc<Schedule>,
     pub twin_stride: u16,
+    pub seating: Arc<SharedSeating>,
     /// Counts all that the validator sent, whether or not it arrived.
     pub sent_bytes: Arc<AtomicU64>,
 }
@@ -58,7 +62,7 @@ impl Links {
 
 impl Wire for ImpairedWire {
     fn send(&mut self, batch: Vec<Datagram>) {
-        let Links { me, conditions, schedule, twin_stride, sent_bytes } = &mut self.links;
+        let Links { me, conditions, schedule, twin_stride, seating, sent_bytes } = &mut self.links;
         for fault in schedule.past(clock::now()).iter().skip(self.faults_applied) {
             conditions.apply(&fault.action);
             self.faults_applied += 1;
@@ -69,8 +73,10 @@ impl Wire for ImpairedWire {
         );
         let (mut prompt, mut delayed) = (Vec::new(), Vec::new());
         let now_us = self.epoch.elapsed().as_micros() as u64;
+        let seating = seating.lock().unwrap_or_else(PoisonError::into_inner);
         for mut datagram in batch {
-            let Some(to) = conditions.route(*me, datagram.to) else { continue };
+            let node = seating.as_ref().and_then(|seating| seating.node(datagram.to)).unwrap_or(datagram.to);
+            let Some(to) = conditions.route(*me, node) else { continue };
             datagram.address.set_port(datagram.address.port() + u16::from(to.twin) * *twin_stride);
             match conditions.link(me.validator, to.validator).draw_us(&mut self.rng) {
                 None => {}
@@ -80,6 +86,7 @@ impl Wire for ImpairedWire {
                 }
             }
         }
+        drop(seating);
         if !delayed.is_empty() {
             let line = self.line.get_or_insert_with(|| {
                 let ((line, arrivals), socket, epoch) =

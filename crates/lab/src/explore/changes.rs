@@ -1,7 +1,9 @@
 //! Changes of the parameters for any scenario.
 
+use std::ops::Range;
+
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
-use tessel_protocol::Parameters;
+use tessel_protocol::{Parameters, Terms};
 
 use super::epochs::allow_handovers;
 use crate::record::Fact;
@@ -27,20 +29,43 @@ pub fn with_changes(mut scenario: Scenario, seed: u64, funds: &Funds) -> Scenari
     let (slot_s, duration_s) = (f64::from(scenario.slot_ms) / 1_000.0, scenario.duration_s);
     let aimed_s = scenario.faults.choose(&mut rng).map_or(duration_s / 3.0, |fault| fault.at_s);
     let first = Fault::new((aimed_s - 0.6 * slot_s).max(0.0), amendment(&mut rng));
-    let mut later = scenario.faults.split_off(scenario.faults.partition_point(|fault| fault.at_s < aimed_s));
-    scenario.faults.insert(scenario.faults.partition_point(|fault| fault.at_s <= first.at_s), first);
+    scenario
+        .faults
+        .insert(scenario.faults.partition_point(|it| it.at_s <= first.at_s && it.at_s < aimed_s), first);
+    let founded = scenario.parameters();
+    aim_at_a_handover(&mut scenario, aimed_s..aimed_s + 3.0 * slot_s, seed, funds, &mut rng, |terms| {
+        terms.parameters != founded
+    });
+    let second = Fault::new(aimed_s + rng.random_range(0.0..duration_s / 3.0), amendment(&mut rng));
+    scenario.faults.extend(Some(second).filter(|_| rng.random()));
+    scenario.faults.sort_by_key(Fault::at_ms);
+    scenario
+}
 
-    let rehearsal = Scenario { duration_s: aimed_s + 3.0 * slot_s, drain_s: Some(0.0), ..scenario.clone() };
-    if let Some(closed_s) = closed_s(&rehearsal, seed, funds) {
+/// Rehearses the run to the end of `within_s`, without the faults from its start on. Those are then moved to when the first
+/// handover on such terms began to be written.
+pub(super) fn aim_at_a_handover(
+    scenario: &mut Scenario,
+    within_s: Range<f64>,
+    seed: u64,
+    funds: &Funds,
+    rng: &mut Xoshiro256PlusPlus,
+    is_meant: impl Fn(&Terms) -> bool,
+) {
+    let is_earlier = |it: &&Fault| it.at_s < within_s.start || matches!(it.action, Action::Change(_));
+    let mut later = scenario.faults.split_off(scenario.faults.iter().take_while(is_earlier).count());
+    let rehearsal = Scenario { duration_s: within_s.end, drain_s: Some(0.0), ..scenario.clone() };
+    if let Ok(sim::Run { record, .. }) = sim::run(&rehearsal, seed, funds, None)
+        && let Some(closed) =
+            record.entries.iter().find(|entry| matches!(&entry.fact, Fact::Closed(it) if is_meant(&it.terms)))
+    {
+        let closed_s = closed.at.since(record.start) as f64 / 1_000.0;
         let last_s = scenario.faults.last().map_or(0.0, |fault| fault.at_s);
-        let shift_s = (closed_s + rng.random_range(-CLOSING_S..CROSSING_S)).max(last_s) - aimed_s;
+        let shift_s = (closed_s + rng.random_range(-CLOSING_S..CROSSING_S)).max(last_s) - within_s.start;
         later.iter_mut().for_each(|fault| fault.at_s += shift_s);
         scenario.duration_s += shift_s.max(0.0);
     }
-    let second = Fault::new(aimed_s + rng.random_range(0.0..duration_s / 3.0), amendment(&mut rng));
-    scenario.faults.extend(later.into_iter().chain(Some(second).filter(|_| rng.random())));
-    scenario.faults.sort_by_key(Fault::at_ms);
-    scenario
+    scenario.faults.extend(later);
 }
 
 fn amendment(rng: &mut Xoshiro256PlusPlus) -> Action {
@@ -51,12 +76,4 @@ fn amendment(rng: &mut Xoshiro256PlusPlus) -> Action {
         deadline_slots: Some(rng.random_range(0..3)),
         rules: None,
     })
-}
-
-/// When the first handover that changes anything began to be written.
-fn closed_s(scenario: &Scenario, seed: u64, funds: &Funds) -> Option<f64> {
-    let record = sim::run(scenario, seed, funds, None).ok()?.record;
-    let changes =
-        |fact: &Fact| matches!(fact, Fact::Closed(it) if it.terms.parameters != scenario.parameters());
-    Some(record.entries.iter().find(|entry| changes(&entry.fact))?.at.since(record.start) as f64 / 1_000.0)
 }

@@ -1,6 +1,7 @@
 //! Short epochs for any scenario.
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use tessel_protocol::Rules;
 
 use crate::scenario::{Behaviour, Scenario};
 
@@ -13,6 +14,7 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
     let aimed = scenario.faults.choose(&mut rng).filter(|_| rng.random());
     let aimed = aimed.map(|fault| (fault.at_ms() / u64::from(scenario.slot_ms)) as u32).filter(|&it| it > 0);
     scenario.epoch_slots = aimed.or(EPOCH_SLOTS.choose(&mut rng).copied()).unwrap_or(1);
+    scenario.rules = Rules::V5;
     allow_handovers(&mut scenario);
     scenario
 }

@@ -6,7 +6,7 @@ mod gauges;
 mod plot;
 mod returns;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::{fmt, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
@@ -18,7 +18,7 @@ pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use self::returns::{ReturnFigures, Returns};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::record::{Block, Fact, Record};
-use crate::scenario::{Scenario, ms};
+use crate::scenario::{Scenario, ms, seats::node_of};
 use crate::wallets::Wallets;
 
 #[derive(Debug, Clone, Serialize)]
@@ -46,7 +46,8 @@ pub struct EpochFigures {
     pub number: u32,
     /// When an honest validator first entered it.
     pub from_s: f64,
-    pub members: Vec<ValidatorId>,
+    /// By the scenario's numbers, which a rotation keeps.
+    pub members: BTreeSet<ValidatorId>,
     pub blocks_per_slot: u8,
     pub slot_bytes: u32,
     pub rules: Rules,
@@ -153,7 +154,11 @@ impl Subject<'_> {
             Some(EpochFigures {
                 number: chain.epoch().number,
                 from_s: began.get(&chain.origin())?.since(self.record.start) as f64 / 1_000.0,
-                members: chain.validators().collect(),
+                members: chain
+                    .members()
+                    .iter()
+                    .map(|(seat, it)| self.scenario.number_of(node_of(seat, it)))
+                    .collect(),
                 blocks_per_slot: chain.parameters().blocks_per_slot,
                 slot_bytes: chain.parameters().slot_bytes,
                 rules: chain.rules(),
@@ -229,6 +234,14 @@ impl fmt::Display for Report {
                     f,
                     "From epoch {number}, at {from_s} s: rules {rules}, and {blocks_per_slot} blocks and {slot_bytes} bytes in a slot"
                 )?;
+            }
+            for (verb, from, to) in
+                [("joined", &new.members, &old.members), ("left", &old.members, &new.members)]
+            {
+                let changed = Vec::from_iter(from.difference(to).map(|it| it.0));
+                if !changed.is_empty() {
+                    writeln!(f, "From epoch {number}, at {from_s} s: {changed:?} {verb}")?;
+                }
             }
         }
         if !self.recoveries_ms.is_empty() {

@@ -38,12 +38,15 @@ impl Scenario {
         self.faults.iter().filter_map(move |fault| {
             let Action::Change(amendment) = fault.action else { return None };
             parameters = amendment.after(parameters);
+            if parameters.rules >= Rules::V6 {
+                parameters = self.with_seats(parameters);
+            }
             Some((fault, amendment, parameters))
         })
     }
 
     pub fn has_handovers(&self) -> bool {
-        self.epoch_slots > 0 || self.changes().next().is_some()
+        self.parameters().epoch_slots > 0 || self.changes().next().is_some()
     }
 
     /// What an operator approves whose node has this chain, in a run that began at `start`. Twins run honest code, and

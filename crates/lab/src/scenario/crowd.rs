@@ -47,7 +47,7 @@ impl Default for Crowd {
 
 impl Crowd {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
-        let funded = scenario.adversary_wallets().into_iter().fold(scenario.funded_wallets(), u32::min);
+        let funded = scenario.free_wallets();
         let is_after_load = scenario.load.is_some_and(|load| load.wallets <= self.first_wallet);
         ensure!(
             is_after_load && (1..=funded.saturating_sub(self.first_wallet)).contains(&self.wallets),

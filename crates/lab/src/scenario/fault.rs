@@ -63,6 +63,20 @@ pub enum Action {
     Heal {},
     /// Every honest operator approves it, in place of any change that has not been made.
     Change(Amendment),
+    /// Their owners ask for that, and go on asking until it is done.
+    Join {
+        validators: Group,
+    },
+    Leave {
+        validators: Group,
+    },
+    Rotate {
+        validators: Group,
+    },
+    /// Founders get an owner and a deposit.
+    Claim {
+        validators: Group,
+    },
     Delay {
         #[serde(flatten)]
         impairment: Impairment,
@@ -142,7 +156,10 @@ impl Fault {
             | Action::ClockSkew { .. } => {
                 ensure!(!self.outside, "the {} at {at} s cannot be left to the outside", self.action.word());
             }
-            _ => {}
+            seats => ensure!(
+                !(self.outside && seats.is_of_seats()),
+                "the owners at {at} s cannot be left to the outside"
+            ),
         }
         Ok(())
     }
@@ -167,6 +184,32 @@ impl Restore {
     }
 }
 
+macro_rules! groups_of {
+    ($action:expr, $one:ident, $optional:ident) => {
+        match $action {
+            Action::Kill { validators }
+            | Action::Restart { validators }
+            | Action::Pause { validators }
+            | Action::Resume { validators }
+            | Action::PowerLoss { validators }
+            | Action::Wipe { validators }
+            | Action::Join { validators }
+            | Action::Leave { validators }
+            | Action::Rotate { validators }
+            | Action::Claim { validators }
+            | Action::SnapshotDisk { validators }
+            | Action::RestoreDisk { validators, .. }
+            | Action::SlowDisk { validators, .. }
+            | Action::SlowJobs { validators, .. }
+            | Action::Mute { validators, .. }
+            | Action::ClockSkew { validators, .. } => std::slice::$one(validators),
+            Action::Partition { sides } => sides,
+            Action::Delay { validators, .. } => validators.$optional(),
+            Action::Heal {} | Action::Change(_) => Default::default(),
+        }
+    };
+}
+
 impl Action {
     pub fn restore_image(validators: Group) -> Self {
         Self::RestoreDisk { validators, form: Restore::Image }
@@ -182,23 +225,20 @@ impl Action {
 
     /// The validators that the action names.
     pub fn groups(&self) -> &[Group] {
-        match self {
-            Self::Kill { validators }
-            | Self::Restart { validators }
-            | Self::Pause { validators }
-            | Self::Resume { validators }
-            | Self::PowerLoss { validators }
-            | Self::Wipe { validators }
-            | Self::SnapshotDisk { validators }
-            | Self::RestoreDisk { validators, .. }
-            | Self::SlowDisk { validators, .. }
-            | Self::SlowJobs { validators, .. }
-            | Self::Mute { validators, .. }
-            | Self::ClockSkew { validators, .. } => std::slice::from_ref(validators),
-            Self::Partition { sides } => sides,
-            Self::Delay { validators, .. } => validators.as_slice(),
-            Self::Heal {} | Self::Change(_) => &[],
-        }
+        groups_of!(self, from_ref, as_slice)
+    }
+
+    pub(super) fn groups_mut(&mut self) -> &mut [Group] {
+        groups_of!(self, from_mut, as_mut_slice)
+    }
+
+    pub fn is_of_seats(&self) -> bool {
+        matches!(self, Self::Join { .. } | Self::Leave { .. } | Self::Rotate { .. } | Self::Claim { .. })
+    }
+
+    /// Whether it is done to a validator's surroundings, which a successor shares.
+    pub(super) fn outlasts_a_node(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Delay { .. } | Self::ClockSkew { .. })
     }
 
     pub fn names(&self, validator: ValidatorId) -> bool {
@@ -263,6 +303,10 @@ impl Group {
 
     pub fn count(&self) -> usize {
         self.0.len()
+    }
+
+    pub(super) fn add_if(&mut self, member: ValidatorId, other: ValidatorId) {
+        self.0.extend(self.contains(member).then_some(other));
     }
 
     pub(super) fn are_disjoint<'a>(groups: impl IntoIterator<Item = &'a Self>) -> bool {

@@ -1,10 +1,12 @@
 //! Validators that draw challenges, at the pace of a real node, if the scenario has `challenges`.
 
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use tessel_node::challenges::{Challenges, Moment};
 use tessel_protocol::{Hash, ValidatorId};
+use tessel_replica::Trail;
 
 use super::{Happening, Place, Simulation};
 
@@ -27,6 +29,7 @@ impl Simulation<'_> {
     /// Draws if that is due, and looks again in a quarter of a slot. A real node reads its operator's approval as often.
     pub(super) fn draw_challenge(&mut self, at: Place) {
         self.approve(at);
+        self.show_horizon(at);
         let (clock, passed) = (self.now(), Duration::from_millis(self.agenda.now()));
         let (slot, own) = (self.chain.slot_duration(), Hash(self.rng.random()));
         let Some(node) = self.node(at) else { return };
@@ -39,6 +42,16 @@ impl Simulation<'_> {
             self.deliver(at, input);
         }
         self.schedule(clock + slot / 4, Happening::Draw { at, life });
+    }
+
+    /// Answers a follower's challenges, as the API does.
+    pub(super) fn take_challenges(&mut self, at: Place, from: Place, challenges: &[Hash]) -> Option<Trail> {
+        let (process, &newest) = (self.node(at)?.process.as_mut()?, challenges.first()?);
+        let trail = process.machine.status().trails.first_of(challenges);
+        if trail.as_ref().is_none_or(|trail| trail.challenge != newest) {
+            process.draws.challenges.take(Ipv4Addr::from(from).into(), newest);
+        }
+        trail
     }
 
     /// How long ago a running validator drew the latest challenge that is met, as of its last look.

@@ -9,12 +9,12 @@ use tessel_client::Outcome;
 use tessel_ledger::Refusal;
 use tessel_node::api::{self, History};
 use tessel_node::handle::Tip;
+use tessel_protocol::{Account, Address, Slot, ValidatorId, Verified};
 use tessel_protocol::{FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
-use tessel_protocol::{ValidatorId, Verified};
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
-use super::{Happening, Place, Simulation, scheme};
+use super::{Happening, Place, Simulation, scheme, seats::NOBODYS_TICKET};
 use crate::caller::{Call, Directory};
 use crate::epochs::Epochs;
 use crate::record::{Answer, Reason, Reply, Resent};
@@ -74,6 +74,14 @@ pub struct Desk {
 impl Desk {
     pub fn new(tip: Tip, store: Store) -> Self {
         Self { tip, history: History::new(store), submitted: BTreeSet::new(), waiting: BTreeMap::new() }
+    }
+
+    pub fn account(&self, address: Address) -> Option<Account> {
+        self.tip.state.find(&address).map(|(_, account)| account)
+    }
+
+    pub fn closed_slot(&self) -> Slot {
+        self.tip.closed
     }
 
     pub fn feed_block(&self, height: Height) -> Result<FeedBlock, api::Rejection> {
@@ -171,6 +179,7 @@ impl Simulation<'_> {
             desk.tip = tip;
         }
         match news {
+            Output::Admitted { ticket: NOBODYS_TICKET, .. } => {}
             Output::Admitted { ticket, results, .. } => self.admitted(at, me, ticket as u32, &results),
             Output::Reported(block) => {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());

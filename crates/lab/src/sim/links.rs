@@ -133,7 +133,8 @@ impl Simulation<'_> {
         let order = (to == Recipients::Everyone).then(|| process.machine.broadcast_order()).flatten();
         let mut to = match to {
             Recipients::Everyone => {
-                self.chain.validators().filter(|&to| to != node.instance.validator).collect()
+                let own = process.seating.number(node.instance.validator);
+                process.seating.chain.validators().filter(|&to| Some(to) != own).collect()
             }
             Recipients::One(to) => vec![to],
             Recipients::Some(list) => list,
@@ -145,7 +146,8 @@ impl Simulation<'_> {
         }
         let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));
         let letter = Rc::new(Letter { message, bytes: bytes as u32, datagrams, counted: RefCell::default() });
-        process.uplink.outbox.push(order.unwrap_or(to), priority, purpose, Posted(letter), now);
+        let to = order.unwrap_or(to).into_iter().filter_map(|seat| process.seating.node(seat)).collect();
+        process.uplink.outbox.push(to, priority, purpose, Posted(letter), now);
         process.uplink.held_ms = ended_ms;
         self.transmit(at);
     }
@@ -172,7 +174,7 @@ impl Simulation<'_> {
             else {
                 continue;
             };
-            let to = u32::from(twin) * self.chain.size() as u32 + u32::from(peer.0);
+            let to = u32::from(twin) * self.plan.nodes() as u32 + u32::from(peer.0);
             let (link, letter) = (self.conditions.link(from, peer), frame.letter);
             if let Some(hosts) = &mut self.hosts
                 && let Some(host) = hosts.between(from, peer)

@@ -7,12 +7,15 @@
 use std::cell::RefCell;
 
 use anyhow::Result;
+use curve25519_dalek::MontgomeryPoint;
 use tessel_protocol::{
     Address, Chain, Genesis, NetworkKey, Parameters, Scheme, Share, Signature, Signers, SigningKey,
 };
 use tessel_protocol::{SignedTransfer, StateSummary, Time, Transfer, TransferId, ValidatorEntry};
-use tessel_protocol::{ValidatorId, WalletSignature, bls};
+use tessel_protocol::{Terms, ValidatorId, WalletSignature, bls};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::scenario::seats::name_of;
 
 thread_local! {
     /// A run stays on one thread.
@@ -47,6 +50,33 @@ impl Key {
     pub fn of(validator: ValidatorId) -> Self {
         Self(xxh3_64(&validator.0.to_le_bytes()) | 1)
     }
+
+    pub fn public(self) -> bls::PublicKey {
+        bls::PublicKey(padded(self.0))
+    }
+
+    fn named_by(entry: &ValidatorEntry) -> Self {
+        Self(u64::from_le_bytes(std::array::from_fn(|i| entry.vote_key.0[i])))
+    }
+
+    fn signs(self, message: &[u8], signature: &Signature) -> bool {
+        signature.0 == padded(self.0.wrapping_mul(xxh3_64(message) | 1))
+    }
+}
+
+/// That of a node on a chain whose seats can change.
+pub fn entry(node: ValidatorId) -> ValidatorEntry {
+    let network_key = NetworkKey(MontgomeryPoint::mul_base(&Key::of(node).0.into()).0);
+    ValidatorEntry { name: name_of(node), network_key, ..nameless_entry(node) }
+}
+
+fn nameless_entry(node: ValidatorId) -> ValidatorEntry {
+    ValidatorEntry {
+        name: String::new(),
+        vote_key: Key::of(node).public(),
+        proof_of_possession: Signature([0; 96]),
+        network_key: NetworkKey(padded(Key::of(node).0)),
+    }
 }
 
 impl SigningKey for Key {
@@ -56,7 +86,8 @@ impl SigningKey for Key {
     }
 }
 
-struct Keys(Vec<Key>);
+/// By seat.
+struct Keys(Vec<Option<Key>>);
 
 impl Scheme for Keys {
     fn aggregate(&self, shares: &[&Share]) -> Option<Signature> {
@@ -66,15 +97,31 @@ impl Scheme for Keys {
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
-        let add = |sum: u64, signer: ValidatorId| Some(sum.wrapping_add(self.0.get(signer.index())?.0));
+        let add =
+            |sum: u64, signer: ValidatorId| Some(sum.wrapping_add(self.0.get(signer.index()).copied()??.0));
         let key = signers.iter().try_fold(0, add);
-        let is_good = key.is_some_and(|key| signature.0 == padded(key.wrapping_mul(xxh3_64(message) | 1)));
+        let is_good = key.is_some_and(|key| Key(key).signs(message, signature));
         DONE.with_borrow_mut(|done| {
             done.checks += 1;
             done.failed_checks += u64::from(!is_good);
             done.keys += signers.count() as u64;
         });
         is_good
+    }
+
+    fn reseated(&self, terms: &Terms) -> Option<Box<dyn Scheme>> {
+        let mut keys = self.0.clone();
+        terms.left.iter().for_each(|seat| keys[seat.index()] = None);
+        for seat in &terms.seated {
+            keys.resize(keys.len().max(seat.number.index() + 1), None);
+            keys[seat.number.index()] = Some(Key::named_by(&seat.validator));
+        }
+        Some(Box::new(Self(keys)))
+    }
+
+    fn verify_newcomer(&self, entry: &ValidatorEntry, message: &[u8], signature: &Signature) -> bool {
+        DONE.with_borrow_mut(|done| done.checks += 2);
+        Key::named_by(entry).signs(message, signature)
     }
 
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {
@@ -110,16 +157,12 @@ pub struct Founding {
 }
 
 impl Founding {
-    pub fn chain(self) -> Result<Chain> {
+    /// Names change the id, and so the leaders that each seed draws. Only a chain with seats needs them.
+    pub fn chain(self, is_named: bool) -> Result<Chain> {
         let Self { seed, validators, start, slot_ms, parameters, supply, state } = self;
-        let keys: Vec<_> = (0..=u16::MAX).take(validators).map(ValidatorId).map(Key::of).collect();
-        let entry = |key: &Key| ValidatorEntry {
-            name: String::new(),
-            vote_key: bls::PublicKey(padded(key.0)),
-            proof_of_possession: Signature([0; 96]),
-            network_key: NetworkKey(padded(key.0)),
-        };
-        let (name, entries) = (format!("simulation {seed}"), keys.iter().map(entry).collect());
+        let founders = || (0..=u16::MAX).take(validators).map(ValidatorId);
+        let (name, keys) = (format!("simulation {seed}"), founders().map(Key::of).map(Some).collect());
+        let entries = founders().map(if is_named { entry } else { nameless_entry }).collect();
         let genesis = Genesis::new(name, start, slot_ms, parameters, supply, state, entries);
         Ok(Chain::with_scheme(genesis, Box::new(Keys(keys)))?)
     }

@@ -1,14 +1,15 @@
 //! Reading the honest nodes' stores for the checker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Checkpoint, Header, TrustedCheckpoint, ValidatorId, Verified};
 use tessel_replica::Era;
 use tessel_store::{Batch, Heights, Step};
 
-use super::{Place, Simulation};
+use super::{Place, Simulation, node::Process};
 use crate::check::execute;
 use crate::record::{Bodies, Fact};
+use crate::seating::recent_keepers;
 use crate::stores::{Reopener, StoredBlock, read_final, take_stock};
 
 /// The final blocks that honest nodes stored, with every copy that differs from the others.
@@ -51,7 +52,14 @@ impl Simulation<'_> {
             let Step::Prune(heights) = step else { continue };
             let Some((me, own)) = self.held_at(at as usize) else { continue };
             let dropped = &own & &Heights::from([heights.clone()]);
-            let mut holders = Era::of(&self.plan.shared_limits(), heights.start).keepers(&self.chain);
+            let Some(Process { seating, link: Some(_), .. }) =
+                self.nodes[at as usize].as_ref().and_then(|it| it.process.as_ref())
+            else {
+                continue;
+            };
+            let era = Era::of(&self.plan.shared_limits(), heights.start);
+            let mut holders =
+                Vec::from_iter(BTreeSet::from_iter(recent_keepers(era, &seating.chain).flatten()));
             holders.retain(|keeper| {
                 self.held_at(keeper.index()).is_some_and(|(_, held)| &held & &dropped == dropped)
             });
@@ -89,7 +97,7 @@ impl Simulation<'_> {
 
     pub(super) fn execute_final_blocks(&mut self) {
         let stored: Vec<_> = std::mem::take(&mut self.shelf.0).into_values().flatten().collect();
-        self.record.executions = execute(&self.chain, self.funds.wallets.accounts(), &stored);
+        self.record.executions = execute(&self.epochs, self.funds.wallets.accounts(), &stored);
     }
 
     pub(super) fn reopen_stores(&mut self) {

@@ -39,7 +39,7 @@ struct Generator {
 }
 
 pub(crate) fn generate(scenario: &Scenario, load: Load, seed: u64) -> impl Iterator<Item = Row> + use<> {
-    let wallets = scenario.adversary_wallets().into_iter().fold(load.wallets, u32::min);
+    let wallets = scenario.free_wallets().min(load.wallets);
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let [senders, recipients] = [(); 2].map(|()| {
         let mut ranking: Vec<u32> = (0..wallets).collect();

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tessel_lab::check::execute;
+use tessel_lab::epochs::Epochs;
 use tessel_lab::record::Execution;
 use tessel_lab::stores::StoredBlock;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
@@ -62,7 +63,10 @@ fn blocks(count: u32) -> Vec<StoredBlock> {
 }
 
 fn flaws(blocks: &[StoredBlock]) -> Vec<String> {
-    execute(&DEVNET.chain, DEVNET.accounts.clone(), blocks).into_iter().filter_map(|it| it.flaw).collect()
+    execute(&Epochs::new(&DEVNET.chain), DEVNET.accounts.clone(), blocks)
+        .into_iter()
+        .filter_map(|it| it.flaw)
+        .collect()
 }
 
 /// Changes the second block, and expects just that flaw.
@@ -105,7 +109,7 @@ fn the_two_ledgers_agree_on_good_blocks_in_any_order_and_on_both_sides_of_a_fork
     rival.header.proposer = ValidatorId(1);
     blocks.push(rival);
     blocks.reverse();
-    let executions = execute(&DEVNET.chain, DEVNET.accounts.clone(), &blocks);
+    let executions = execute(&Epochs::new(&DEVNET.chain), DEVNET.accounts.clone(), &blocks);
     assert_eq!(executions.len(), 13);
     assert!(executions.iter().all(|it| it.flaw.is_none() && it.transfers.len() == 3), "{executions:?}");
 }

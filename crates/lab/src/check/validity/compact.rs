@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_protocol::{
-    Account, Address, ChainId, ChangeCertificate, SignedTransfer, Slot, Transfer, WalletSignature,
+    Account, Address, ChainId, Operation, SignedTransfer, Slot, Transfer, WalletSignature,
 };
 
 use crate::check::ledger::Ledger;
+
+const MOST_OPERATIONS: u64 = 16;
 
 /// What is left of a body.
 pub struct Rest<'a>(pub &'a [u8]);
@@ -16,16 +18,17 @@ impl Rest<'_> {
         if self.0.starts_with(&[0x80, 0]) { self.bytes::<34>().map(drop) } else { Ok(()) }
     }
 
-    /// The change that may follow the stamp. No rules allow any other operation, or two.
-    pub fn change(&mut self) -> Result<Option<ChangeCertificate>> {
-        let Some(rest) = self.0.strip_prefix(&[0x81, 0]) else { return Ok(None) };
+    /// Those that may follow the stamp.
+    pub fn operations(&mut self) -> Result<Vec<Operation>> {
+        let Some(rest) = self.0.strip_prefix(&[0x81, 0]) else { return Ok(Vec::new()) };
         self.0 = rest;
-        ensure!(self.number()? == 1, "they are not one");
-        let length = self.number()?.try_into()?;
-        let (kind, certificate): (u8, _) =
-            borsh::from_slice(self.0.split_off(..length).context("it is cut short")?)?;
-        ensure!(kind == 0, "it is of kind {kind}");
-        Ok(Some(certificate))
+        let count = self.number()?;
+        ensure!((1..=MOST_OPERATIONS).contains(&count), "they are {count}");
+        let operation = |_| {
+            let length = self.number()?.try_into()?;
+            Ok(borsh::from_slice(self.0.split_off(..length).context("it is cut short")?)?)
+        };
+        (0..count).map(operation).collect()
     }
 
     /// The next transfer, with the addresses and the nonce that `ledger` gives it.

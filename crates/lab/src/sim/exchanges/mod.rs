@@ -118,8 +118,14 @@ impl Simulation<'_> {
 
     /// `POST /v1/evidence`.
     fn hand_in(&mut self, number: usize, node: ValidatorId, epoch: u32, offence: &Offence) {
-        if let Some(Api { core: Some(at), store, .. }) = self.api(number, node)
-            && let Some(chain) = self.chain_of(store).in_epoch(epoch)
+        if let Some(Api { core: Some(at), .. }) = self.api(number, node) {
+            self.take_offence(at, epoch, offence);
+        }
+    }
+
+    pub(super) fn take_offence(&mut self, at: Place, epoch: u32, offence: &Offence) {
+        if let Some(process) = self.nodes[at as usize].as_ref().and_then(|node| node.process.as_ref())
+            && let Some(chain) = self.chain_of(&process.store).in_epoch(epoch)
             && let Ok(offence) = offence.clone().verify(&chain)
         {
             self.deliver(at, Input::Offence { epoch, offence });
@@ -127,7 +133,7 @@ impl Simulation<'_> {
     }
 
     /// The chain in a store's epoch.
-    fn chain_of(&self, store: &Store) -> &Chain {
+    pub(super) fn chain_of(&self, store: &Store) -> &Chain {
         let begun =
             store.epoch().checked_sub(1).and_then(|closed| store.handover(closed)).map(|it| it.begins());
         self.epochs.chains().find(|chain| Some(chain.epoch().id()) == begun).unwrap_or(&self.chain)

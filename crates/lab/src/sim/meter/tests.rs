@@ -22,7 +22,7 @@ fn chain() -> Chain {
         supply,
         state,
     }
-    .chain()
+    .chain(false)
     .unwrap()
 }
 

@@ -1,0 +1,161 @@
+//! What seats add to a simulation: the owners, and the calls of a node that follows because it has no seat.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use tessel_node::api::withholds_answer;
+use tessel_protocol::{Newcomer, SeatRequest, ValidatorId};
+use tessel_replica::{Input, Message, Phase, Question, Recipients, Request, serve_follower};
+
+use super::node::Process;
+use super::{Happening, Place, Simulation, scheme};
+use crate::owner::{Owner, Sight, Step};
+
+/// The ticket of an owner's transfer, or of forwarded ones. No client waits for those at this node.
+pub const NOBODYS_TICKET: u64 = u64::MAX;
+const LOOKS_PER_SLOT: u64 = 4;
+const STALE_SLOTS: u32 = 3;
+
+/// A call on its way to an upstream, or its answer on the way back.
+pub struct Call {
+    from: Place,
+    life: u16,
+    /// By the caller's own numbering.
+    upstream: ValidatorId,
+    to: Place,
+    message: Arc<Message>,
+    is_answered: bool,
+}
+
+fn is_current(process: &Process) -> bool {
+    matches!(process.machine.status().phase, Phase::Waiting(_) | Phase::Running)
+}
+
+impl Simulation<'_> {
+    /// A node's process, if its API answers.
+    fn serving(&self, at: Place) -> Option<&Process> {
+        self.nodes[at as usize].as_ref()?.process.as_ref().filter(|process| process.backlog.is_none())
+    }
+
+    /// Each time, the owners turn to the next honest node that serves.
+    pub(super) fn wake_owners(&mut self, turn: usize) {
+        let (now, plan) = (self.now(), Arc::clone(&self.plan));
+        self.schedule(now + self.chain.slot_ms() / LOOKS_PER_SLOT, Happening::Owners(turn + 1));
+        let honest = plan.ids().filter(|&node| plan.is_honest(node)).map(|node| Place::from(node.0));
+        let nodes = Vec::from_iter(honest.filter(|&at| self.serving(at).is_some_and(is_current)));
+        let Some(&at) = nodes.get(turn % nodes.len().max(1)) else { return };
+        for owner in Owner::all(&plan, &self.owners, now.since(self.record.start)) {
+            let address = owner.wallet.address();
+            match self.next_step(at, &owner) {
+                Some(Step::Pay(transfer)) => {
+                    let transfers = Vec::from_iter(scheme::sign(transfer, &address).verify(&self.chain));
+                    self.deliver(at, Input::Submit { ticket: NOBODYS_TICKET, transfers });
+                }
+                Some(Step::Order(order)) => self.request_seat(at, owner.wallet.sign_order(*order)),
+                None => {}
+            }
+        }
+    }
+
+    fn next_step(&self, at: Place, owner: &Owner) -> Option<Step> {
+        let (process, address) = (self.serving(at)?, owner.wallet.address());
+        let (status, slot) = (process.machine.status(), self.chain.slot_at(self.now()));
+        let [own, escrow] = [address, owner.escrow(&self.chain)].map(|it| process.desk.account(it));
+        let sight = Sight { chain: &status.chain, registry: status.registry.as_ref()?, own, escrow, slot };
+        owner.step(&sight, |node| {
+            let consent = self.chain.consent(&scheme::Key::of(node), address)?;
+            Some(Newcomer {
+                validator: scheme::entry(node),
+                address: (Ipv4Addr::LOCALHOST, node.0 + 1).into(),
+                consent,
+            })
+        })
+    }
+
+    /// `POST /v1/seats/requests`.
+    fn request_seat(&mut self, at: Place, request: SeatRequest) {
+        if let Some(status) = self.serving(at).map(|process| process.machine.status())
+            && let Some(Ok(verified)) =
+                status.registry.map(|registry| request.verify(&status.chain, &registry))
+        {
+            self.deliver(at, Input::Seat(verified));
+        }
+    }
+
+    /// Tells a node that has no recent block how far its upstreams' handovers go.
+    pub(super) fn show_horizon(&mut self, at: Place) {
+        let (Some(node), Some(process)) = (self.nodes[at as usize].as_deref(), self.serving(at)) else {
+            return;
+        };
+        let upstreams = self.upstreams[node.instance.validator.index()].iter();
+        let reached =
+            upstreams.filter_map(|&it| self.serving(self.place(self.conditions.route(node.instance, it)?)));
+        if process.desk.closed_slot() + STALE_SLOTS < self.chain.slot_at(self.clock(node.instance.validator))
+            && let Some(epoch) = reached.map(|upstream| upstream.store.epoch()).max()
+        {
+            self.deliver(at, Input::Horizon(epoch));
+        }
+    }
+
+    /// Calls suffer the links' delay, loss and partitions.
+    pub(super) fn call_upstreams(&mut self, at: Place, to: Recipients, message: &Arc<Message>) {
+        let Some(node) = self.nodes[at as usize].as_deref() else { return };
+        let (from, life, upstreams) =
+            (node.instance, node.life, Arc::clone(&self.upstreams[node.instance.validator.index()]));
+        let called = match to {
+            Recipients::One(upstream) => vec![upstream],
+            Recipients::Some(some) => some,
+            Recipients::Everyone => (0..upstreams.len() as u16).map(ValidatorId).collect(),
+        };
+        for upstream in called {
+            if let Some(callee) =
+                upstreams.get(upstream.index()).and_then(|&it| self.conditions.route(from, it))
+            {
+                let (to, message) = (self.place(callee), Arc::clone(message));
+                self.carry(Call { from: at, life, upstream, to, message, is_answered: false });
+            }
+        }
+    }
+
+    fn carry(&mut self, call: Call) {
+        let [from, to] = [call.from, call.to].map(|at| ValidatorId((at as usize % self.plan.nodes()) as u16));
+        if let Some(us) = self.conditions.link(from, to).draw_us(&mut self.rng) {
+            self.schedule(self.now() + us / 1_000 + 1, Happening::Call(call.into()));
+        }
+    }
+
+    pub(super) fn on_call(&mut self, call: Call) {
+        if call.is_answered {
+            if self.lives(call.from, call.life) {
+                self.deliver(call.from, Input::Message { from: call.upstream, message: call.message });
+            }
+            return;
+        }
+        let Some(callee) = self.serving(call.to) else { return };
+        match call.message.bare() {
+            Message::Seat(request) => self.request_seat(call.to, SeatRequest::clone(request)),
+            &Message::Transfers { batch: Some(batch), ref offers, .. } if is_current(callee) => {
+                let transfers = offers.transfers().filter_map(|it| it.verify(&self.chain).ok()).collect();
+                self.deliver(call.to, Input::Submit { ticket: NOBODYS_TICKET, transfers });
+                self.carry(Call { message: Message::Received { batch }.into(), is_answered: true, ..call });
+            }
+            Message::Ask(Request::Challenges(challenges)) => {
+                if let Some(trail) = self.take_challenges(call.to, call.from, challenges) {
+                    self.carry(Call { message: Message::Trail(trail).into(), is_answered: true, ..call });
+                }
+            }
+            Message::Offence(offence) => {
+                self.take_offence(call.to, call.message.tag().map_or(0, |it| it.number), offence)
+            }
+            Message::Ask(request) if !withholds_answer(callee.machine.status().phase, request) => {
+                let question = Question { request: request.clone(), tag: call.message.tag() };
+                if let Ok(Some(message)) =
+                    serve_follower(&callee.store, self.chain_of(&callee.store), &question)
+                {
+                    self.carry(Call { message, is_answered: true, ..call });
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The promises while validators join, leave, change their keys and are ejected (E9 to E13).
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_lab::check::Promise;
+use tessel_lab::explore::{self, Findings, WALLETS_WITH_OWNERS, examine};
+use tessel_lab::record::Fact;
+use tessel_lab::report::Report;
+use tessel_lab::scenario::Scenario;
+use tessel_lab::sim::{self, Funds, Run};
+
+fn show(name: &str) -> Scenario {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/seats").join(name);
+    let mut scenario = Scenario::read(&folder).unwrap();
+    scenario.load.iter_mut().for_each(|load| load.per_second = 20.0);
+    scenario
+}
+
+/// Slots of a second, and epochs of two.
+fn story(validators: usize, duration_s: f64, more: Value) -> Scenario {
+    let mut story = json!({"validators": validators, "duration_s": duration_s, "slot_ms": 1_000, "epoch_slots": 2,
+        "traces": [], "load": {"per_second": 8, "wallets": 40}});
+    story.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    serde_json::from_value(story).unwrap()
+}
+
+fn with_run<T>(scenario: &Scenario, seed: u64, look: impl FnOnce(Run) -> T) -> T {
+    look(sim::run(scenario, seed, &Funds::new(scenario.funded_wallets()).unwrap(), None).unwrap())
+}
+
+/// Every promise must hold, and all that the scenario expects come about.
+fn play(scenario: &Scenario, seed: u64) -> Report {
+    let report =
+        with_run(scenario, seed, |run| Report::new(&run.scenario, &run.chain, &run.record, &run.check()));
+    assert_eq!(report.violations, [], "seed {seed} of {}", json!(scenario));
+    report
+}
+
+#[test]
+fn seven_replace_every_founder_and_lose_no_transfer() {
+    let report = play(&show("every-founder-replaced"), 1);
+    assert_eq!(report.whole.transfers.finalized, report.whole.transfers.submitted);
+    assert_eq!(json!(report.epochs.last().unwrap().members), json!([7, 8, 9, 10, 11, 12, 13]));
+}
+
+#[test]
+fn a_double_signer_loses_its_seat_and_its_deposit() {
+    assert_eq!(json!(play(&show("double-signer"), 1).culprits), json!([3]));
+}
+
+#[test]
+fn an_owner_replaces_a_leaked_key_and_keeps_its_number_in_the_report() {
+    assert!(
+        play(&show("leaked-key"), 1)
+            .epochs
+            .iter()
+            .all(|it| json!(it.members) == json!([0, 1, 2, 3, 4, 5, 6]))
+    );
+}
+
+#[test]
+fn a_fork_across_handovers_convicts_founders_and_a_newcomer() {
+    assert_eq!(json!(play(&show("fork-across-a-handover"), 1).culprits), json!([0, 1, 6]));
+}
+
+/// Each side ejects the other's honest validators, and then the culprits change their keys.
+#[test]
+#[ignore = "nodes do not keep a fork of a retired epoch yet"]
+fn culprits_cannot_bury_a_fork_by_changing_their_keys() {
+    let fork = json!({"byzantine": [{"validators": ["0-2"], "behaviour": "twins"}], "standby": 4, "expect": {"forked_blocks": 10},
+        "faults": [{"at_s": 0, "do": "claim", "validators": ["0-2"]},
+            {"at_s": 4, "do": "partition", "sides": [[3, 4, 7, 8], [5, 6, 9, 10]]},
+            {"at_s": 5, "do": "join", "validators": ["7-10"]}, {"at_s": 50, "do": "leave", "validators": ["0-2"]},
+            {"at_s": 70, "do": "heal"}]});
+    assert_eq!(json!(play(&story(7, 72.0, fork), 1).culprits), json!([0, 1, 2]));
+}
+
+#[test]
+fn an_absent_validator_is_ejected_with_its_deposit_and_joins_again_in_its_old_seat() {
+    let absence = json!({"expect": {"members_at_end": ["0-4"], "burned": []},
+        "faults": [{"at_s": 0, "do": "claim", "validators": [1]}, {"at_s": 3, "do": "kill", "validators": [1]},
+            {"at_s": 106, "do": "restart", "validators": [1]}, {"at_s": 106, "do": "join", "validators": [1]}]});
+    let scenario = story(5, 112.0, absence);
+    assert!(play(&scenario, 1).epochs.iter().any(|epoch| epoch.members.len() == 4));
+    let seated = with_run(&scenario, 1, |run| {
+        run.record.handovers().iter().find_map(|it| Some(it.terms.seated.first()?.number.0))
+    });
+    assert_eq!(seated, Some(1));
+}
+
+/// Validator 3 is down, so both the old key and the new are needed in their epochs.
+#[test]
+fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
+    let rotation = |faults: Value| {
+        let mut all = json!([{"at_s": 0, "do": "rotate", "validators": [0]}, {"at_s": 0, "do": "kill", "validators": [3]}]);
+        all.as_array_mut().unwrap().extend(faults.as_array().unwrap().clone());
+        story(4, 14.0, json!({"faults": all, "expect": {"members_at_end": ["0-3"]}}))
+    };
+    (0..8).into_par_iter().for_each(|seed| {
+        let closed_ms = with_run(&rotation(json!([])), seed, |Run { record, .. }| {
+            let reseats = |fact: &Fact| matches!(fact, Fact::Closed(it) if !it.terms.left.is_empty());
+            record.entries.iter().find(|entry| reseats(&entry.fact)).unwrap().at.since(record.start)
+        });
+        let at_s = (closed_ms - 30 + seed * 6) as f64 / 1_000.0;
+        for faults in [
+            json!([{"at_s": at_s, "do": "power_loss", "validators": ["0-2"]}, {"at_s": at_s + 1.0, "do": "restart", "validators": ["0-2"]}]),
+            json!([{"at_s": at_s, "do": "partition", "sides": [[0], [1], [2]]}, {"at_s": at_s + 3.0, "do": "heal"}]),
+        ] {
+            play(&rotation(faults), seed);
+        }
+    });
+}
+
+#[test]
+fn a_chain_of_version_3_votes_itself_seats() {
+    let upgrade = json!({"rules": 3, "epoch_slots": 0, "standby": 1, "expect": {"members_at_end": ["1-4"]},
+        "faults": [{"at_s": 0, "do": "join", "validators": [4]}, {"at_s": 0, "do": "leave", "validators": [0]},
+            {"at_s": 2, "do": "change", "rules": 6, "epoch_slots": 2}]});
+    play(&story(4, 14.0, upgrade), 1);
+}
+
+/// A true run is checked against a scenario by which it would be wrong.
+#[test]
+fn the_checker_notices_seats_and_deposits_that_change_hands_for_no_reason() {
+    let flaws = |name, change: fn(&mut Scenario)| {
+        with_run(&show(name), 1, |mut run| {
+            change(&mut run.scenario);
+            let of_seats = run.check().violations.into_iter().filter(|it| it.promise == Promise::Seats);
+            String::from_iter(of_seats.map(|it| it.detail))
+        })
+    };
+    let unasked = flaws("leaked-key", |it| (it.faults, it.byzantine) = Default::default());
+    assert!(
+        unasked.contains("seats node 7, whose owner had not asked") && unasked.contains("removes node 3"),
+        "{unasked}"
+    );
+    let innocent = flaws("double-signer", |it| it.byzantine.clear());
+    assert!(innocent.contains("the deposit of honest validator 3 was burned"), "{innocent}");
+}
+
+#[test]
+fn random_scenarios_hold_with_changes_of_seat() {
+    let funds = Funds::new(WALLETS_WITH_OWNERS).unwrap();
+    let run = |seed| {
+        examine(&explore::with_seats(explore::scenario(seed, false), seed, &funds), seed, &funds).unwrap()
+    };
+    let findings = (0..16).into_par_iter().map(run).reduce(Findings::default, Findings::and);
+    assert!(findings.failures.is_empty(), "{findings}");
+}
