@@ -12,6 +12,9 @@ def votes_never_conflict(record):
     Only votes of one epoch can conflict."""
     votes = defaultdict(dict)
     for epoch, event in record.in_epochs("sent"):
+        if event["node"] in record.newcomers:
+            votes[event["node"], epoch][f.vote(event["vote"])] = event["vote"]
+            continue
         number = record.number(event["node"])
         # Each copy of a doubled key is honest code, and must at least agree with itself.
         signer = event["node"] if number in record.doubled else record.validators[number]
@@ -29,9 +32,10 @@ def votes_never_conflict(record):
     epochs = {it["certificate"]["vote"]["target"]["hash"]: f.epoch_of(it["header"]) for it in finalities}
     for certificate in (each for each in certificates if "signers" in each):
         bits, vote = int.from_bytes(bytes.fromhex(certificate["signers"]), "little"), certificate["vote"]
-        for number, signer in enumerate(record.validators):
+        epoch = epochs.get(vote["target"]["hash"], 0)
+        for number, signer in record.verifier.epochs[: epoch + 1][-1].validators.items():
             if bits >> number & 1 and number not in record.doubled:
-                votes[signer, epochs.get(vote["target"]["hash"], 0)][f.vote(vote)] = vote
+                votes[signer["name"], epoch][f.vote(vote)] = vote
 
     def numbers(vote):
         target = 2 * vote["target"]["round"]

@@ -48,6 +48,7 @@ class Record:
             self.verifier.follow(event["value"])
         self.calendar, self.zero, self.end = self.verifier.calendar, self.genesis["start"] / 1000, events[-1]["at"]
         self.validators = [validator["name"] for validator in self.genesis["validators"]]
+        self.newcomers = [event["node"] for event in self["newcomer"]]
         self.upstreams = {event["node"]: event["upstreams"] for event in self["follower"]}
         self.nodes = [*self.validators, *self.upstreams, *(event["node"] for event in self["key_copied"])]
         self.proofs = {event["key"]: event["value"] for event in self["proof"]}

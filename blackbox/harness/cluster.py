@@ -130,6 +130,16 @@ class Cluster:
             self.start(name)
         return node
 
+    def newcomer(self, name: str, upstreams: list[str]) -> None:
+        """Starts a node whose key has no seat yet, as docs/operate/seats.md says. No relay carries its datagrams."""
+        node = self.add(name)
+        self.tessel("keys", "new", "--home", node.home, "--name", name, "--address", node.udp)
+        follow = (f"--follow={self.nodes[each].url}" for each in upstreams)
+        self.init(node, "--udp", node.udp, "--address", node.udp, *follow, **self.settings)
+        self.note("follower", node=name, upstreams=upstreams, has_liar=False)
+        self.note("newcomer", node=name)
+        self.start(name)
+
     def make_archive(self, name):
         self.nodes[name].configure(archive=True, keep_bodies=None)
         self.archives.append(name)

@@ -1,0 +1,132 @@
+"""Stories in which validators join, leave, change their keys and are ejected, as docs/operate/seats.md says."""
+
+import json
+from types import SimpleNamespace
+
+from harness.accuser import Offender, forged_fork
+from harness.crowd import Crowd
+from harness.crowd_stage import CrowdStage
+from harness.stage import RETURN_S, story, until
+from proofs import Invalid, Verifier
+
+DEPOSIT = 5_000
+# The crowd has the wallets before this one.
+FIRST_OWNER = 1_000
+
+
+async def open_chain(s: CrowdStage, size: int, seats: int) -> None:
+    s.net.is_relayed = False
+    s.net.genesis_options = "--epoch-slots", 4, "--deposit", DEPOSIT, "--seats", seats
+    await s.open(rate=200, size=size, slot_ms=1000, followers=False, idle_wallets=20)
+
+
+def add(s: CrowdStage, name: str) -> None:
+    s.net.newcomer(name, s.net.up(s.net.nodes))
+    s.crowd.watch(name)
+
+
+async def order(s: CrowdStage, verb: str, owner: int, home: str | None = None) -> dict:
+    key = ("--home", s.net.nodes[home].home) if home else ()
+    command = "validator", verb, *key, "--owner", f"dev:{FIRST_OWNER + owner}", "--json"
+    ended = await s.net.ask(s.net.up(s.net.nodes)[-1], *command)
+    s.require(ended.returncode == 0, f"{verb} failed: {ended.stdout}{ended.stderr}")
+    return json.loads(ended.stdout)
+
+
+async def followed(s: CrowdStage, name: str) -> tuple[Verifier, list[dict]]:
+    verifier, handovers = Verifier(s.net.genesis), list[dict]()
+    while page := (await s.get(name, f"/v1/handovers?after={len(handovers)}")).get("handovers"):
+        handovers += page
+    for handover in handovers:
+        verifier.follow(handover)
+    return verifier.epochs[-1], handovers
+
+
+async def expect_members(s: CrowdStage, names: list[str], seconds: float = RETURN_S) -> None:
+    """By the handovers, and each of them votes."""
+
+    def all_sit() -> bool:
+        statuses = (s.crowd.status[name] for name in s.net.up(s.net.nodes))
+        seated = [it.get("validator") is not None and it["phase"] == "running" for it in statuses]
+        return seated == [name in names for name in s.net.up(s.net.nodes)]
+
+    s.expect(await until(all_sit, seconds), f"others than {names} vote")
+    members = {each["name"] for each in (await followed(s, names[0]))[0].validators.values()}
+    s.expect(members == set(names), f"the validators are {sorted(members)}")
+
+
+async def pay(s: CrowdStage, name: str, receipt: str) -> None:
+    wallet = f"dev:{FIRST_OWNER + 19}"
+    await s.net.ask(name, "send", "--from", wallet, "--to", wallet, "--amount", len(receipt), "--receipt", receipt)
+
+
+async def finish(s: CrowdStage, name: str, *receipts: str) -> None:
+    await s.drain()
+    for receipt in receipts:
+        verdict = s.net.attempt("verify", receipt, "--genesis", s.net.genesis_file)
+        s.expect(
+            verdict.returncode == 0 and "assumes" in verdict.stdout, f"{receipt}: {verdict.stdout}{verdict.stderr}"
+        )
+        try:
+            Verifier(s.net.genesis).saved(json.loads((s.net.folder / receipt).read_text()))
+        except (Invalid, OSError) as error:
+            s.expect(False, f"{receipt}: {error}")
+    # The record must have the handovers of every proof in it, so its clients end first.
+    await s.crowd.close()
+    s.crowd = Crowd(s.net, s.note, s.rng)
+    for handover in (await followed(s, name))[1]:
+        s.note("handover", value=handover)
+
+
+@story(cores=4)
+async def every_founder_replaced(s: CrowdStage) -> None:
+    """Seven replace every founder under load, one at each handover. The founders' keys then forge a fork, in vain."""
+    await open_chain(s, size=7, seats=7)
+    await pay(s, "v0", "first.json")
+    heirs = [f"n{number}" for number in range(7)]
+    for number, (founder, heir) in enumerate(zip(s.all, heirs, strict=True)):
+        await order(s, "claim", number, founder)
+        add(s, heir)
+        await order(s, "join", 7 + number, heir)
+        await order(s, "leave", number)
+    await expect_members(s, heirs, 2 * RETURN_S)
+    s.net.kill(*s.all)
+    await s.crowd.call(
+        "n0", "/v1/evidence", json.dumps(forged_fork(SimpleNamespace(network=s.net, chain=s.crowd.chain)))
+    )
+    s.expect(await s.recover("the founders' end"), "the newcomers do not go on")
+    s.net.kill(*heirs)
+    s.net.start(*heirs)
+    s.expect(await s.recover("a restart of all"), "the newcomers do not start again")
+    await pay(s, "n6", "last.json")
+    await finish(s, "n0", "first.json", "last.json")
+
+
+@story(cores=2)
+async def keys_gone_wrong(s: CrowdStage) -> None:
+    """An owner replaces a key whose node it has had to switch off. Another key signs twice, and loses seat and deposit."""
+    await open_chain(s, size=5, seats=5)
+    s.waive("nobody_is_accused", why="one is guilty")
+    await order(s, "claim", 0, "v0")
+    s.net.kill("v0")
+    add(s, "n0")
+    await order(s, "rotate", 0, "n0")
+    await expect_members(s, ["n0", *s.all[1:]])
+
+    escrow = (await order(s, "claim", 1, "v1"))["escrow"]
+    await s.net.ask("v2", "send", "--from", f"dev:{FIRST_OWNER + 1}", "--to", escrow, "--amount", DEPOSIT)
+
+    async def held() -> int:
+        return int((await s.get("v2", f"/v1/accounts/{escrow}"))["account"]["balance"])
+
+    s.require(await held() >= DEPOSIT, "no deposit was paid")
+    votes = ({"kind": "finalize", "target": {"round": 4, "hash": byte * 32}} for byte in ("11", "22"))
+    offence = Offender(SimpleNamespace(network=s.net, chain=s.crowd.chain), "v1").votes(*votes)
+    await s.crowd.call("v2", "/v1/evidence", json.dumps(offence))
+    await expect_members(s, ["n0", *s.all[2:]])
+    s.expect(await held() == 0, "the deposit is not burned")
+    said = (await s.net.ask("v2", "status")).stdout
+    s.expect("replaced its key" in said and "its deposit is burned" in said, f"the status does not say why: {said}")
+    s.net.kill("v1")
+    await pay(s, "n0", "last.json")
+    await finish(s, "n0", "last.json")
