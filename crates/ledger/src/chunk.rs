@@ -13,6 +13,9 @@ pub type Page = Subtree<PAGE_LEVEL>;
 
 const CHUNK_LEVEL: u32 = 8;
 const PAGE_LEVEL: u32 = 4;
+const SHORT_PATH_HASHES: usize = (CHUNK_LEVEL - PAGE_LEVEL) as usize;
+/// With more accounts, a page and its whole path no longer fit one datagram.
+const MANY_ACCOUNTS: u32 = 1 << 21;
 /// There are fewer than 2^32 accounts.
 pub(crate) const MAX_PATH_HASHES: usize = (u32::BITS - PAGE_LEVEL) as usize;
 
@@ -34,16 +37,53 @@ impl<const LEVEL: u32> Subtree<LEVEL> {
     }
 
     pub fn verify(&self, summary: &StateSummary) -> bool {
-        let count = Self::count(summary);
-        self.index < count
+        self.has_its_size(summary)
+            && self.climb(self.index, Self::count(summary), &self.path) == Some(summary.root)
+    }
+
+    fn has_its_size(&self, summary: &StateSummary) -> bool {
+        self.index < Self::count(summary)
             && self.accounts.len() == Self::ACCOUNTS.min(summary.accounts - (self.index << LEVEL)) as usize
-            && merkle::climb(tree_over(&self.accounts).root(), self.index, count, &self.path)
-                == Some(summary.root)
+    }
+
+    fn climb(&self, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
+        merkle::climb(tree_over(&self.accounts).root(), index, count, path)
+    }
+}
+
+impl Page {
+    /// Whether its path ends at the root of its chunk. In a large state a whole path is as long as the accounts.
+    pub fn is_short(&self, summary: &StateSummary) -> bool {
+        Chunk::are_many(summary) && self.path.len() == SHORT_PATH_HASHES && self.is_in_full_chunk(summary)
+    }
+
+    /// Makes it [short](Self::is_short), if it may be.
+    pub fn shorten(&mut self, summary: &StateSummary) {
+        if Chunk::are_many(summary) && self.is_in_full_chunk(summary) {
+            self.path.truncate(SHORT_PATH_HASHES);
+        }
+    }
+
+    /// The root that it claims for its chunk, if that is a full one. A short page is true if a verified one claims the same.
+    pub fn chunk_root(&self, summary: &StateSummary) -> Option<Hash> {
+        let path = self
+            .path
+            .get(..SHORT_PATH_HASHES)
+            .filter(|_| self.is_in_full_chunk(summary) && self.has_its_size(summary))?;
+        self.climb(self.index % Chunk::PAGES, Chunk::PAGES, path)
+    }
+
+    fn is_in_full_chunk(&self, summary: &StateSummary) -> bool {
+        self.index / Chunk::PAGES < summary.accounts / Chunk::ACCOUNTS
     }
 }
 
 impl Chunk {
     pub const PAGES: u32 = 1 << (CHUNK_LEVEL - PAGE_LEVEL);
+
+    pub fn are_many(summary: &StateSummary) -> bool {
+        summary.accounts > MANY_ACCOUNTS
+    }
 
     /// Its pages without their paths, which takes no hashing.
     pub fn bare_pages(&self) -> impl Iterator<Item = Page> {

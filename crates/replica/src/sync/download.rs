@@ -1,14 +1,15 @@
 //! Fetching one snapshot, page by page. Where this node has the addresses already, a chunk's balances do for its pages.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_ledger::{Balances, Chunk, Page, State};
-use tessel_protocol::{Checkpoint, Header, Time, ValidatorId};
+use tessel_protocol::{Checkpoint, Hash, Header, Time, ValidatorId};
 
 use super::asking::Want;
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::{MAX_BALANCES, Source};
+use crate::message::{MAX_BALANCES, Piece, Source};
 use crate::work::Task;
 
 /// A download has stalled when a stage takes longer than this. Nobody may have the snapshot but colluders, who give a
@@ -17,6 +18,10 @@ const PATIENCE_SLOTS: u32 = 2;
 /// A stage is this share of the pages, or half of those that are lacking if that is less: under loss each try brings a
 /// share of what it asks for, so the last pages take the most tries.
 const STAGES: usize = 16;
+/// But no stage is longer than this, which takes 8 Mbit/s.
+const MOST_STAGE_PAGES: usize = 8_192;
+/// What a page of a large state takes on average, since most are short.
+const SHORT_PAGE_BYTES: u64 = 1_050;
 /// Every page is needed, so the last ones are asked of up to this many peers at once.
 const MOST_COPIES: usize = 4;
 /// No more pages than this are wanted at once, which is 2 million accounts. A header's count of them is only the word
@@ -45,6 +50,8 @@ pub(super) struct Download {
     lacking: usize,
     /// No page before this one is lacking.
     first_lacking: usize,
+    /// By chunk, the roots that short pages are checked against.
+    roots: BTreeMap<u32, Hash>,
     stage: Stage,
     saved: Saved,
     /// The pages that are not on the disk.
@@ -69,7 +76,7 @@ struct Stage {
 
 impl Stage {
     fn next(cx: &Context, count: usize, lacking: usize) -> Self {
-        let goal = lacking.saturating_sub(count.div_ceil(STAGES)).max(lacking / 2);
+        let goal = lacking.saturating_sub(count.div_ceil(STAGES).min(MOST_STAGE_PAGES)).max(lacking / 2);
         Self { began_at: cx.now, goal, is_late: false }
     }
 }
@@ -87,6 +94,7 @@ impl Download {
             pages: Vec::new(),
             lacking,
             first_lacking: 0,
+            roots: BTreeMap::new(),
             stage: Stage::next(cx, lacking, lacking),
             saved: Saved::Unknown,
             unsaved: Vec::new(),
@@ -127,7 +135,7 @@ impl Download {
 
     /// While another way is taken, it asks only for enough to end a stage.
     pub fn wants_aside(&self, earlier: &State) -> Vec<Want> {
-        self.wants_of(earlier, 2 * self.count().div_ceil(STAGES), 1)
+        self.wants_of(earlier, 2 * self.count().div_ceil(STAGES).min(MOST_STAGE_PAGES), 1)
     }
 
     /// For the first pages that are lacking, until there is no more `room`.
@@ -145,7 +153,9 @@ impl Download {
             } else if chunk < known_count {
                 known.push(chunk);
             } else {
-                paged.push(Want::all(Source::Pages { height }, chunk, indices, copies));
+                let each = if Chunk::are_many(&self.header.state) { SHORT_PAGE_BYTES } else { Piece::BYTES };
+                let bytes = indices.len() as u64 * each;
+                paged.push(Want { bytes, ..Want::all(Source::Pages { height }, chunk, indices, copies) });
             }
             if room == 0 {
                 break;
@@ -180,8 +190,18 @@ impl Download {
         if !self.lacks(page) {
             return;
         }
-        if !page.verify(&self.header.state) {
+        let (summary, chunk) = (&self.header.state, page.index / Chunk::PAGES);
+        let is_true = match self.roots.get(&chunk) {
+            _ if !page.is_short(summary) => page.verify(summary),
+            Some(&root) => page.chunk_root(summary) == Some(root),
+            None => return,
+        };
+        if !is_true {
             return cx.distrust(from);
+        }
+        if Chunk::are_many(summary) && !self.roots.contains_key(&chunk) {
+            self.roots = self.roots.split_off(&(self.first_lacking as u32 / Chunk::PAGES));
+            self.roots.extend(page.chunk_root(summary).map(|root| (chunk, root)));
         }
         self.add_unsaved(cx, Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
     }
@@ -254,3 +274,6 @@ impl Download {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

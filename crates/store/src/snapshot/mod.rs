@@ -26,10 +26,17 @@ use crate::{Store, StoreError};
 /// Of each kind. A peer can finish fetching one snapshot while the next appears, and the newest foothold may be
 /// of a later block than a start has use for.
 pub(crate) const KEPT: usize = 2;
+/// The chunks that a peer can fetch between two snapshots, which is 256 s or more, at 70 Mbit/s.
+const CHUNKS_PER_INTERVAL: u32 = 1 << 17;
 /// A layer is merged with those above it once they are this many times its size.
 const MERGE_RATIO: u64 = 2;
 /// Each is one more read for a chunk.
 const MOST_LAYERS: usize = 12;
+
+/// How many snapshots of so many chunks every node keeps, so that a peer can finish the newest. They share most layers.
+pub fn snapshots_kept(chunks: u32) -> u32 {
+    KEPT as u32 + chunks / CHUNKS_PER_INTERVAL
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -78,16 +85,16 @@ impl Shelf {
     }
 
     fn add(&mut self, purpose: Purpose, saved: Saved) {
-        let list = match purpose {
+        let (list, kept) = match purpose {
             Purpose::Snapshot => {
                 self.footholds.retain(|foothold| foothold.height > saved.height);
-                &mut self.snapshots
+                (&mut self.snapshots, snapshots_kept(saved.chunks) as usize)
             }
-            Purpose::Foothold => &mut self.footholds,
+            Purpose::Foothold => (&mut self.footholds, KEPT),
         };
         list.retain(|older| older.height < saved.height);
         list.push(saved);
-        list.drain(..list.len().saturating_sub(KEPT));
+        list.drain(..list.len().saturating_sub(kept));
         self.next_layer += 1;
     }
 }
@@ -131,7 +138,7 @@ impl Snapshots {
         let mut trees = self.trees.lock();
         if !trees.iter().any(|tree| tree.root() == saved.root) {
             trees.push_front(Arc::new(merkle::Tree::new(stack.roots(saved.chunks as usize))));
-            trees.truncate(KEPT + 1);
+            trees.truncate(snapshots_kept(saved.chunks) as usize + 1);
         }
         let tree = trees.iter().find(|tree| tree.root() == saved.root);
         let path = tree.ok_or_else(|| damaged("snapshot", saved.height, "has another root"))?.path(index);
@@ -223,4 +230,20 @@ impl Store {
 
 fn damaged(what: &str, height: Height, how: &str) -> StoreError {
     StoreError::Damaged(format!("the {what} at height {height} {how}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_takes_longer_to_fetch_is_kept_for_longer() {
+        for (accounts, kept) in [(400_000, 2), (100_000_000, 4)] {
+            let (mut shelf, chunks) = (Shelf::default(), accounts / Chunk::ACCOUNTS);
+            for height in (1..9).map(Height) {
+                shelf.add(Purpose::Snapshot, Saved { height, chunks, root: Hash::ZERO, layers: Vec::new() });
+            }
+            assert_eq!(shelf.heights().len(), kept);
+        }
+    }
 }
