@@ -101,19 +101,21 @@ impl Store {
 
     /// The same as [`Self::body`], but any damage is an error, and the block stays.
     pub(crate) fn body_or_error(&self, block: &Checkpoint) -> Result<Option<Bytes>, StoreError> {
-        self.find_and_read(block, Part::Body)?.map(|found| found.read).transpose()
+        self.find_and_read(block, Part::Body, false)?.map(|found| found.read).transpose()
     }
 
     /// Whether a body is here, and matches its checksum.
     pub(crate) fn is_sound(&self, block: &Checkpoint) -> Result<bool, StoreError> {
-        match self.find_and_read(block, Part::Body)?.map(|found| found.read) {
+        match self.find_and_read(block, Part::Body, false)?.map(|found| found.read) {
             None | Some(Err(StoreError::Damaged(_))) => Ok(false),
             Some(read) => read.map(|_| true),
         }
     }
 
     fn part(&self, block: &Checkpoint, part: Part) -> Result<Option<Bytes>, StoreError> {
-        let Some(Found { place, is_final, read }) = self.find_and_read(block, part)? else { return Ok(None) };
+        let Some(Found { place, is_final, read }) = self.find_and_read(block, part, true)? else {
+            return Ok(None);
+        };
         match read {
             Err(error) if is_final && error.is_damage() => self.lose(&place, &error).map(|()| None),
             Err(error @ StoreError::Damaged(_)) if self.shared.options.heals => {
@@ -123,10 +125,18 @@ impl Store {
         }
     }
 
-    fn find_and_read(&self, block: &Checkpoint, part: Part) -> Result<Option<Found>, StoreError> {
+    /// Only a final body is ever given up on.
+    fn find_and_read(
+        &self,
+        block: &Checkpoint,
+        part: Part,
+        may_give_up: bool,
+    ) -> Result<Option<Found>, StoreError> {
         let mut found = self.place(block)?;
         while let Some((place, is_final)) = found {
-            let read = self.check_fit(block, &place).and_then(|()| self.read_part(&place, part));
+            let read = self
+                .check_fit(block, &place)
+                .and_then(|()| self.read_part(&place, part, may_give_up && is_final));
             // A fold may have moved it meanwhile, or a write pruned or replaced it.
             let now = if read.is_ok() { found } else { self.place(block)? };
             if now == found {
@@ -148,12 +158,13 @@ impl Store {
         }
     }
 
-    fn read_part(&self, place: &Place, part: Part) -> Result<Bytes, StoreError> {
+    fn read_part(&self, place: &Place, part: Part, may_give_up: bool) -> Result<Bytes, StoreError> {
         let extent = place.extents()[part as usize];
         if extent.length == 0 {
             return Ok(Bytes::new());
         }
-        self.file_of(place)?.checked(extent)
+        let read = move |file: Reader| file.checked(extent);
+        if may_give_up { self.read_in_time(*place, read) } else { read(self.file_of(place)?) }
     }
 
     pub(crate) fn file_of(&self, place: &Place) -> Result<Reader, StoreError> {

@@ -22,6 +22,8 @@ pub enum StoreError {
     Evidence(PathBuf),
     #[error("the index of transfers is being built from the blocks: try again shortly")]
     Indexing,
+    #[error("a read of old blocks in {0} does not end: check that disk")]
+    Hung(PathBuf),
     #[error("another process has the store {0} open: stop it first")]
     Locked(PathBuf),
     #[error("the store belongs to chain {0}: use that chain's genesis, or another data folder")]

@@ -59,7 +59,7 @@ impl Store {
             let items = self.scan(keys, &[Kind::Body], Order::Ascending, usize::MAX)?;
             for place in items.iter().filter_map(Item::place) {
                 let file = (self.era_around(place.body.height).start, place.segment, place.is_in_era);
-                let measure = || self.file_of(place).ok()?.file.size().ok();
+                let measure = || self.read_in_time(*place, |reader| Ok(reader.file.size()?)).ok();
                 if *sizes.entry(file).or_insert_with(measure) < Some(place.offset + place.body.size())
                     && let Some(block) = self.header_at(place.body.height)?.map(|it| it.checkpoint())
                 {

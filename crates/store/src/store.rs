@@ -18,6 +18,7 @@ use crate::index::Index;
 use crate::log::Log;
 use crate::manifest::Manifest;
 use crate::packs::Packs;
+use crate::patience::Overdue;
 use crate::recent::Recent;
 use crate::record::Tips;
 use crate::snapshot::Snapshots;
@@ -29,6 +30,8 @@ use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration};
 const LONGEST_FOLD_PAUSE: Duration = Duration::from_secs(16);
 /// Peers ask for a snapshot as soon as its block is final.
 const LONGEST_SNAPSHOT_PAUSE: Duration = Duration::from_secs(3);
+/// A disk that sleeps may take so long to spin up.
+const LONGEST_READ: Duration = Duration::from_secs(10);
 
 /// Nodes use the defaults. Tests shrink them, so that a few blocks cross every boundary.
 #[derive(Debug, Clone, Copy)]
@@ -48,6 +51,8 @@ pub struct Options {
     pub segment_record_bytes: u64,
     /// Only a running node has one.
     pub stagger: Stagger,
+    /// After how long a running node [gives up](crate::patience) on a read of an old block.
+    pub longest_read: Option<Duration>,
 }
 
 impl Default for Options {
@@ -60,6 +65,7 @@ impl Default for Options {
             segment_bytes: 128 << 20,
             segment_record_bytes: 2 << 20,
             stagger: Stagger::NONE,
+            longest_read: None,
         }
     }
 }
@@ -94,6 +100,7 @@ pub(crate) struct Shared {
     pub log: Log,
     pub packs: Packs,
     pub snapshots: Snapshots,
+    pub overdue: Overdue,
     /// Nobody waits for the disk while holding it.
     pub recent: RwLock<Recent>,
     pub writer: Mutex<Writer>,
@@ -116,11 +123,12 @@ impl Store {
 
     /// The same for a node that is about to run, which [heals](Options::heals).
     pub fn open_healing(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
+        let (stagger, longest_read) = (Stagger::random(), Some(LONGEST_READ));
         Self::open_beside(
             path,
             beside,
             chain,
-            Options { heals: true, stagger: Stagger::random(), ..Options::default() },
+            Options { heals: true, stagger, longest_read, ..Options::default() },
         )
     }
 
@@ -217,6 +225,7 @@ impl Store {
             log,
             recent: RwLock::new(recent),
             writer: Mutex::new(Writer::before(next)),
+            overdue: Overdue::default(),
             folding: Mutex::default(),
             unsaved: Default::default(),
             guarded_handovers: OnceLock::new(),
@@ -294,6 +303,7 @@ impl Options {
         segment_bytes: 100_000,
         segment_record_bytes: 8_000,
         stagger: Stagger::NONE,
+        longest_read: None,
     };
 }
 

@@ -431,6 +431,37 @@ fn a_look_over_an_era_finds_a_file_that_is_deleted_or_cut_short() {
     assert_eq!(Vec::from_iter(store.held().unwrap()), [Height(5)..Height(11), Height(13)..Height(22)]);
 }
 
+/// B253.
+#[test]
+fn a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let pause = std::time::Duration::from_millis(20);
+    let (blocks, store) = (
+        Vec::from_iter(world.blocks(2).take(21)),
+        open(&world, &disk, Options { longest_read: Some(pause), ..Options::SMALL }),
+    );
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let gate = Arc::new(std::sync::Barrier::new(2));
+    let stuck = Arc::clone(&gate);
+    disk.set_hook(move |call, path| {
+        (call == Call::Open && path.starts_with("store/eras")).then(|| stuck.wait());
+        Ok(())
+    });
+    let read = |place: usize| store.body(&blocks[place].header.checkpoint());
+    for outcome in
+        [read(1).map(drop), read(6).map(drop), store.look_over(Height(1)..Height(5)), store.check_eras()]
+    {
+        assert!(matches!(outcome, Err(StoreError::Hung(_))));
+    }
+    assert_eq!(read(20).unwrap().as_ref(), Some(&blocks[20].body));
+
+    gate.wait();
+    disk.set_hook(|_, _| Ok(()));
+    let tries = std::iter::repeat_with(|| std::thread::sleep(pause)).take(3_000);
+    assert_eq!({ tries }.find_map(|()| read(1).ok()).flatten().as_ref(), Some(&blocks[1].body));
+    assert_eq!(store.history_start().unwrap(), Height(1));
+}
+
 #[test]
 fn known_b252_a_node_that_heals_still_lacks_the_headers_of_a_deleted_pack() {
     let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));

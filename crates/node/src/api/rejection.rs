@@ -134,6 +134,9 @@ impl From<StoreError> for Rejection {
         if matches!(error, StoreError::Indexing) {
             return Self::Busy("it is building its index of transfers");
         }
+        if matches!(error, StoreError::Hung(_)) {
+            return Self::Busy("its disk of old blocks does not answer");
+        }
         let internal = Self::internal(&error);
         if error.is_damage() { Self::Damaged } else { internal }
     }

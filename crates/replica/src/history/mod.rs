@@ -217,7 +217,11 @@ impl History {
         cx.notify(Notice::Changed);
     }
 
-    pub fn on_inspected(&mut self, cx: &mut Context, Inspected { height, from, block }: Inspected) {
+    pub fn on_inspected(
+        &mut self,
+        cx: &mut Context,
+        Inspected { height, from, block, is_unread }: Inspected,
+    ) {
         let era = Era::of(&cx.limits, height);
         match (block.map(Arc::new), from) {
             (Some(block), _) => {
@@ -240,6 +244,7 @@ impl History {
                 cx.distrust(liar);
                 self.on_failure(cx, liar, height, false);
             }
+            (None, None) if is_unread => {}
             (None, None) => self.stock.on_unreadable(cx, height),
         }
         self.jobs.remove(&height);

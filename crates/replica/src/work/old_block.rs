@@ -70,6 +70,8 @@ pub struct Inspected {
     pub from: Option<ValidatorId>,
     /// `None` if the record was missing or false.
     pub block: Option<OldBlock>,
+    /// The disk did not answer, which says nothing of the record.
+    pub is_unread: bool,
 }
 
 impl Inspection {
@@ -77,11 +79,16 @@ impl Inspection {
         let Self { header, origin, later } = self;
         let height = header.height;
         let (from, block) = match origin {
-            Origin::Store(store) => (None, OldBlock::read(&store, chain, height, &later)?),
+            Origin::Store(store) => match OldBlock::read(&store, chain, height, &later) {
+                Err(StoreError::Hung(_)) => {
+                    return Ok(Inspected { height, from: None, block: None, is_unread: true });
+                }
+                block => (None, block?),
+            },
             Origin::Peer(peer, pages) => {
                 (Some(peer), OldBlock::check(chain, header, pages.concat().into(), &later))
             }
         };
-        Ok(Inspected { height, from, block })
+        Ok(Inspected { height, from, block, is_unread: false })
     }
 }
