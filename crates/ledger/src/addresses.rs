@@ -10,30 +10,46 @@ const SEGMENT_ADDRESSES: usize = 4_096;
 /// Boxed, so that it takes exactly 128 KiB, which an allocator does not round up.
 type Segment = Arc<Box<[Address]>>;
 
+/// All that old bodies need of a state. To hold it long costs nothing, unlike a whole state.
 #[derive(Clone, Default)]
-pub(crate) struct Addresses {
+pub struct Addresses {
     full: Arc<[Segment]>,
     rest: Segment,
 }
 
+impl AsRef<Self> for Addresses {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 impl Addresses {
-    pub fn len(&self) -> u32 {
+    pub fn get(&self, number: AccountNumber) -> Option<Address> {
+        self.starting_at(number).first().copied()
+    }
+
+    /// Whether it has those of a state with so many accounts.
+    pub fn covers(&self, accounts: u32) -> bool {
+        self.len() >= accounts
+    }
+
+    pub(crate) fn len(&self) -> u32 {
         (self.full.len() * SEGMENT_ADDRESSES + self.rest.len()) as u32
     }
 
     /// From that of an account to the end of its segment. None if there is no such account.
-    pub fn starting_at(&self, number: AccountNumber) -> &[Address] {
+    pub(crate) fn starting_at(&self, number: AccountNumber) -> &[Address] {
         let segment = self.full.get(number as usize / SEGMENT_ADDRESSES).unwrap_or(&self.rest);
         if number < self.len() { &segment[number as usize % SEGMENT_ADDRESSES..] } else { &[] }
     }
 
     /// One list after another. Each but the last must fill its segments.
-    pub fn joined<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> Self {
+    pub(crate) fn joined<'a>(lists: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let full = lists.clone().flat_map(|list| list.full.iter().cloned()).collect();
         Self { full, rest: lists.last().map(|last| Arc::clone(&last.rest)).unwrap_or_default() }
     }
 
-    pub fn with(&self, new: &[Address]) -> Self {
+    pub(crate) fn with(&self, new: &[Address]) -> Self {
         if new.is_empty() {
             return self.clone();
         }

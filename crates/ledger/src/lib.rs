@@ -27,6 +27,7 @@ mod threads;
 mod transfers;
 mod tree;
 
+pub use addresses::Addresses;
 pub use balances::Balances;
 pub use chunk::{Chunk, Page, Subtree};
 pub use compact::{STAMP_BYTES, operations};

@@ -68,6 +68,6 @@ fn join(
     let threads = if branches.len() > FEW_BATCHES { threads } else { Threads::ONE };
     let tree = Tree::of(branches).ok_or(StateError::WrongChunks)?;
     let directory =
-        unsorted.sort(|number| tree.address(number), threads).map_err(StateError::RepeatedAddress)?;
+        unsorted.sort(|number| tree.addresses.get(number), threads).map_err(StateError::RepeatedAddress)?;
     Ok(State { tree, directory, burned })
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use tessel_protocol::{Account, AccountNumber, ChainId, Hash, Slot, Transfer, TransferId, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, split_stamp, write_number};
-use crate::{InvalidBlock, State};
+use crate::{Addresses, InvalidBlock};
 
 pub struct Transfers {
     slot: Slot,
@@ -105,9 +105,9 @@ impl Transfers {
         mut nonces: &[u8],
         slot: Slot,
         chain: ChainId,
-        later: &State,
+        later: &impl AsRef<Addresses>,
     ) -> Result<Self, InvalidBlock> {
-        let account = |number| later.get(number).ok_or(InvalidBlock::UnknownAccount);
+        let address = |number| later.as_ref().get(number).ok_or(InvalidBlock::UnknownAccount);
         let (mut senders, mut list, mut numbers) = (HashMap::new(), Vec::new(), Vec::new());
         for compact in Compact::read_all(slot, body) {
             let compact = compact?;
@@ -115,11 +115,11 @@ impl Transfers {
                 Entry::Occupied(sender) => sender.into_mut(),
                 Entry::Vacant(place) => {
                     let nonce = read_number(&mut nonces).ok_or(InvalidBlock::Malformed)?;
-                    place.insert(Account { nonce, ..account(compact.from)? })
+                    place.insert(Account { address: address(compact.from)?, balance: 0, nonce })
                 }
             };
             let to = match compact.to {
-                Recipient::Known(number) => account(number)?.address,
+                Recipient::Known(number) => address(number)?,
                 Recipient::New(address) => address,
             };
             list.push(compact.expand(chain, sender, to));

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
 use tessel_protocol::{Account, Address, Hash, Header, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
-use tessel_protocol::{WalletSignature, fixture};
+use tessel_protocol::{Time, WalletSignature, fixture};
 use tessel_store::{Batch, Store};
 
 #[global_allocator]
@@ -102,10 +102,10 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
         // They are paid a block later, when drawing them has left no trace in the processor's cache.
         let sent = std::mem::replace(&mut waiting, sent);
         timed(&mut times[0], || {
-            for batch in sent.chunks(BATCH_TRANSFERS) {
+            for (now, batch) in (0..).map(Time).zip(sent.chunks(BATCH_TRANSFERS)) {
                 pool.prefetch(batch.iter().map(|it| &**it));
                 // A sender that is drawn twice pays once.
-                batch.iter().for_each(|it| _ = pool.admit(it.clone(), Origin::Client, Default::default()));
+                batch.iter().for_each(|it| _ = pool.admit(it.clone(), Origin::Client, now));
             }
         });
         let body = timed(&mut times[1], || pool.fill(&mut Draft::new(&state, &chain, slot), MAX_BODY_BYTES));

@@ -29,6 +29,7 @@ impl Account {
         merkle::leaf(&[&self.leaf_content()])
     }
 
+    #[inline]
     pub fn leaf_content(&self) -> [u8; 48] {
         let mut content = [0; 48];
         content[..32].copy_from_slice(&self.address.0);

@@ -50,10 +50,9 @@ impl Address {
 
     /// Whether this is a key of low order, for which anyone can make a signature that [`Self::verify`]
     /// accepts. Such an address never gets an account, so it neither pays nor is paid.
+    #[inline]
     pub fn is_weak(&self) -> bool {
-        let mut y = self.0;
-        y[31] &= 0x7f;
-        LOW_ORDER.contains(&y)
+        LOW_ORDER.iter().any(|y| y[..31] == self.0[..31] && y[31] == self.0[31] & 0x7f)
     }
 
     pub fn verify(&self, message: &[u8], signature: &WalletSignature) -> bool {

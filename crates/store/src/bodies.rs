@@ -1,7 +1,7 @@
 //! Reading bodies, and which of them are held.
 
 use bytes::Bytes;
-use tessel_ledger::{State, Transfers};
+use tessel_ledger::{Addresses, Transfers};
 use tessel_protocol::{Checkpoint, Header, Height, Round};
 
 use crate::files::Reader;
@@ -70,9 +70,13 @@ impl Store {
 
     /// The transfers of the anchored block at a height, if its body is here. `later` is the state
     /// after that block or any later one, and supplies the addresses behind the account numbers.
-    pub fn transfers(&self, height: Height, later: &State) -> Result<Option<Transfers>, StoreError> {
+    pub fn transfers(
+        &self,
+        height: Height,
+        later: &impl AsRef<Addresses>,
+    ) -> Result<Option<Transfers>, StoreError> {
         let Some(header) = self.header_at(height)? else { return Ok(None) };
-        if later.summary().accounts < header.state.accounts {
+        if !later.as_ref().covers(header.state.accounts) {
             return Ok(None);
         }
         let block = header.checkpoint();

@@ -9,7 +9,7 @@ use tessel_protocol::Height;
 
 use crate::batch::Step;
 use crate::guards::{Confirmed, EvidenceFile};
-use crate::index::{Index, Source};
+use crate::index::Source;
 use crate::log::Segment;
 use crate::record::Record;
 use crate::snapshot::{KEPT, Purpose};
@@ -28,8 +28,6 @@ pub(crate) struct Writer {
     is_fold_due: bool,
     /// After a failed write, nobody knows what the disk holds.
     has_failed: bool,
-    /// Whether the index has a state to read old bodies with.
-    has_lent_state: bool,
     pub guards: Option<(Confirmed, EvidenceFile)>,
 }
 
@@ -39,15 +37,7 @@ impl Writer {
     }
 
     pub fn before(next: u64) -> Self {
-        Self {
-            next,
-            segment: None,
-            era: None,
-            is_fold_due: false,
-            has_failed: false,
-            has_lent_state: false,
-            guards: None,
-        }
+        Self { next, segment: None, era: None, is_fold_due: false, has_failed: false, guards: None }
     }
 }
 
@@ -109,11 +99,8 @@ impl Store {
             let gaps = Vec::from_iter(self.recent().manifest.held.gaps(heights));
             workers.indexes().for_each(|index| gaps.iter().for_each(|gap| index.forget(gap.clone())));
         }
-        let is_lacking = || !workers.indexes().all(Index::is_whole);
-        if let Some((_, state)) = skipped {
-            self.lend_state(&mut writer, Some(state))?;
-        } else if let Some((_, state)) = saved.as_ref().filter(|_| writer.has_lent_state || is_lacking()) {
-            self.lend_state(&mut writer, is_lacking().then_some(state))?;
+        if let Some(state) = skipped.map(|(_, state)| state).or(saved.as_ref().map(|(_, state)| state)) {
+            self.lend_addresses(&writer, state)?;
         }
         writer.is_fold_due |= !pruned.is_empty();
         self.start_folding(writer)?;
@@ -190,17 +177,14 @@ impl Store {
     }
 
     pub(crate) fn resume_index(&self, state: &State) -> Result<(), StoreError> {
-        self.lend_state(&mut self.shared.writer.lock(), Some(state))
+        self.lend_addresses(&self.shared.writer.lock(), state)
     }
 
-    /// The index needs a state to read the bodies that it lacks. An old state takes memory, so each snapshot replaces
-    /// that one, or takes it back if nothing is lacking.
-    fn lend_state(&self, writer: &mut Writer, state: Option<&State>) -> Result<(), StoreError> {
-        writer.has_lent_state = state.is_some();
+    /// The index needs them to read the bodies that it lacks. No write may come between.
+    fn lend_addresses(&self, _turn: &Writer, state: &State) -> Result<(), StoreError> {
         for index in self.workers()?.indexes() {
-            let (store, state) = (self.detached(), state.cloned());
-            let source: Source =
-                Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
+            let (store, addresses) = (self.detached(), state.as_ref().clone());
+            let source: Source = Box::new(move |height| store.transfers(height, &addresses));
             let held = self.recent().sound();
             index.resume(held, source);
         }

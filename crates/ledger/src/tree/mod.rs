@@ -30,7 +30,7 @@ pub(crate) type Change = (AccountNumber, Account);
 pub(crate) struct Tree {
     top: Node,
     root: Hash,
-    addresses: Addresses,
+    pub addresses: Addresses,
 }
 
 #[derive(Clone, Default)]
@@ -231,12 +231,8 @@ impl Tree {
         })
     }
 
-    pub fn address(&self, number: AccountNumber) -> Option<Address> {
-        self.addresses.starting_at(number).first().copied()
-    }
-
     pub fn get(&self, number: AccountNumber) -> Option<Account> {
-        let address = self.address(number)?;
+        let address = self.addresses.get(number)?;
         Some(self.way_to(number).last()?.0.funds(number)?.of(address))
     }
 
