@@ -188,7 +188,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [145](145-changes-without-a-registry.md) | How does a running chain change its parameters? | One block carries five sixths' approvals, and closes the epoch | Yes |
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
-| [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | None of it is built |
+| [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | Built otherwise, in [190](190-deposits-as-transfers.md) |
 | [149](149-keeping-each-accounts-transfers.md) | How does a node find and prove an account's transfers? | A second index, an outline of each block, and all balances now and then | Yes. An old balance costs time in proportion to the accounts |
 | [150](150-a-statement-that-adds-up.md) | What can a node hide from a statement? | Only incoming transfers of 0, an account as a whole, and the latest blocks | Yes |
 | [151](151-paying-a-file-once.md) | How are 50,000 rows paid once each, and quickly? | By the journal of `send --id` in batches, and passes that each start from a proof | Yes |

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Beat, Checkpoint, Hash, Height, Members, Parameters, StateSummary};
+use crate::{Beat, Checkpoint, Hash, Height, Members, Parameters, StateSummary, ValidatorId};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Epoch {
@@ -21,6 +21,8 @@ pub struct Epoch {
     pub members: Members,
     /// The members, and the last holder of each vacant number.
     pub peers: Members,
+    /// The members who were none in the epoch before.
+    pub newcomers: Vec<ValidatorId>,
     pub parameters: Parameters,
 }
 

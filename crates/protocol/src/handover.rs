@@ -95,16 +95,12 @@ impl Terms {
         if !is_in_order || !self.left.iter().all(|&number| old.contains(number)) || !seated().all(is_free) {
             return Err(TermsError::Numbers);
         }
-        let mut seats = vec![None; MAX_VALIDATORS];
-        let staying = old.iter().filter(|(number, _)| self.left.binary_search(number).is_err());
-        for (number, entry) in staying.chain(self.seated.iter().map(|seat| (seat.number, &seat.validator))) {
-            seats[number.index()] = Some(entry.clone());
-        }
-        let entries = || seats.iter().flatten();
+        let members = old.changed(&self.left, &self.seated);
+        let entries = || members.iter().map(|(_, entry)| entry);
         let is_good = entries().next().is_some()
             && check_keys(entries()).and(check_names(entries())).is_ok()
             && self.seated.iter().all(|seat| is_proper(seat.validator.network_key));
-        is_good.then(|| Members::new(seats)).ok_or(TermsError::Validators)
+        is_good.then_some(members).ok_or(TermsError::Validators)
     }
 }
 
@@ -142,7 +138,8 @@ impl Chain {
             // The first new beat begins no earlier than the closing block's ends, so it is in no slot that is closed.
             beat: self.recount(header.beat, terms.parameters.blocks_per_slot.into()),
             state: header.state,
-            peers: self.peers().with(&terms.seated),
+            peers: self.peers().changed(&[], &terms.seated),
+            newcomers: terms.seated.iter().map(|seat| seat.number).collect(),
             members,
             parameters: terms.parameters,
         };

@@ -7,8 +7,8 @@ use crate::{Seat, Signers, ValidatorEntry, ValidatorId, bls};
 /// The validators of one epoch, by number. A number may be vacant, so that nobody's changes when another leaves.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Members {
-    /// The last is never vacant. Epochs with one set share them.
-    seats: Arc<[Option<ValidatorEntry>]>,
+    /// The last is never vacant. Epochs with one set share them, and all epochs share each entry.
+    seats: Arc<[Option<Arc<ValidatorEntry>>]>,
     /// The numbers in use, ascending.
     numbers: Vec<ValidatorId>,
     everyone: Signers,
@@ -16,20 +16,27 @@ pub struct Members {
 
 impl Members {
     /// From what each number holds, from 0 on.
-    pub fn new(mut seats: Vec<Option<ValidatorEntry>>) -> Self {
+    pub fn new(seats: Vec<Option<ValidatorEntry>>) -> Self {
+        Self::sharing(seats.into_iter().map(|seat| seat.map(Arc::new)).collect())
+    }
+
+    fn sharing(mut seats: Vec<Option<Arc<ValidatorEntry>>>) -> Self {
         while seats.pop_if(|seat| seat.is_none()).is_some() {}
         let numbered = (0..=u16::MAX).map(ValidatorId).zip(&seats);
         let numbers: Vec<_> = numbered.filter_map(|(number, seat)| seat.as_ref().map(|_| number)).collect();
         Self { everyone: Signers::of(seats.len(), numbers.iter().copied()), seats: seats.into(), numbers }
     }
 
-    /// The same with these at their numbers, which are ascending.
-    pub(crate) fn with(&self, seated: &[Seat]) -> Self {
-        let Some(last) = seated.last() else { return self.clone() };
+    /// The same without the first, and with the second at their numbers, which are ascending.
+    pub(crate) fn changed(&self, left: &[ValidatorId], seated: &[Seat]) -> Self {
+        if left.is_empty() && seated.is_empty() {
+            return self.clone();
+        }
         let mut seats = self.seats.to_vec();
-        seats.resize(self.width().max(last.number.index() + 1), None);
-        seated.iter().for_each(|seat| seats[seat.number.index()] = Some(seat.validator.clone()));
-        Self::new(seats)
+        seats.resize(self.width().max(seated.last().map_or(0, |last| last.number.index() + 1)), None);
+        left.iter().for_each(|number| seats[number.index()] = None);
+        seated.iter().for_each(|seat| seats[seat.number.index()] = Some(seat.validator.clone().into()));
+        Self::sharing(seats)
     }
 
     /// How many members there are.
@@ -53,7 +60,7 @@ impl Members {
     }
 
     pub fn get(&self, number: ValidatorId) -> Option<&ValidatorEntry> {
-        self.seats.get(number.index())?.as_ref()
+        self.seats.get(number.index())?.as_deref()
     }
 
     /// The numbers that were vacant in `earlier`, or had another holder.
@@ -75,7 +82,7 @@ impl Members {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ValidatorId, &ValidatorEntry)> {
-        self.numbers.iter().copied().zip(self.seats.iter().flatten())
+        self.numbers.iter().copied().zip(self.seats.iter().flatten().map(Arc::as_ref))
     }
 
     /// The bitmap of these members.

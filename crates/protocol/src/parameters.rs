@@ -74,10 +74,7 @@ impl Parameters {
         deposit: 0,
         seats: 0,
     };
-    /// Those of a new chain.
-    // `epoch_slots`, with rules 5, gives it epochs, which every change of validators or rules will need. It is off, since
-    // the bridge cannot follow a handover, and would pay no deposit after the first. Turn it on for a chain that has no
-    // bridge, and by default once the bridge follows. See journal/113.
+    /// Those of a new chain, before it is given [seats](Self::with_seats).
     pub const DEFAULT: Self =
         Self { rules: Rules::V4, blocks_per_slot: 20, slot_bytes: 8_000_000, ..Self::V3 };
 

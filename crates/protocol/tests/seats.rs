@@ -347,6 +347,33 @@ fn one_in_a_hundred_changes_at_a_handover() {
     assert!(encode(&world.registry).len() < 3_000, "members with nothing to say take no room");
 }
 
+#[test]
+fn orders_and_the_registry_keep_their_bytes() {
+    let mut world = World::new(5, 5);
+    let chain = Chain::new(world.chain.genesis().clone()).unwrap();
+    let consent = |key, number| chain.consent(&fixture::key(key), owner(number)).unwrap();
+    let agreed = |key, number| Newcomer { consent: consent(key, number), ..newcomer(key) };
+    let orders = [
+        (0, SeatAction::Claim { validator: ValidatorId(0), consent: consent(0, 0) }),
+        (0, SeatAction::Rotate { newcomer: agreed(10, 0) }),
+        (11, SeatAction::Join { newcomer: agreed(11, 11) }),
+        (12, SeatAction::Join { newcomer: agreed(12, 12) }),
+        (12, SeatAction::Leave {}),
+        (13, SeatAction::Withdraw { amount: 7 }),
+    ];
+    let orders = orders.map(|(number, action)| {
+        let request = world.signed(number, action).verify(&chain, &world.registry).unwrap();
+        let SeatRequest::Order { order, .. } = &*request else { unreachable!() };
+        world.request(SeatRequest::clone(&request)).unwrap();
+        let bytes = hex::encode(encode(&Operation::Request(request.shared())));
+        serde_json::json!({ "request": request, "id": order.id(), "transfer": order.transfer(), "bytes": bytes })
+    });
+    world.close(&[4]);
+    let (registry, bytes) = (&*world.registry, hex::encode(encode(&world.registry)));
+    let after = serde_json::json!({ "registry": registry, "bytes": bytes, "hash": registry.hash() });
+    fixture::pin("vectors-seats.json", &serde_json::json!({ "orders": orders, "after_the_handover": after }));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
