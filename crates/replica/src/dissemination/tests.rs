@@ -11,6 +11,7 @@ use crate::notice::Notice;
 use crate::testing::{Bench, Effects, Ledger};
 use crate::work::Outcome;
 
+mod chasing;
 mod handing;
 mod mending;
 mod parts;

@@ -1,0 +1,102 @@
+//! Fetching a block that others have voted for, before its certificate shows.
+//!
+//! A hostile leader can keep its block from a third of the validators, and show its certificate just as an honest leader is about
+//! to propose. But the coming leaders collect its votes, and so know who has it. Once the round is skipped they tell the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::seq::IteratorRandom;
+use tessel_consensus::COLLECTORS;
+use tessel_protocol::{Round, Signers, ValidatorId};
+
+use super::{Dissemination, Outlook};
+use crate::context::Context;
+use crate::message::{Message, Recipients, Request};
+use crate::notice::Notice;
+
+/// Half of the voters may be colluders, who give nothing.
+const ASKED_VOTERS: usize = 6;
+
+/// For the present round and the one before.
+#[derive(Default)]
+pub(super) struct Chase(BTreeMap<Round, Pursuit>);
+
+#[derive(Default)]
+struct Pursuit {
+    /// Whose justify votes have come, until the rest have been told of them.
+    voters: Option<Signers>,
+    /// The coming leaders that have named voters. Each is heeded once.
+    tellers: BTreeSet<ValidatorId>,
+    /// Those who were named last, until the header is here and the body can be asked of them.
+    holders: Option<Signers>,
+}
+
+impl Chase {
+    /// `None` unless the round is recent, and `collector` collects its votes.
+    fn of(
+        &mut self,
+        Outlook { rules, .. }: Outlook,
+        round: Round,
+        collector: ValidatorId,
+    ) -> Option<&mut Pursuit> {
+        let collects = || (1..=COLLECTORS).any(|ahead| rules.leader_after_a_skip(round + ahead) == collector);
+        ((rules.round() - 1..=rules.round()).contains(&round) && collects())
+            .then(|| self.0.entry(round).or_default())
+    }
+}
+
+/// With fewer votes than this, colluders cannot complete a certificate.
+fn fewest_voters(cx: &Context) -> usize {
+    2 * cx.chain.quorum() - cx.chain.size()
+}
+
+impl Dissemination {
+    pub fn on_justify_vote(&mut self, cx: &mut Context, outlook: Outlook, from: ValidatorId, round: Round) {
+        let Some(pursuit) = self.chase.of(outlook, round, self.me) else { return };
+        let voters = pursuit.voters.get_or_insert_with(|| cx.chain.members().set_of([]));
+        if voters.insert(from) && voters.count() == fewest_voters(cx) {
+            let voters = voters.clone();
+            self.on_voters(cx, outlook, self.me, round, &voters);
+        }
+    }
+
+    /// Takes a [`Request::Fetch`].
+    pub fn on_voters(
+        &mut self,
+        cx: &mut Context,
+        outlook: Outlook,
+        from: ValidatorId,
+        round: Round,
+        voters: &Signers,
+    ) {
+        if let Some(pursuit) = self.chase.of(outlook, round, from)
+            && !outlook.blocks.of_round(round).any(|block| block.is_whole())
+            && pursuit.tellers.insert(from)
+        {
+            let holders = cx.chain.members().set_of(cx.peers.all().filter(|&peer| voters.contains(peer)));
+            if self.proposals.get(&round).is_none_or(|it| it.header.body.is_inline()) {
+                let asked = holders.iter().sample(&mut cx.rng, ASKED_VOTERS);
+                asked.into_iter().for_each(|voter| cx.ask(voter, Request::Proposal { round }));
+            }
+            pursuit.holders = Some(holders);
+            cx.notify(Notice::Changed);
+        }
+    }
+
+    /// Has a body fetched once its header is here, and names the voters of a round that has been skipped.
+    pub(super) fn chase(&mut self, cx: &mut Context, Outlook { blocks, .. }: Outlook) {
+        self.chase.0.retain(|&round, _| round + 1 >= blocks.round());
+        for (&round, pursuit) in &mut self.chase.0 {
+            if let Some(proposal) = self.proposals.get(&round).filter(|it| !it.header.body.is_inline())
+                && let Some(holders) = pursuit.holders.take()
+            {
+                cx.notify(Notice::Withheld { block: proposal.header.checkpoint(), holders });
+            }
+            let is_skipped = round < blocks.round() && round > blocks.certificates().justified_round();
+            if let Some(voters) = pursuit.voters.take_if(|it| is_skipped && it.count() >= fewest_voters(cx)) {
+                let rest = cx.peers.all().filter(|&peer| !voters.contains(peer)).collect();
+                cx.send(Recipients::Some(rest), Message::Ask(Request::Fetch { round, voters }));
+            }
+        }
+    }
+}
