@@ -34,6 +34,7 @@ OverdueStrikes == 6
 WaitHops       == 2
 FetchHops      == 2
 RoundHops      == 5
+LeanHops       == 4
 HurriedHops    == 3
 MostHops       == WaitHops + FetchHops + RoundHops
 
@@ -64,6 +65,7 @@ StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), Most
 Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
 StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 LinksAreSlow(s)  == Hop(s) > SlowHop
+IsLean(s)        == Hop(s) <= Scaled(200)
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
 IsOverdue(s) == s.now > Max(s.entered, s.listened_at) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
@@ -124,10 +126,13 @@ CallDue(s) == s.entered + Min(Hop(s), CallInterval)
 
 ProposedBy(s, view) ==
     LET told == s.entered + (IF FollowsSkip(s) THEN WaitHops * Hop(s) ELSE 0)
-    IN  Max(Max(told, Min(s.justified_at, told) + TimeToFetch(s, view)), NextBeat(s, view))
+        fetched == IF IsLean(s)
+                   THEN Min(s.justified_at, s.entered) + FetchHops * Hop(s) + Since(TimeToSend(UsualBytes), TimeForTheBody(view))
+                   ELSE Min(s.justified_at, told) + TimeToFetch(s, view)
+    IN  Max(Max(told, fetched), NextBeat(s, view))
 
 HopsOfRound(s, view) ==
-    IF ~IsHurried(s) THEN RoundHops
+    IF ~IsHurried(s) THEN (IF IsLean(s) THEN LeanHops ELSE RoundHops)
     ELSE HurriedHops + (IF view.proposed # None /\ view.proposed.bytes > InlineBytes THEN 1 ELSE 0)
 
 (* On the slowest links, a header shows that the leader needed less.        *)
@@ -135,10 +140,15 @@ ProposedAt(s, view) ==
     IF s.seen_at = None \/ ~IsHurried(s) \/ Hop(s) <= TightHop \/ s.is_guarded THEN ProposedBy(s, view)
     ELSE Min(ProposedBy(s, view), Max(Max(Since(s.seen_at, Hop(s)), s.entered), NextBeat(s, view)))
 
+(* Lean timers wait for the parent to be held, but only so long.            *)
 End(s, view) ==
-    ProposedAt(s, view) + HopsOfRound(s, view) * Hop(s)
-    + TimeForTheBody(view)
-    + (IF view.is_executing THEN SlotLength ELSE s.paused)
+    LET end    == ProposedAt(s, view) + HopsOfRound(s, view) * Hop(s)
+                  + TimeForTheBody(view)
+                  + (IF view.is_executing THEN SlotLength ELSE s.paused)
+        latest == end + 2 * TimeToSend(UsualBytes)
+    IN  IF ~IsLean(s) \/ s.justified_at > s.entered + (WaitHops + 1) * Hop(s) THEN end
+        ELSE IF s.justified <= s.held THEN Min(Max(s.held_at + 2 * Hop(s), end), latest)
+        ELSE latest
 
 CountPause(s, view) ==
     [s EXCEPT !.executing_since = IF view.is_executing THEN s.now ELSE None,
