@@ -75,6 +75,11 @@ impl Consensus {
         (*ready, *pinged) = (ready.split_off(&round), pinged.split_off(&round));
     }
 
+    /// A round has been skipped, so others may have died since they said that they were ready. Its probe has asked only the nearer ones.
+    pub(crate) fn doubt_old_words(&mut self) {
+        self.deputies.ready.split_off(&(self.present.round + LONGEST_RUN));
+    }
+
     /// One that was taken for missing has its turn after all, unless its deputy has begun.
     pub(crate) fn reconsider(&mut self, claimant: ValidatorId) {
         let is_open = self.present.lead == Lead::Silent && self.present.seen_at.is_none();
