@@ -67,7 +67,6 @@ fn a_fork_across_handovers_convicts_founders_and_a_newcomer() {
 
 /// Each side ejects the other's honest validators, and then the culprits change their keys.
 #[test]
-#[ignore = "nodes do not keep a fork of a retired epoch yet"]
 fn culprits_cannot_bury_a_fork_by_changing_their_keys() {
     let fork = json!({"byzantine": [{"validators": ["0-2"], "behaviour": "twins"}], "standby": 4, "expect": {"forked_blocks": 10},
         "faults": [{"at_s": 0, "do": "claim", "validators": ["0-2"]},
