@@ -33,27 +33,21 @@ impl Link {
         status: &Status,
     ) -> Result<Self> {
         let mut link = Self { berth, peers: None, upstreams, is_seated: false, inbox };
-        link.switch(&status.chain, status.validator);
-        link.enter(&status.chain).map(|()| link)
+        link.switch(status, status.validator).map(|()| link)
     }
 
     /// The replica has gone on to this epoch.
-    pub fn enter(&mut self, chain: &Arc<Chain>) -> Result<()> {
+    pub fn enter(&mut self, chain: &Arc<Chain>) {
         if self.is_seated {
             self.inbox.widen(chain.peers().width());
         }
         self.upstreams.iter_mut().for_each(|it| it.enter(Chain::clone(chain)));
         self.peers.iter_mut().for_each(|it| it.enter(Arc::clone(chain)));
-        if let Some(me) = self.berth.as_ref().and_then(|it| it.number(chain))
-            && let Some(berth) = self.berth.take()
-        {
-            self.peers = Some(Peers::start(berth, chain, me, Arc::clone(&self.inbox))?);
-        }
-        Ok(())
     }
 
     /// The replica validates under this number from now on, or follows.
-    pub fn switch(&mut self, chain: &Chain, number: Option<ValidatorId>) {
+    pub fn switch(&mut self, status: &Status, number: Option<ValidatorId>) -> Result<()> {
+        let chain = &status.chain;
         self.is_seated = number.is_some();
         match number {
             Some(_) => self.inbox.ignore(Senders::Upstreams, chain.peers().width()),
@@ -61,6 +55,14 @@ impl Link {
                 .inbox
                 .ignore(Senders::Validators, self.upstreams.as_ref().map_or(0, |it| it.clients().len())),
         }
+        // Only now, since what the members have sent a newcomer so far waits in its socket.
+        if let Some(me) = self.berth.as_ref().and_then(|it| it.number(chain))
+            && let Some(berth) = self.berth.take()
+        {
+            self.peers = Some(Peers::start(berth, chain, me, Arc::clone(&self.inbox))?);
+        }
+        self.locate(status);
+        Ok(())
     }
 
     /// The validators, if the replica's numbers stand for them.
