@@ -455,3 +455,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
 | [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
+| [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |

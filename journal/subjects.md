@@ -87,7 +87,7 @@ Bugs: [B28](B28-ready-with-a-slow-clock.md), [B40](B40-clocks-a-day-ahead.md), [
 - [What seats still need](148-what-seats-still-need.md) (148)
 - [Deposits as transfers, and a registry beside the state](190-deposits-as-transfers.md) (190)
 - [Taking and leaving a seat](191-taking-and-leaving-a-seat.md) (191)
-- [Retired keys](192-retired-keys.md) (192), and [B390](B390-a-second-past.md)
+- [Retired keys](192-retired-keys.md) (192), [B390](B390-a-second-past.md) and [B391](B391-a-body-lost-to-a-trailing-block.md)
 
 Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-without-its-handovers.md), [B242](B242-a-record-with-no-witness.md),
 [B243](B243-two-starts-across-a-handover.md), [B333](B333-an-approval-that-came-back.md), [B334](B334-a-fee-capped-by-the-genesis.md),

@@ -93,7 +93,8 @@ impl Store {
         if let Some((_, place)) = self.recent().manifest.stored.get(block) {
             return Ok(Some((*place, false)));
         }
-        let header = self.header(block)?;
+        // A final block of the next epoch may have the round of a trailing one.
+        let header = self.header(block)?.filter(|header| !header.is_trailing());
         let is_held = |manifest: &Manifest, height| {
             height <= manifest.tips.applied.height && manifest.held.contains(&height)
         };

@@ -227,3 +227,21 @@ fn the_last_skip_certificate_is_kept() {
         }
     });
 }
+
+#[test]
+fn b391_a_request_for_a_trailing_block_does_not_cost_the_final_one_of_its_round_its_body() {
+    use tessel_protocol::{Header, fixture};
+    let first = World::new(50);
+    let (store, mut closing) =
+        (Store::new(Arc::new(MemoryFs::default()), first.chain.id()).unwrap(), first.block(None, 1, 0));
+    let handover =
+        fixture::handover(&first.chain, Header::clone(&closing.header), first.chain.next_terms(), 1);
+    closing.header = handover.finality.header.clone().into();
+    first.commit(&store, &closing, 9).unwrap();
+    write(&store, |batch| batch.handover(handover.clone().into())).unwrap();
+    let second = World { chain: first.chain.after(&handover).unwrap(), ..first };
+    let block = second.block(Some(&closing), 2, 3);
+    second.commit(&store, &block, 9).unwrap();
+    assert_eq!(store.in_epoch(0).body(&handover.finality.last().checkpoint()).unwrap(), None);
+    assert!(store.held().unwrap().contains(&block.header.height));
+}
