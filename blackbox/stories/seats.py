@@ -4,20 +4,24 @@ import json
 from types import SimpleNamespace
 
 from harness.accuser import Offender, forged_fork
-from harness.crowd import Crowd
+from harness.crowd import HOT, Crowd
 from harness.crowd_stage import CrowdStage
 from harness.stage import RETURN_S, story, until
 from proofs import Invalid, Verifier
 
 DEPOSIT = 5_000
-# The crowd has the wallets before this one.
-FIRST_OWNER = 1_000
+# Beyond any that the crowd opens.
+FIRST_OWNER, OWNERS = 1_000_000, 14
 
 
 async def open_chain(s: CrowdStage, size: int, seats: int) -> None:
     s.net.is_relayed = False
     s.net.genesis_options = "--epoch-slots", 4, "--deposit", DEPOSIT, "--seats", seats
-    await s.open(rate=200, size=size, slot_ms=1000, followers=False, idle_wallets=20)
+    await s.open(rate=200, size=size, slot_ms=1000, followers=False)
+    s.waive("ledger_adds_up", why="the command line signs transfers too")
+    rows = (f"{owner},dev:{FIRST_OWNER + owner},{2 * DEPOSIT}\n" for owner in range(OWNERS))
+    (s.net.folder / "owners.csv").write_text("".join(rows))
+    await s.net.ask("v0", "pay", "owners.csv", "--from", f"dev:{HOT}")
 
 
 def add(s: CrowdStage, name: str) -> None:
@@ -28,7 +32,7 @@ def add(s: CrowdStage, name: str) -> None:
 async def order(s: CrowdStage, verb: str, owner: int, home: str | None = None) -> dict:
     key = ("--home", s.net.nodes[home].home) if home else ()
     command = "validator", verb, *key, "--owner", f"dev:{FIRST_OWNER + owner}", "--json"
-    ended = await s.net.ask(s.net.up(s.net.nodes)[-1], *command)
+    ended = await s.net.ask(s.all[-1], *command)
     s.require(ended.returncode == 0, f"{verb} failed: {ended.stdout}{ended.stderr}")
     return json.loads(ended.stdout)
 
@@ -56,7 +60,7 @@ async def expect_members(s: CrowdStage, names: list[str], seconds: float = RETUR
 
 
 async def pay(s: CrowdStage, name: str, receipt: str) -> None:
-    wallet = f"dev:{FIRST_OWNER + 19}"
+    wallet = f"dev:{FIRST_OWNER}"
     await s.net.ask(name, "send", "--from", wallet, "--to", wallet, "--amount", len(receipt), "--receipt", receipt)
 
 
