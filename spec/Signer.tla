@@ -92,6 +92,13 @@ MoveRecord(isCarried, signed) ==
     /\ record' = [NoRecord EXCEPT !.exists = isCarried] /\ marks' = NoMarks /\ unrecorded' = {} /\ sent' = signed
     /\ phase' = IF phase = "down" THEN phase ELSE "starting"
 
+(* E12. A node takes its seat while it runs. A key that has had none may    *)
+(* have begun a record meanwhile.                                           *)
+TakeSeat(found) ==
+    /\ Must("E12 only a key that has signed nothing begins a record", found # None /\ ~record.exists => sent = {})
+    /\ record' = IF found = None THEN record ELSE [record EXCEPT !.exists = TRUE]
+    /\ phase' = "starting" /\ UNCHANGED <<marks, unrecorded, sent>>
+
 (* The record is left as it is, so that an old one can still be found out.  *)
 Resume(floor) ==
     /\ Must("a start ends once", phase = "starting")

@@ -98,6 +98,8 @@ Cases == <<
     Case("E5 only a validator that has signed nothing in an epoch signs there at once",
          Signing \o Valid(A) \o Signed(LinkTo(A)) \o Given(<<"Cross", [origin |-> 0]>>)),
     Case("E6 only a record that exists is carried", Restarted([marks |-> None]) \o Root \o Closed(A) \o Entered(A)),
+    Case("E12 only a key that has signed nothing begins a record",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Replaced \o Restarted([marks |-> None]) \o Line("begun", [marks |-> NoMarks])),
 
     Case("a start ends once", Signing \o Resuming),
     Case("a start raises the marks to the floor", Starting \o With(Resuming, [marks |-> Marks(0, 1, 0)])),

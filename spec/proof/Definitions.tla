@@ -3,9 +3,7 @@
 (* module Cases. Rules.tla must give the same, and so must Definitions.v.   *)
 EXTENDS Cases, Headers
 
-Sized(n) == INSTANCE Rules WITH N <- n
-
-ASSUME \A i \in DOMAIN Sizes : Quorums[i] = <<Sized(Sizes[i])!Quorum, Sized(Sizes[i])!Third>>
+ASSUME \A i \in DOMAIN Sizes : Quorums[i] = <<TwoThirdsOf(Sizes[i]), ThirdOf(Sizes[i])>>
 ASSUME \A i, j \in DOMAIN Votes : Conflicts[i][j] = Conflict(Votes[i], Votes[j])
 ASSUME \A i, j \in DOMAIN Blocks : DoubleProposals[i][j] = Offence(Proposal(Genesis, Blocks[i]), Proposal(Genesis, Blocks[j]))
 ASSUME \A i \in DOMAIN Links : WellFormed[i] = (SourceNumber(Links[i]) < TargetNumber(Links[i]))

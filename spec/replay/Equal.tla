@@ -12,17 +12,26 @@ VARIABLES trace,     \* Which of the traces.
 ASSUME TLCSet(2, Traces) /\ TLCSet(3, DrawnLeaders) /\ TLCSet(4, DrawnSamples)
 Lines == TLCGet(2)[trace].lines
 Me    == TLCGet(2)[trace].me
-DrawnLeader(round) == TLCGet(3)[round]
-DrawnSample(beat)  == (CHOOSE row \in TLCGet(4) : row[1] = beat)[2]
+DrawnLeader(round) == TLCGet(3)[N][round]
+DrawnSample(beat)  == (CHOOSE row \in TLCGet(4)[N] : row[1] = beat)[2]
 
-(* After a handover, a line has the beats and bytes of its epoch. TLC lets  *)
-(* no variable stand for a constant, so registers hold these too.           *)
+(* After a handover, a line has the beats and bytes of its epoch, and any   *)
+(* other members than the founders. TLC lets no variable stand for a        *)
+(* constant, so registers hold these too.                                   *)
+FoundedSize  == 4
 FoundedBeats == 4
 FoundedBytes == 2000000  \* A replay puts the genesis's in their place.
 OfEpoch(line, name, founded) == IF name \in DOMAIN line THEN line[name] ELSE founded
-SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes)>>)
+SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes),
+                                 OfEpoch(line, "members", [place \in 1 .. FoundedSize |-> place - 1])>>)
 TracedBeats == TLCGet(9)[1]
 TracedBytes == TLCGet(9)[2]
+TracedSize  == Len(TLCGet(9)[3])
+TracedSet   == Range(TLCGet(9)[3])
+
+(* The draw is of places among so many members.                             *)
+TracedLeader(round) == TLCGet(9)[3][DrawnLeader(round) + 1]
+TracedSample(beat)  == LET drawn == DrawnSample(beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
 
 (* A condition that says its name when a line breaks it.                    *)
 Require(name, holds) ==
@@ -64,7 +73,7 @@ Step(Take(_), finish) ==
 
 Follows(line) ==
     CASE line.event = "begun"      -> Begun(line)
-      [] line.event = "next_epoch" -> rules' = NextEpoch(rules, line.clock, line.highest)
+      [] line.event = "next_epoch" -> rules' = NextEpoch(rules, line.clock, line.highest, "is_reseated" \in DOMAIN line)
       [] line.event = "handled"    -> Handled(line)
 
 Compare == Step(LAMBDA line : SetCalendar(line) /\ Follows(line), TRUE)

@@ -212,6 +212,7 @@ Happen(line) ==
       [] line.event = "resumed"       -> IF owed # <<>> /\ owed[1] = Crossed THEN SignerOnly(Rejoin(NoMarks)) ELSE Resumed(line)
       [] line.event = "record_lost"   -> SignerOnly(LoseRecord(line.vote))
       [] line.event = "started"       -> IF line.step = 1 THEN Stop ELSE Open(line)
+      [] line.event = "begun"         -> SignerOnly(TakeSeat(line.marks))
       [] line.event = "found_epoch"   -> FindEpoch(line.origin, SentIn(line.origin))
       [] line.event = "entered"       -> EnterEpoch(line.origin, line.is_carried, SentIn(line.origin))
       [] line.event = "disk_replaced" -> IF line.step = 1 THEN Stop ELSE ReplaceDisk
@@ -226,7 +227,7 @@ Happen(line) ==
            (CASE line.signal[1] = "Keep"  -> SignKeep(line.signal[2].round)
               [] line.signal[1] = "Enter" -> SignEntry(line.signal[2].round)
               [] OTHER                    -> UNCHANGED node)
-      [] line.event \in {"begun", "next_epoch", "asked", "withheld", "distrusted", "set_ahead"} -> UNCHANGED node
+      [] line.event \in {"next_epoch", "asked", "withheld", "distrusted", "set_ahead"} -> UNCHANGED node
 
 Tie(line) ==
     /\ cutting' = IF line.event = "proposed" THEN None

@@ -4,5 +4,5 @@ EXTENDS Rules
 
 Traces       == <<>>
 DrawnLeaders == <<>>
-DrawnSamples == {}
+DrawnSamples == <<>>
 =============================================================================

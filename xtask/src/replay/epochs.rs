@@ -2,53 +2,79 @@
 
 use std::collections::BTreeMap;
 
-use serde_json::{Value, json};
-use tessel_protocol::{Genesis, Hash};
+use serde_json::{Map, Value, json};
+use tessel_protocol::{Genesis, Hash, Signers};
 
 use super::run::name_of;
 
-const CALENDAR: [&str; 2] = ["blocks_per_slot", "slot_bytes"];
-
 /// A node names its epoch just after its start, and the spec needs it before the record is opened. Whether a record was
-/// carried shows a few lines after the handover. And each line gets its epoch's calendar, unless that is the first.
+/// carried shows a few lines after the handover. And each line gets its epoch's [`particulars`], unless that is the first.
 pub fn arrange(lines: Vec<(usize, Value)>, genesis: &Genesis) -> Vec<(usize, Value)> {
     let (mut arranged, mut lines) = (Vec::<(usize, Value)>::new(), lines.into_iter().peekable());
     // By the round of the origin.
-    let (mut calendars, mut present) = (BTreeMap::new(), 0);
-    let first = json!({ "round": 0, "hash": Hash(genesis.id().0) });
+    let (mut epochs, mut present) = (BTreeMap::from([(0, Map::new())]), 0);
+    let (first, mut has_seat) = (json!({ "round": 0, "hash": Hash(genesis.id().0) }), false);
     while let Some((number, mut event)) = lines.next() {
         let opens = name_of(&event) == "started" && event["step"] == 2;
         let found = lines.next_if(|(_, next)| opens && name_of(next) == "entered").map(|(_, next)| next);
         if let Some(entered) = found.as_ref().or(Some(&event).filter(|it| name_of(it) == "entered")) {
-            present = entered["origin"]["round"].as_u64().unwrap_or_default();
-            calendars.insert(present, entered["parameters"].clone());
+            (present, has_seat) = (entered["origin"]["round"].as_u64().unwrap_or_default(), false);
+            epochs.insert(present, particulars(entered, genesis));
         } else if opens {
-            present = 0;
+            (present, has_seat) = (0, false);
         }
-        let mut origin_round = present;
+        let building_on = |round: u64| epochs.range(..=round.min(present)).next_back().map(|(_, it)| it);
+        let mut epoch = building_on(present);
         match name_of(&event) {
-            "started" if opens => {
+            "started" if opens && epochs.len() > 1 => {
                 let origin = found.as_ref().map_or(&first, |entered| &entered["origin"]);
-                let line = (number, json!({ "event": "found_epoch", "origin": origin }));
-                arranged.extend(Some(line).filter(|_| !calendars.is_empty()));
+                arranged.push((number, json!({ "event": "found_epoch", "origin": origin })));
             }
+            "begun" => has_seat = true,
             "next_epoch" => {
                 let entered = arranged.iter_mut().rfind(|(_, earlier)| name_of(earlier) == "entered");
                 entered.into_iter().for_each(|(_, it)| it["is_carried"] = event["is_carried"].clone());
+                let [old, new] =
+                    [present.saturating_sub(1), present].map(|it| building_on(it)?.get("members"));
+                if old != new {
+                    event["is_reseated"] = json!(true);
+                }
+                has_seat = true;
             }
             "entered" => {
                 event = json!({ "event": "entered", "origin": event["origin"], "is_carried": false })
             }
             // Execution may be epochs behind.
             "computed" | "rooted" => {
-                origin_round = event["checkpoint"]["round"].as_u64().unwrap_or_default().saturating_sub(1);
+                epoch =
+                    building_on(event["checkpoint"]["round"].as_u64().unwrap_or_default().saturating_sub(1));
             }
+            // The number is that of an upstream.
+            "distrusted" if !has_seat => continue,
             _ => {}
         }
-        if let Some((_, parameters)) = calendars.range(..=origin_round.min(present)).next_back() {
-            CALENDAR.into_iter().for_each(|name| event[name] = parameters[name].clone());
-        }
+        epoch.into_iter().flatten().for_each(|(name, value)| event[name] = value.clone());
         arranged.push((number, event));
     }
     arranged
+}
+
+/// Its calendar, and its members unless those are the founders.
+fn particulars(entered: &Value, genesis: &Genesis) -> Map<String, Value> {
+    let members = entered["members"].as_str().and_then(|bitmap| bitmap.parse::<Signers>().ok());
+    let members = members.filter(|it| it.iter().map(|seat| seat.index()).ne(0..genesis.validators.len()));
+    let calendar =
+        ["blocks_per_slot", "slot_bytes"].map(|name| (name.into(), entered["parameters"][name].clone()));
+    calendar
+        .into_iter()
+        .chain(members.map(|it| ("members".into(), json!(Vec::from_iter(it.iter())))))
+        .collect()
+}
+
+/// A trace is named after its node, and the spec knows it by its seat. One that never had a seat gets a number that none has.
+pub fn seat(lines: &[(usize, Value)], node: u16) -> u16 {
+    match lines.iter().find(|(_, event)| name_of(event) == "begun") {
+        Some((_, begun)) => begun["seat"].as_u64().map_or(node, |seat| seat as u16),
+        None => u16::MAX - node,
+    }
 }

@@ -111,7 +111,7 @@ impl Judge {
             ));
         }
         let module = format!(
-            "---- MODULE Traces ----\nEXTENDS Rules\n{}Traces == <<{}>>\n{}====\n",
+            "---- MODULE Traces ----\nEXTENDS Rules, TLC\n{}Traces == <<{}>>\n{}====\n",
             speller.definitions,
             traces.join(",\n"),
             draw(genesis, &batch)?,
@@ -133,10 +133,16 @@ impl Judge {
             ),
             false => format!("BeatsPerSlot = {beats} SlotBytes = {bytes}"),
         };
+        let size = genesis.validators.len();
+        let is_reseated = batch.iter().flat_map(|trace| trace.events()).any(|it| traced_size(it).is_some());
+        let members = match is_reseated && self != Self::Together {
+            true => format!(
+                "N <- TracedSize Validators <- TracedSet Leader <- TracedLeader Sample <- TracedSample FoundedSize = {size}"
+            ),
+            false => format!("N = {size} Leader <- DrawnLeader Sample <- DrawnSample"),
+        };
         let config = format!(
-            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} {calendar} \
-             None = None Dropped = {{}} Leader <- DrawnLeader Sample <- DrawnSample",
-            genesis.validators.len(),
+            "{behaviour} VIEW View CONSTANTS {members} Epoch = {} SlotLength = {} {calendar} None = None Dropped = {{}}",
             speller.time(genesis.start.0),
             genesis.slot_ms,
         );
@@ -177,21 +183,40 @@ fn traced_beats(event: &Value) -> Option<u8> {
     event["blocks_per_slot"].as_u64()?.try_into().ok()
 }
 
-/// L1, as tables of the rounds and beats that these traces come to.
+/// The same for its members, if those are not the founders.
+fn traced_size(event: &Value) -> Option<u16> {
+    Some(event["members"].as_array()?.len() as u16)
+}
+
+/// L1, for each size of set, as tables of the rounds and beats that these traces come to.
 fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous))?;
-    let roster = Roster::new(&chain);
+    let founders = chain.size() as u16;
+    let sizes = batch.iter().flat_map(|trace| trace.events()).filter_map(traced_size).chain([founders]);
+    let (mut leaders, mut samples) = (Vec::new(), Vec::new());
+    for size in BTreeSet::from_iter(sizes) {
+        let [left, seated] = [size..founders, founders..size].map(Vec::from_iter);
+        let terms = fixture::terms(&chain, chain.parameters().for_a_handover(), &left, &seated);
+        let resized = chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 1), terms, 0))?;
+        let [its_leaders, its_samples] = tables(&chain, &Roster::new(&resized), batch);
+        leaders.push(format!("({size} :> <<{its_leaders}>>)"));
+        samples.push(format!("({size} :> {{{its_samples}}})"));
+    }
+    Ok(format!("DrawnLeaders == {}\nDrawnSamples == {}\n", leaders.join(" @@ "), samples.join(" @@ ")))
+}
+
+fn tables(chain: &Chain, roster: &Roster, batch: &[&Trace]) -> [String; 2] {
     let events = || batch.iter().flat_map(|trace| trace.events());
     let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
     let leaders = (1..last + DRAWN_AHEAD).map(|round| roster.leader(Round(round)).to_string());
     let counting = |blocks_per_slot| {
         let parameters = Parameters { blocks_per_slot, ..fixture::PARAMETERS };
-        (blocks_per_slot, fixture::changed(&chain, fixture::header(&chain, None, 1), parameters))
+        (blocks_per_slot, fixture::changed(chain, fixture::header(chain, None, 1), parameters))
     };
     let later: HashMap<_, _> =
         BTreeSet::from_iter(events().filter_map(traced_beats)).into_iter().map(counting).collect();
     let beat = |event: &Value| {
-        let chain = traced_beats(event).map_or(&chain, |beats| &later[&beats]);
+        let chain = traced_beats(event).map_or(chain, |beats| &later[&beats]);
         Some((chain.beat_at(Time(event["at"].as_u64()?)), chain.long_beat()))
     };
     let recent = |(beat, long_beat): (_, u32)| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
@@ -199,8 +224,7 @@ fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
         let sample: Vec<_> = roster.sample(beat).iter().map(ToString::to_string).collect();
         format!("<<{beat}, <<{}>>>>", sample.join(", "))
     });
-    let [leaders, samples] = [leaders.collect::<Vec<_>>(), samples.collect()].map(|rows| rows.join(",\n"));
-    Ok(format!("DrawnLeaders == <<{leaders}>>\nDrawnSamples == {{{samples}}}\n"))
+    [leaders.collect::<Vec<_>>(), samples.collect()].map(|rows| rows.join(",\n"))
 }
 
 /// Reads what TLC printed about a trace. `None` if it neither accepted nor rejected it.

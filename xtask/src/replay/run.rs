@@ -56,10 +56,11 @@ impl Trace {
         let whole = whole_steps(&text).with_context(|| format!("{} is no whole trace", file.display()))?;
         let mut lines = Vec::new();
         for (line, number) in whole.into_iter().take(most_lines) {
-            let event = parse(line, genesis)
-                .with_context(|| format!("{}:{number} is not an event", file.display()))?;
+            let event =
+                parse(line).with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
         }
+        let validator = super::epochs::seat(&lines, validator);
         Ok(Self { file, validator, is_branch: false, lines: super::epochs::arrange(lines, genesis) })
     }
 
@@ -104,11 +105,11 @@ fn count_in(line: &str) -> Option<usize> {
     at.parse::<u64>().ok().and(count.strip_suffix("}\n")?.parse().ok())
 }
 
-fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
+fn parse(line: &str) -> Result<Option<Value>> {
     let mut event: Value = serde_json::from_str(line)?;
     match name_of(&event) {
         "handled" => return Ok(Some(event)),
-        "accused" => event["offence"] = halves(serde_json::from_value(event["offence"].take())?, genesis),
+        "accused" => event["offence"] = halves(serde_json::from_value(event["offence"].take())?),
         name if IGNORED.contains(&name) => return Ok(None),
         _ => {}
     }
@@ -132,10 +133,10 @@ fn steps(event: Value) -> Vec<Value> {
 }
 
 /// The spec has a proposal as a vote with one signer, and cannot hash a header.
-fn halves(offence: Offence, genesis: &Genesis) -> Value {
+fn halves(offence: Offence) -> Value {
     let signed = |Proposal { header, .. }: &Proposal| {
         let vote = json!({ "kind": "proposal", "source": header.parent, "target": header.checkpoint() });
-        json!({ "vote": vote, "signers": Signers::of(genesis.validators.len(), [header.proposer]) })
+        json!({ "vote": vote, "signers": Signers::of(header.proposer.index() + 1, [header.proposer]) })
     };
     match offence {
         Offence::Votes { first, second } => json!([first, second]),

@@ -88,8 +88,10 @@ impl Returns {
         let rounds: BTreeMap<_, _> = first_justified.into_iter().map(|(round, at)| (at, round)).collect();
         let justified_by = |at| rounds.range(..=at).next_back().map_or(Round(0), |(_, &round)| round);
         let (mut open, mut returns) = (HashMap::<_, Return>::new(), Vec::new());
+        let owners = scenario.owners();
+        let keeps_its_seat = |node| scenario.is_founder(node) && !owners.contains_key(&node);
         for entry @ &Entry { at, validator, .. } in honest() {
-            if entry.fact == Fact::Started && at > record.start {
+            if entry.fact == Fact::Started && at > record.start && keeps_its_seat(validator) {
                 let (missed_until, reached) = (justified_by(at), BTreeMap::new());
                 open.insert(validator, Return { validator, at, missed_until, reached, executed_blocks: 0 });
             } else if let Some(it) = open.get_mut(&validator) {
