@@ -94,6 +94,8 @@ async def every_founder_replaced(s: CrowdStage) -> None:
         await order(s, "join", 7 + number, heir)
         await order(s, "leave", number)
     await expect_members(s, heirs, 2 * RETURN_S)
+    s.expect(not any(status["culprits"] for status in s.crowd.status.values()), "an honest validator is accused")
+    s.waive("nobody_is_accused", why="the founders' keys become guilty")
     s.net.kill(*s.all)
     await s.crowd.call(
         "n0", "/v1/evidence", json.dumps(forged_fork(SimpleNamespace(network=s.net, chain=s.crowd.chain)))
