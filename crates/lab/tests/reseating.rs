@@ -9,7 +9,8 @@ use tessel_lab::explore::{self, Findings, WALLETS_WITH_OWNERS, examine};
 use tessel_lab::record::Fact;
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
-use tessel_lab::sim::{self, Funds, Run};
+use tessel_lab::sim::{self, Funds, Run, Simulation};
+use tessel_replica::{Message, Output};
 
 fn show(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/seats").join(name);
@@ -110,6 +111,25 @@ fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
             play(&rotation(faults), seed);
         }
     });
+}
+
+/// In a stall, owners sign their orders anew, and hand each to another node.
+#[test]
+fn b400_followers_of_each_other_do_not_swap_rival_orders_without_end() {
+    let stall = json!({"standby": 3, "drain_s": 0, "faults": [{"at_s": 0, "do": "claim", "validators": [0]},
+        {"at_s": 2, "do": "kill", "validators": [2, 3]}, {"at_s": 2, "do": "leave", "validators": [0]},
+        {"at_s": 2, "do": "join", "validators": ["4-6"]}]});
+    let (scenario, funds, mut sent) = (story(4, 20.0, stall), Funds::new(40).unwrap(), 0);
+    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+    simulation.listen(|_, _, output| {
+        sent += usize::from(
+            matches!(output, Output::Send { message, .. } if matches!(message.bare(), Message::Seat(_))),
+        );
+        assert!(sent <= 2 * 7 * 20, "each node should pass the order on about once in a slot");
+    });
+    simulation.run_until(scenario.end_ms());
+    drop(simulation);
+    assert!(sent > 20, "{sent}");
 }
 
 #[test]

@@ -96,9 +96,7 @@ impl Seats {
 
     /// From a client, or from a follower.
     pub fn on_submitted(&mut self, request: Verified<SeatRequest>) {
-        if self.requests.on_own(request) {
-            self.passed_on = None;
-        }
+        self.requests.on_own(request);
     }
 
     pub fn on_request(
@@ -124,16 +122,17 @@ impl Seats {
     ) {
         let Some(footing) = Footing::of(cx, blocks) else { return };
         let now = (cx.turn(), footing.chain.epoch().number);
-        if self.passed_on.replace(now) == Some(now) {
+        let is_due = self.passed_on.replace(now) != Some(now);
+        if !is_due && !self.requests.has_news() {
             return;
         }
         let (leaders, is_level) = (leaders(cx), now.1 == cx.chain.epoch().number);
         self.evidence.retain(|_, evidence| !is_level || footing.accusations(evidence).next().is_some());
         self.requests.drop_spent(cx, &footing);
-        if let Some(signer) = signer.filter(|_| is_level && cx.chain.is_calling(footing.slot)) {
+        if let Some(signer) = signer.filter(|_| is_due && is_level && cx.chain.is_calling(footing.slot)) {
             self.answer(cx, &footing.registry, signer, &leaders);
         }
-        for request in self.requests.own().take(Operation::MOST_PER_BODY) {
+        for request in self.requests.pass_on(is_due) {
             cx.send(Recipients::Some(leaders.clone()), Message::Seat(request.shared()));
         }
     }

@@ -20,6 +20,8 @@ struct Held {
     request: Verified<SeatRequest>,
     /// When a peer last sent it. `None` for one that this node must pass on.
     heard: Option<Slot>,
+    /// It is yet to be passed on for the first time.
+    is_new: bool,
 }
 
 /// Oldest first, but for the withdrawals, which are last.
@@ -39,13 +41,22 @@ fn are_rivals(first: &SeatRequest, second: &SeatRequest) -> bool {
 }
 
 impl Requests {
-    /// A client's takes the place of any rival. Says whether it is news.
-    pub fn on_own(&mut self, request: Verified<SeatRequest>) -> bool {
-        if self.own().any(|own| *own == request) {
-            return false;
+    /// A client's takes the place of any rival, and its turn. Otherwise followers of each other would swap two for ever.
+    pub fn on_own(&mut self, request: Verified<SeatRequest>) {
+        match self.0.iter().position(|it| are_rivals(&it.request, &request)) {
+            Some(at) if self.0[at].heard.is_none() && self.0[at].request == request => {}
+            rival => {
+                let is_new =
+                    rival.map(|at| self.0.remove(at)).is_none_or(|it| it.is_new || it.heard.is_some());
+                if self.has_room(&request) {
+                    self.insert(Held { request, heard: None, is_new });
+                }
+            }
         }
-        self.0.retain(|it| !are_rivals(&it.request, &request));
-        self.has_room(&request).then(|| self.insert(Held { request, heard: None })).is_some()
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.0.iter().any(|it| it.is_new)
     }
 
     pub fn on_peers(
@@ -60,7 +71,7 @@ impl Requests {
             held.heard = held.heard.and(Some(cx.turn()));
         } else if self.has_room(request) && footing.allows(request) {
             match request.clone().verify(&footing.chain, &footing.registry) {
-                Ok(request) => self.insert(Held { request, heard: Some(cx.turn()) }),
+                Ok(request) => self.insert(Held { request, heard: Some(cx.turn()), is_new: false }),
                 Err(_) => cx.distrust(from),
             }
         }
@@ -80,8 +91,16 @@ impl Requests {
         self.0.retain(|it| is_fresh(it) && footing.allows(&it.request));
     }
 
-    pub fn own(&self) -> impl Iterator<Item = &Verified<SeatRequest>> {
-        self.0.iter().filter(|it| it.heard.is_none()).map(|it| &it.request)
+    /// The first of this node's own, or only of the new ones.
+    pub fn pass_on(&mut self, are_all_due: bool) -> Vec<Verified<SeatRequest>> {
+        let due = self
+            .0
+            .iter_mut()
+            .filter(|it| it.heard.is_none())
+            .filter_map(|it| (std::mem::take(&mut it.is_new) || are_all_due).then(|| it.request.clone()));
+        let mut due = Vec::from_iter(due);
+        due.truncate(Operation::MOST_PER_BODY);
+        due
     }
 
     pub fn operations(&self) -> impl Iterator<Item = Operation> {
