@@ -51,4 +51,7 @@ A contract that nobody tells of handovers still believes its last epoch. So `dep
 **A near miss.** A long proof comes in parts, and each part's first header was accepted as a block. A closing block's descendants are trailing, and are refused as blocks.
 One handover that was final only through 25 descendants would have stopped the bridge for good. `anchor` takes those parts.
 
+**A fault that only real nodes showed.** `epochs.test.ts` rotates all four founders, and has their keys sign a fork. The contract refused it, but the nodes kept and served it, and the SDK called that a false answer.
+So every watcher took its node for blind, and retired keys had stopped all mints. Such evidence now counts as none.
+
 The contract does not read names, network keys or `heard`, nor check the parameters' ranges. None bears on who signed. It judges the other 23 of the 29 pinned receipts as marked.

@@ -1,19 +1,25 @@
-// The commands with real nodes, on a chain that hands over every few seconds.
+// The commands with real nodes, on a chain that hands over every few seconds and replaces all its founders.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
-import { epochOf } from "tessel-sdk";
+import { Client, epochOf } from "tessel-sdk";
 
 import { Bridge } from "../src/bridge.js";
 import { CLI, TERMS, command, saved } from "./commands.js";
 import { funded, startEvm } from "./evm.js";
+import { Forge, range } from "./forge.js";
+import { rotate, secretOf, startHeir } from "./heirs.js";
 import { bounded, depositBy, path, start, startDevnet, stop, urlOf } from "./processes.js";
+import { TESSEL } from "./rust.js";
 import { RECIPIENT, WATCHERS, until } from "./scene.js";
 
 // Its clock must go on while nobody sends, or no delay would end.
 const evm = await startEvm("osaka", "--mixed-mining", "--block-time", "1");
-const { urls, client } = await startDevnet("--epoch-slots", "5");
+const devnet = await startDevnet("--epoch-slots", "4");
+const urls = await Promise.all(range(4).map((founder) => startHeir(founder, devnet.urls)));
+const client = new Client(devnet.client.chain, urls, { onTrouble() {} });
 const terms = [...TERMS, "--delay", "1"];
 const env: NodeJS.ProcessEnv = {
   TESSEL_GENESIS: path("net/genesis.json"),
@@ -27,7 +33,7 @@ const keepRunning = (args: string[], more: NodeJS.ProcessEnv) =>
 const pastEpoch = (epoch: number) =>
   until(async () => (await client.chainNow(bounded())).epoch.number > epoch);
 
-test("B240: a bridge that is deployed after a handover pays each later epoch's deposits once", async () => {
+test("B240: a bridge that is deployed after a handover pays each deposit once, while every founder is replaced", async () => {
   await pastEpoch(0);
   Object.assign(
     env,
@@ -52,12 +58,22 @@ test("B240: a bridge that is deployed after a handover pays each later epoch's d
   const [small, first] = [await depositBy(client, 2, 1, tag), await depositBy(client, 3, 10, tag)];
   await minted(10n);
   await stop(relayer, "SIGKILL");
+  const escrows = await Promise.all(range(4).map((founder) => rotate(founder, devnet.urls[founder]!)));
   await pastEpoch(epochOf(first.finality.header));
-  const second = await depositBy(client, 4, 100, tag);
+  await depositBy(client, 4, 100, tag);
   startRelayer();
-  await pastEpoch(epochOf(second.finality.header));
+  await until(async () => Math.min(...(await client.chainNow(bounded())).epoch.validators.keys()) >= 4);
+
+  // The founders' keys sign a fork of the contract's first epoch, which the watchers' nodes then serve.
+  const founders = new Forge(
+    range(4).map(secretOf),
+    client.chainOf().inEpoch(Number(await bridge.read("firstEpoch"))),
+  );
+  const evidence = saved("evidence.json", JSON.stringify(founders.fork()));
+  for (const url of urls.slice(0, 2)) execFileSync(TESSEL, ["evidence", "--node", url, "--submit", evidence]);
   await depositBy(client, 5, 1000, tag);
   await minted(1110n);
+  await assert.rejects(run("freeze", evidence), /Retired/);
 
   const redeem = () => run("redeem", saved("receipt.json", JSON.stringify(small)));
   await until(() => redeem().then(Boolean, () => false));
@@ -68,4 +84,11 @@ test("B240: a bridge that is deployed after a handover pays each later epoch's d
     /is ready/.test(await run("check", env.BRIDGE_TX!, ...urls, ...terms).catch(String)),
   );
   assert.equal(await run("refunds", ...urls, "--file", path("relay.json")), "id,to,amount");
+
+  // A statement is returned only if it adds up. Each order is a transfer from the escrow.
+  const { postings } = await client.history(escrows[0]!, {
+    to: (await client.cursorNow()).height,
+    ...bounded(),
+  });
+  assert.equal(postings.filter(({ receipt }) => receipt.transfer.from === escrows[0]!).length, 2);
 });

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { x25519 } from "@noble/curves/ed25519.js";
 import { concat, getBytes, hexlify, sha256, toBeHex, toUtf8Bytes } from "ethers";
-import { Chain, type Header, type Receipt, type Transfer, Wallet, treeOf } from "tessel-sdk";
+import { Chain, type Evidence, type Header, type Receipt, type Transfer, Wallet, treeOf } from "tessel-sdk";
 import { chainOf, checkpointOf, encode, formats, linkOf } from "tessel-sdk";
 
 export const vectors = JSON.parse(
@@ -144,6 +144,26 @@ export class Forge {
 
   certify(vote: formats.Vote, signers?: number[]): formats.Certificate {
     return { vote, ...this.signBytes(encode(formats.Vote, vote), signers) };
+  }
+
+  /** Evidence that a quorum has finalized two blocks of one round. */
+  fork(): Evidence {
+    const { id, epoch, origin, quorum, handovers } = this.chain;
+    const [first, second] = ["a", "b"].map((branch) => this.certify(finalize(origin.round + 1, branch)));
+    return {
+      kind: "evidence",
+      chain: id,
+      ...(epoch.parameters.rules === 3
+        ? { version: 3 }
+        : { version: 4, epoch: { number: epoch.number, origin: origin.hash } }),
+      charges: [
+        {
+          culprits: this.members.slice(0, quorum),
+          offence: { kind: "votes", first: first!, second: second! },
+        },
+      ],
+      ...(handovers.length > 0 && { handovers }),
+    };
   }
 
   deposit(tag: bigint, changes: Partial<Transfer> = {}): Transfer {

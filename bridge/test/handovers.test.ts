@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { Chain, type Client, type Evidence, type Header, type Receipt, epochOf } from "tessel-sdk";
+import { Chain, type Client, type Header, type Receipt, epochOf } from "tessel-sdk";
 
 import { Bridge, MAX_DESCENDANTS } from "../src/bridge.js";
 import { entriesOf } from "../src/calldata.js";
@@ -12,7 +12,7 @@ import { follow } from "../src/follow.js";
 import { carry, prove } from "../src/relay.js";
 import { TERMS, command, saved } from "./commands.js";
 import { funded, startEvm } from "./evm.js";
-import { type Forge, finalize, range } from "./forge.js";
+import { type Forge, range } from "./forge.js";
 import { rustVerdict } from "./rust.js";
 import { RECIPIENT, Scene, WATCHERS, credulous, entries, forge, outcome, termsWith } from "./scene.js";
 
@@ -32,13 +32,6 @@ async function deploy(chain: Chain) {
 async function wait(seconds: number): Promise<void> {
   await evm.provider.send("evm_increaseTime", [seconds]);
   await evm.provider.send("evm_mine", []);
-}
-
-function forkAmong(signers: Forge): Evidence {
-  const [first, second] = ["a", "b"].map((branch) => signers.certify(finalize(9, branch)));
-  const { handovers } = signers.chain;
-  const charges = [{ culprits: [], offence: { kind: "votes", first, second } }];
-  return { charges, ...(handovers.length > 0 && { handovers }) } as unknown as Evidence;
 }
 
 test("the pinned receipts after handovers are judged as they are marked", async () => {
@@ -117,7 +110,7 @@ test("a deposit that nobody carried is paid after all its signers have left, wha
   await follow(bridge, forge.next(range(10), [10], receipt.finality.header).chain);
   await wait(3600);
 
-  assert.equal(await outcome(prove(bridge, forkAmong(forge))), "Retired");
+  assert.equal(await outcome(prove(bridge, forge.fork())), "Retired");
   assert.equal(await outcome(bridge.handOver(forge.handover())), "NotTheNextEpoch");
   await bridge.accept(madeUp.finality);
   await bridge.accept(receipt.finality);
@@ -166,7 +159,7 @@ test("a false handover is proved by the true one, whichever is higher, until it 
 
 test("a fork in an epoch that the contract has not reached freezes it", async () => {
   const { bridge } = await Scene.set(evm);
-  await prove(bridge, forkAmong(third));
+  await prove(bridge, third.fork());
   assert.equal(await bridge.read("frozen"), true);
 });
 
@@ -207,7 +200,7 @@ test("a contract may start in a later epoch, with vacant numbers, and knows noth
   const { bridge, created } = await deploy(second.chain);
   await follow(bridge, third.chain);
   assert.ok(await bridge.accept(third.finality([third.header(undefined, [])])));
-  assert.equal(await outcome(bridge.freeze(forkAmong(forge))), "UnknownEpoch");
+  assert.equal(await outcome(bridge.freeze(forge.fork())), "UnknownEpoch");
   const { origin } = second.chain;
   assert.deepEqual(await bridge.firstCursor(), {
     height: 2,

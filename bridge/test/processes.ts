@@ -22,6 +22,7 @@ export const path = (name: string) => join(dir, name);
 export const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
 /** Where signers mirror their records. It stands for the machine's memory. */
 const memory = mkdtempSync("/dev/shm/tessel-bridge-");
+export const freshMemory = () => ({ ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) });
 const running = new Set<ChildProcess>();
 
 export function start(program: string, args: string[], env = process.env): ChildProcess {
@@ -50,7 +51,7 @@ export async function startDevnet(...options: string[]) {
   const devnet = start(
     TESSEL,
     ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", path("net"), ...options],
-    { ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) },
+    freshMemory(),
   );
   await until(() => existsSync(path("net/nodes.json")) || devnet.exitCode !== null);
   const urls: string[] = read("net/nodes.json");

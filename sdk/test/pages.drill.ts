@@ -244,7 +244,7 @@ test("after handovers the pages show the present members, the queue, and why eac
   await shows(
     page,
     "#queue",
-    RegExp(`<b>newcomer</b>join ready1#${seated[0].number} ${seated[0].validator.name}leave`),
+    RegExp(`<b>newcomer</b>joins ready1#${seated[0].number} ${seated[0].validator.name}leaves`),
   );
   await shows(page, "#departed", /#3.*chose to leave.*#2.*changed its key.*#1.*absent.*#0.*broke the rules/);
   assert.deepEqual(

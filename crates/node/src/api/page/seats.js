@@ -1,6 +1,6 @@
 // The front page's card on the epoch: when it ends, who waits to join or to leave, and who has left.
 
-import { $, count, draw, element, known, link, pill, small, span, table, tamed, validatorLink } from "./common.js";
+import { $, count, draw, element, known, link, numbered, pill, small, span, table, tamed, validatorLink } from "./common.js";
 
 const SHOWN_ROWS = 6;
 
@@ -21,22 +21,24 @@ export function exitOf({ reason, convicted }) {
 
 function queueRow({ leaves, candidate, epoch }) {
   const who = leaves === null ? named(candidate.validator) : validatorLink(leaves);
-  const wish = !candidate ? "leave" : leaves === null ? "join" : "change its key";
+  const wish = !candidate ? "leaves" : leaves === null ? "joins" : "changes its key";
   const state = candidate?.cancelled ? pill("cancelled", "") : candidate?.ready ? pill("ready", "good")
     : candidate?.missed > 0 ? pill("not heard", "warn") : "";
   return [who, together(`${wish} `, state), count(epoch)];
 }
 
+const riskOf = ({ convicted, missed }) => (convicted ? pill("convicted", "bad") : pill(`missed ${numbered(missed, "roll call")}`, "warn"));
+
 /** Up to `most` rows of each. */
 export function seatTables({ registry }, most = Infinity) {
-  const ejected = registry.seats.filter((it) => it.convicted).map((it) => [validatorLink(it.number), together("leave ", pill("convicted", "bad")), ""]);
+  const atRisk = registry.seats.filter((it) => it.convicted || it.missed > 0).map((it) => [validatorLink(it.number), riskOf(it), ""]);
   const departed = registry.departed.toReversed().map((it) =>
     [link(`validator/${it.number}`, element("span", "quiet", `#${it.number} `), named(it)), exitOf(it), count(it.epoch)]);
   const listing = (id, headings, rows, none) => element("div", "",
     rows.length > 0 ? table(id, headings, rows.slice(0, most)) : small(none),
     ...(rows.length > most ? [small(link("validators", `and ${count(rows.length - most)} more`))] : []));
   return [
-    listing("queue", ["In the queue", "Waits to", " Since epoch"], [...ejected, ...registry.queue.map(queueRow)], "Nobody waits to join or to leave."),
+    listing("queue", ["Queued, or at risk", "State", " Since epoch"], [...registry.queue.map(queueRow), ...atRisk], "Nobody waits to join or to leave."),
     listing("departed", ["Left lately", "Why", " At epoch"], departed, "Nobody has left lately."),
   ];
 }
