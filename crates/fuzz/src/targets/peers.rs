@@ -81,6 +81,7 @@ fn piece(piece: Piece) {
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
+        Piece::Chunk { chunk, .. } => _ = chunk.verify(&SAMPLE.blocks[0].state.summary()),
         Piece::Balances { balances, .. } => {
             let state = &SAMPLE.blocks[0].state;
             _ = balances.with_addresses_of(state).map(|chunk| chunk.verify(&state.summary()));

@@ -18,7 +18,7 @@ use super::CoreInbox;
 use super::inbox::Senders;
 use crate::config::FollowerConfig;
 
-/// Calls under way to one upstream, of each of the three kinds. Beyond that a message is lost, as a
+/// Calls under way to one upstream, of each of the four kinds. Beyond that a message is lost, as a
 /// datagram might be, and the replica sends it again. Transfers are none of these: see [`Forwarder`].
 const MAX_CALLS: usize = 16;
 
@@ -29,6 +29,8 @@ type UnderWay = Arc<Mutex<BTreeSet<Vec<u8>>>>;
 struct Calls {
     client: Upstream,
     pieces: UnderWay,
+    /// Apart from other pieces, or a large state would keep out the headers for minutes.
+    states: UnderWay,
     asks: UnderWay,
     offences: UnderWay,
     forwarder: Arc<Forwarder>,
@@ -49,10 +51,10 @@ impl Upstreams {
         runtime: Handle,
     ) -> Result<Self> {
         let upstream = |(id, url): (u16, &String)| {
-            let (client, (pieces, asks, offences)) = (Upstream::new(url)?, Default::default());
+            let (client, (pieces, states, asks, offences)) = (Upstream::new(url)?, Default::default());
             let forwarder =
                 Forwarder::new(ValidatorId(id), client.clone(), Arc::clone(&inbox), runtime.clone());
-            Ok(Calls { client, pieces, asks, offences, forwarder })
+            Ok(Calls { client, pieces, states, asks, offences, forwarder })
         };
         Ok(Self {
             upstreams: (0..).zip(&config.upstreams).map(upstream).collect::<Result<_>>()?,
@@ -87,6 +89,7 @@ impl Upstreams {
             Message::Transfers { batch: Some(batch), offers, .. } => {
                 return upstream.forwarder.send(renewed_for, *batch, &Vec::from_iter(offers.transfers()));
             }
+            Message::Ask(Request::Pieces { source, .. }) if source.state().is_some() => &upstream.states,
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
             Message::Ask(_) => &upstream.asks,
             _ => &upstream.offences,

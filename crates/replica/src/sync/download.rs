@@ -9,7 +9,7 @@ use tessel_protocol::{Checkpoint, Hash, Header, Time, ValidatorId};
 use super::asking::Want;
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::{MAX_BALANCES, Piece, Source};
+use crate::message::{MAX_BALANCES, MAX_PIECES, Piece, Source};
 use crate::work::Task;
 
 /// A download has stalled when a stage takes longer than this. Nobody may have the snapshot but colluders, who give a
@@ -22,6 +22,7 @@ const STAGES: usize = 16;
 const MOST_STAGE_PAGES: usize = 8_192;
 /// What a page of a large state takes on average, since most are short.
 const SHORT_PAGE_BYTES: u64 = 1_050;
+const CHUNK_BYTES: u64 = 13_000;
 /// Every page is needed, so the last ones are asked of up to this many peers at once.
 const MOST_COPIES: usize = 4;
 /// No more pages than this are wanted at once, which is 2 million accounts. A header's count of them is only the word
@@ -52,6 +53,7 @@ pub(super) struct Download {
     first_lacking: usize,
     /// By chunk, the roots that short pages are checked against.
     roots: BTreeMap<u32, Hash>,
+    takes_whole_chunks: bool,
     stage: Stage,
     saved: Saved,
     /// The pages that are not on the disk.
@@ -85,6 +87,7 @@ impl Download {
     pub fn begin(cx: &mut Context, header: Arc<Header>, is_shortcut: bool, was_overdue: bool) -> Self {
         let (block, lacking) = (header.checkpoint(), Page::count(&header.state) as usize);
         let mut download = Self {
+            takes_whole_chunks: Self::takes_whole_chunks(cx, &header),
             header,
             block,
             is_shortcut,
@@ -101,6 +104,10 @@ impl Download {
         };
         download.go_on(cx);
         download
+    }
+
+    fn takes_whole_chunks(cx: &Context, header: &Header) -> bool {
+        cx.peers.me().is_none() && Chunk::are_many(&header.state)
     }
 
     pub fn lacking(&self) -> usize {
@@ -121,6 +128,8 @@ impl Download {
     }
 
     pub fn review(&mut self, cx: &Context) {
+        // It may have taken a seat, or left one.
+        self.takes_whole_chunks = Self::takes_whole_chunks(cx, &self.header);
         // Peers keep a fleeting state for four slots, so one that comes any slower cannot be finished.
         let slot = cx.chain.slot_duration();
         let patience = if self.is_fleeting { slot / 2 } else { PATIENCE_SLOTS * slot };
@@ -140,7 +149,7 @@ impl Download {
 
     /// For the first pages that are lacking, until there is no more `room`.
     fn wants_of(&self, earlier: &State, mut room: usize, copies: usize) -> Vec<Want> {
-        let (height, mut known, mut paged) = (self.header.height, Vec::new(), Vec::new());
+        let (height, mut by_chunk, mut paged) = (self.header.height, Vec::new(), Vec::new());
         let known_count = Balances::count_known_to(earlier);
         let done = if self.awaits_saved() { usize::MAX } else { self.first_lacking / Chunk::PAGES as usize };
         for (chunk, pages) in self.pages.chunks(Chunk::PAGES as usize).enumerate().skip(done) {
@@ -150,8 +159,8 @@ impl Download {
             room = room.saturating_sub(indices.len());
             if indices.is_empty() {
                 continue;
-            } else if chunk < known_count {
-                known.push(chunk);
+            } else if chunk < known_count || self.takes_whole_chunks {
+                by_chunk.push(chunk);
             } else {
                 let each = if Chunk::are_many(&self.header.state) { SHORT_PAGE_BYTES } else { Piece::BYTES };
                 let bytes = indices.len() as u64 * each;
@@ -161,17 +170,20 @@ impl Download {
                 break;
             }
         }
-        let stripe = |chunk: u32| chunk / MAX_BALANCES as u32;
-        let want = |chunks: &[u32]| Want {
-            bytes: chunks.len() as u64 * BALANCES_BYTES,
-            ..Want::all(Source::Balances { height }, stripe(chunks[0]), chunks.to_vec(), copies)
+        let (source, width, each) = match self.takes_whole_chunks {
+            true => (Source::Chunks { height }, MAX_PIECES, CHUNK_BYTES),
+            false => (Source::Balances { height }, MAX_BALANCES, BALANCES_BYTES),
         };
-        known.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want).chain(paged).collect()
+        let stripe = |chunk: u32| chunk / width as u32;
+        let want = |chunks: &[u32]| Want {
+            bytes: chunks.len() as u64 * each,
+            ..Want::all(source, stripe(chunks[0]), chunks.to_vec(), copies)
+        };
+        by_chunk.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want).chain(paged).collect()
     }
 
     pub fn on_balances(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, balances: &Balances) {
-        let pages = self.pages.chunks(Chunk::PAGES as usize).nth(balances.index as usize);
-        if pages.is_none_or(|pages| pages.iter().all(Option::is_some)) {
+        if !self.lacks_chunk(balances.index) {
             return;
         }
         match balances.with_addresses_of(blocks.root_state()).filter(|it| it.verify(&self.header.state)) {
@@ -180,6 +192,21 @@ impl Download {
             // After a fork, an honest peer's branch may have opened other accounts.
             None => {}
         }
+    }
+
+    pub fn on_chunk(&mut self, cx: &mut Context, from: ValidatorId, chunk: &Chunk) {
+        if !self.lacks_chunk(chunk.index) {
+            return;
+        }
+        if !chunk.verify(&self.header.state) {
+            return cx.distrust(from);
+        }
+        chunk.bare_pages().for_each(|page| self.add_unsaved(cx, page));
+    }
+
+    fn lacks_chunk(&self, index: u32) -> bool {
+        let pages = self.pages.chunks(Chunk::PAGES as usize).nth(index as usize);
+        pages.is_some_and(|pages| pages.iter().any(Option::is_none))
     }
 
     pub fn is_anchored(&self, blocks: &Blocks) -> bool {

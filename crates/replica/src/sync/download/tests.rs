@@ -1,6 +1,7 @@
 use tessel_protocol::{Account, Address, StateSummary, fixture, merkle};
 
 use super::*;
+use crate::peers::Peers;
 use crate::testing::Bench;
 
 const PEER: ValidatorId = ValidatorId(1);
@@ -56,4 +57,24 @@ fn a_large_state_that_comes_steadily_has_not_stalled() {
     cx.now = cx.now + 2 * cx.chain.slot_ms();
     download.review(cx);
     assert!(download.is_stalled());
+}
+
+#[test]
+fn a_follower_asks_for_whole_chunks_and_believes_only_true_ones() {
+    let cx = &mut Bench::new().cx;
+    cx.peers = Peers::new(2, None);
+    let (mut download, page) = large(cx);
+    let first = download.wants(&State::new(Vec::new(), 0).unwrap()).swap_remove(0);
+    assert_eq!(
+        (first.source, first.indices),
+        (Source::Chunks { height: download.header.height }, (0..16).collect())
+    );
+
+    let accounts = (0..Chunk::PAGES).flat_map(|index| page(index).accounts).collect();
+    let (count, mut chunk) =
+        (download.lacking(), Chunk { index: 3, accounts, path: page(0).path.split_off(4) });
+    download.on_chunk(cx, PEER, &chunk);
+    (chunk.index, chunk.accounts[9].nonce) = (4, 1);
+    download.on_chunk(cx, PEER, &chunk);
+    assert_eq!((count - download.lacking(), cx.peers.trusts(PEER)), (16, false));
 }
