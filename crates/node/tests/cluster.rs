@@ -10,7 +10,7 @@ use tessel_client::{Client, Endpoint, Outcome, Verifier};
 use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Header, Height, Parameters, Receipt, Slot, Time, Transfer, Wallet, fixture};
+use tessel_protocol::{Header, Height, Receipt, Slot, Time, Transfer, Wallet, fixture};
 use tessel_replica::{Doubt, Era, Phase};
 use tessel_store::{Batch, Store};
 
@@ -305,19 +305,8 @@ fn a_validator_that_moves_is_found_and_is_remembered_when_nobody_can_tell_again(
 #[test]
 fn a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower() {
     let folder = tempfile::tempdir().unwrap();
-    let parameters = Parameters { blocks_per_slot: 20, ..fixture::PARAMETERS };
-    let plan = Plan {
-        seed: rand::random(),
-        validators: 4,
-        wallets: 10,
-        start: tessel_node::now(),
-        slot_ms: 1_000,
-        parameters,
-    };
     let short = |config| Config { era_blocks: NonZeroU32::new(32), keep_bodies: Some(1), ..config };
-    let configs = Vec::from_iter(
-        Devnet::derive(plan).unwrap().write_local(folder.path()).unwrap().into_iter().map(short),
-    );
+    let configs = Vec::from_iter(found(folder.path(), 4).into_iter().map(short));
     let nodes = Vec::from_iter(configs.iter().map(start));
     let receipt = pay(&nodes[0], 0);
     let (chain, height) = (nodes[0].handle().chain(), receipt.finality.header.height);
