@@ -106,7 +106,8 @@ AfterHead(s, view, beats) ==
 (* After an empty block, a leader with no transfers rests for a long beat.  *)
 (* Far above the last final block it always does, to keep proofs short.     *)
 IsInAStretch(s, view) == view.head.checkpoint.round > s.finalized + StretchRounds
-Rest(s, view)     == IF (view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis) \/ IsInAStretch(s, view) THEN LongBeat ELSE 1
+Rest(s, view)     == IF IsInAStretch(s, view) THEN 2 * LongBeat - 1
+                     ELSE IF view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis THEN LongBeat ELSE 1
 OwnRest(s, view)  == IF view.waiting_bytes > 0 /\ ~IsInAStretch(s, view) THEN 1 ELSE Rest(s, view)
 NextBeat(s, view) == AfterHead(s, view, Rest(s, view))
 

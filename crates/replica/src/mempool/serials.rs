@@ -5,7 +5,6 @@
 //! that has lately lost a datagram *echoes* each one a little later. While nothing is lost, nothing is sent twice.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use tessel_ledger::Forward;
@@ -24,12 +23,13 @@ const MOST_COPIES: u8 = 2;
 /// copies would only add to the load.
 const ASKED_PART: u32 = 4;
 const MOST_ASKED_AHEAD: u32 = 64;
-/// A node echoes while it keeps this many. With fewer, little waits behind a lost one. With more, it may cause the loss.
-const ECHOED_WITH_KEPT: Range<usize> = 32..MOST_KEPT;
+/// A node that keeps fewer echoes only for wallets that use several nodes. One that keeps all it can may cause the loss.
+const BUSY_WITH_KEPT: usize = 32;
 /// Losses come in bursts, which an echo must outlast.
 const ECHO_MS: u64 = 25;
-/// For how long after a loss.
-const ECHOING_SLOTS: u32 = 2;
+/// For how long after a loss. A quiet node sees few, however lossy its links are.
+const BUSY_ECHOING_SLOTS: u32 = 2;
+const QUIET_ECHOING_SLOTS: u32 = 16;
 
 type Number = (ValidatorId, u32);
 
@@ -58,7 +58,7 @@ pub(super) struct Serials {
 }
 
 impl Serials {
-    pub fn send(&mut self, cx: &mut Context, Forward { to, batch, offers }: Forward) {
+    pub fn send(&mut self, cx: &mut Context, Forward { to, batch, offers, is_scattered }: Forward) {
         let Stream { next, owed } = self.streams.entry(to).or_default();
         *owed = owed.saturating_sub(1);
         let is_swamped = *owed > ASKED_PART * MOST_ASKED_AHEAD * 3 / 4;
@@ -76,16 +76,20 @@ impl Serials {
             self.kept.insert((to, serial), kept);
             self.by_age.push_back((cx.now, (to, serial)));
             // A second 0 would look like a restart.
-            if self.is_echoing(cx) && !is_swamped && serial > 0 {
+            if self.is_echoing(cx, is_scattered) && !is_swamped && serial > 0 {
                 self.unechoed.push_back((cx.now, (to, serial)));
             }
         }
         cx.send(Recipients::One(to), message);
     }
 
-    fn is_echoing(&self, cx: &Context) -> bool {
-        ECHOED_WITH_KEPT.contains(&self.by_age.len())
-            && self.lost.is_some_and(|at| cx.now.distance_to(at) < ECHOING_SLOTS * cx.chain.slot_duration())
+    fn is_echoing(&self, cx: &Context, is_scattered: bool) -> bool {
+        let slots = match self.by_age.len() {
+            BUSY_WITH_KEPT..MOST_KEPT => BUSY_ECHOING_SLOTS,
+            ..BUSY_WITH_KEPT if is_scattered => QUIET_ECHOING_SLOTS,
+            _ => 0,
+        };
+        self.lost.is_some_and(|at| cx.now.distance_to(at) < slots * cx.chain.slot_duration())
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -133,7 +137,7 @@ mod tests {
     const PEER: ValidatorId = ValidatorId(1);
 
     fn send(serials: &mut Serials, bench: &mut Bench, count: usize) {
-        let forward = Forward { to: PEER, batch: None, offers: Default::default() };
+        let forward = Forward { to: PEER, batch: None, offers: Default::default(), is_scattered: false };
         (0..count).for_each(|_| serials.send(&mut bench.cx, forward.clone()));
         bench.effects();
     }
