@@ -15,8 +15,9 @@ use crate::Refusal;
 /// cheapest if it pays a tenth more than any. One that can run, where none of them can, is taken all
 /// the same: it is how a sender gets past its overdrafts.
 const MAX_RIVALS: usize = 4;
-/// Two reports of one transfer's age may differ by so much, which is not worth ranking its sender again.
+/// Two reports of one transfer's age may differ by so much, or by this part of it, which is not worth ranking its sender again.
 const AGE_TOLERANCE_MS: u64 = 50;
+const AGE_TOLERANCE_PART: u64 = 8;
 
 impl Pool {
     /// Makes it quicker to screen or admit these next.
@@ -58,6 +59,7 @@ impl Pool {
             Sender::new(account.into(), self.progress_ms, self.credits.until(number, account.nonce))
         };
         let sender = self.senders.entry(number).or_insert_with(newcomer);
+        *sender.held.of(origin) += 1;
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
         let since = sender.queue(since, self.spacing_us, self.slot_ms);
         // It may outbid one that runs.
@@ -69,11 +71,13 @@ impl Pool {
         let earned = sender.has_earned(transfer.nonce);
         self.insert(key, Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now });
         self.run_ahead(number);
-        self.make_room(key).inspect_err(|_| _ = self.give_up(key))?;
+        self.make_room(key, origin).inspect_err(|_| _ = self.give_up(key))?;
         if let Some(rival) = displaced {
             self.evict(rival, Refusal::Outbid { needed: replacing_fee(transfer.fee) });
         }
-        self.begin_forwarding(key);
+        if origin == Origin::Client {
+            self.begin_forwarding(key);
+        }
         Ok(())
     }
 
@@ -86,17 +90,19 @@ impl Pool {
         since: Time,
         now: Time,
     ) -> Option<Result<(), Refusal>> {
-        let (key, _) = self.find(id)?;
+        let key = *self.keys.get(id)?;
         let entry = self.entries.get_mut(&key)?;
         let holder = entry.origin;
         if holder == Origin::Client {
             return Some(Ok(()));
         }
-        self.senders.get_mut(&key.sender)?.is_stale |= since + AGE_TOLERANCE_MS < entry.since;
+        if since + AGE_TOLERANCE_MS.max(now.since(since) / AGE_TOLERANCE_PART) < entry.since {
+            self.senders.get_mut(&key.sender)?.is_stale = true;
+        }
         (entry.since, entry.offered) = (entry.since.min(since), now);
         if origin == Origin::Client {
             self.hand_over(key, origin);
-            let outcome = self.make_room(key).inspect_err(|_| self.hand_over(key, holder));
+            let outcome = self.make_room(key, origin).inspect_err(|_| self.hand_over(key, holder));
             return Some(outcome.map(|()| self.begin_forwarding(key)));
         }
         // Otherwise a flooding peer could claim another's transfer, and have it dropped with its own.
@@ -161,14 +167,13 @@ impl Pool {
     }
 
     /// Drops a transfer if the one at `key` has overfilled its room. Fails if that one is the worst.
-    fn make_room(&mut self, key: Key) -> Result<(), Refusal> {
-        let newcomer = self.entries.get(&key).ok_or(Refusal::Busy)?;
-        let limit = if newcomer.origin == Origin::Client { self.limits.clients } else { self.limits.peers };
-        let room = self.rooms.of(newcomer.origin);
+    fn make_room(&mut self, key: Key, origin: Origin) -> Result<(), Refusal> {
+        let limit = if origin == Origin::Client { self.limits.clients } else { self.limits.peers };
+        let room = self.rooms.of(origin);
         if room.len() <= limit {
             return Ok(());
         }
-        let victim = room.victim(key, newcomer, limit);
+        let victim = room.victim(key, self.entries.get(&key).ok_or(Refusal::Busy)?, limit);
         let refusal = match self.entries.get(&victim).filter(|entry| entry.runnable) {
             // No fee would help it, until earlier nonces are paid.
             Some(entry) if !entry.earned && room.has_too_many_unearned(limit) => Refusal::Busy,
@@ -205,7 +210,9 @@ impl Pool {
     }
 
     fn hand_over(&mut self, key: Key, origin: Origin) {
-        if let Some(entry) = self.entries.get_mut(&key) {
+        if let Some((entry, sender)) = self.entries.get_mut(&key).zip(self.senders.get_mut(&key.sender)) {
+            *sender.held.of(entry.origin) -= 1;
+            *sender.held.of(origin) += 1;
             self.rooms.remove(key, entry);
             entry.origin = origin;
             self.rooms.insert(key, entry);
@@ -213,7 +220,7 @@ impl Pool {
     }
 
     fn begin_forwarding(&mut self, key: Key) {
-        if let Some(entry) = self.entries.get(&key).filter(|entry| entry.origin == Origin::Client) {
+        if let Some(entry) = self.entries.get(&key) {
             self.outbox.push(key, entry);
             self.allowance.admitted(entry.runnable.into());
         }

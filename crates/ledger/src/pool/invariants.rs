@@ -45,6 +45,7 @@ impl Pool {
             "is filed under another's key",
         )?;
         require(sender.account == Means::from(account), "is judged by an old balance or nonce")?;
+        require(*{ sender.held }.of(entry.origin) > 0, "is not counted as its sender's")?;
         require(transfer.nonce >= account.nonce, "has a nonce that is used")?;
         require(transfer.last_valid_slot > self.slot, "has expired")?;
         require(

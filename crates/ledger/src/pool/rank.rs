@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use tessel_protocol::{Account, AccountNumber, Chain, Slot, Time, Transfer};
 
-use super::{Entries, Key, Pool};
+use super::{Entries, Key, Origin, Pool};
 use crate::compact;
 
 /// Among equal fees, one sender's transfers keep their places as long as they take no more than this part of the blocks.
@@ -84,8 +84,22 @@ impl Means {
     }
 }
 
+/// How many transfers a sender has in the pool. It saves searching for them.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Held {
+    pub of_clients: u32,
+    pub of_peers: u32,
+}
+
+impl Held {
+    pub fn of(&mut self, origin: Origin) -> &mut u32 {
+        if origin == Origin::Client { &mut self.of_clients } else { &mut self.of_peers }
+    }
+}
+
 /// A sender that has transfers in the pool.
 pub(super) struct Sender {
+    pub held: Held,
     /// Its account in the final state.
     pub account: Means,
     /// Its account once its runnable transfers are paid, and the worst bid among those.
@@ -112,6 +126,7 @@ pub(super) struct Sender {
 impl Sender {
     pub fn new(account: Means, moved_ms: u64, earned_until: u64) -> Self {
         Self {
+            held: Held::default(),
             account,
             ahead: account,
             floor: Bid::BEST,
@@ -219,8 +234,8 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { account, moved_ms, earned_until, is_idle, queued_us, .. } = *sender;
-            *sender = Sender { is_idle, queued_us, ..Sender::new(account, moved_ms, earned_until) };
+            let Sender { held, account, moved_ms, earned_until, is_idle, queued_us, .. } = *sender;
+            *sender = Sender { held, is_idle, queued_us, ..Sender::new(account, moved_ms, earned_until) };
             let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));

@@ -16,7 +16,7 @@ impl Pool {
         let is_new_slot = self.enter(slot);
         let before = self.client_len();
         for id in block.transfers.ids() {
-            if let Some((key, _)) = self.find(id) {
+            if let Some(&key) = self.keys.get(id) {
                 self.take_out(key, Sender::pay);
             }
         }
