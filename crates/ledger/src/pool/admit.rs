@@ -222,7 +222,7 @@ impl Pool {
     fn begin_forwarding(&mut self, key: Key) {
         if let Some(entry) = self.entries.get(&key) {
             self.outbox.push(key, entry);
-            self.allowance.admitted(entry.runnable.into());
+            self.allowance.admitted(std::mem::take(&mut self.rooms.newly_due));
         }
     }
 }

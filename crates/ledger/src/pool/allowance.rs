@@ -31,7 +31,7 @@ pub(super) struct Allowance {
     part: usize,
     /// Twice what they lately got into one block.
     earned: usize,
-    /// As many runnable ones as they lately sent in a round, or a wallet that starts with a burst would climb by doubling.
+    /// As many as lately became due in one round, or a wallet that starts with a burst or changes its node would climb by doubling.
     ///
     /// That costs clients nothing, so it must not add up or linger while nothing is final. A stall is one long round,
     /// which counts a slot at a time, or a run of lost rounds, each of which halves it.
@@ -89,8 +89,8 @@ impl Allowance {
         self.paid[0] += all;
     }
 
-    pub fn admitted(&mut self, runnable: usize) {
-        self.round.admitted += runnable;
+    pub fn admitted(&mut self, due: usize) {
+        self.round.admitted += due;
         self.burst = self.burst.max(self.round.admitted.min(2 * self.block_transfers));
     }
 

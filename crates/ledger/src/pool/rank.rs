@@ -244,5 +244,6 @@ impl Pool {
                 self.rooms.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce));
             }
         }
+        self.allowance.admitted(std::mem::take(&mut self.rooms.newly_due));
     }
 }

@@ -149,6 +149,8 @@ impl Room {
 pub(super) struct Rooms {
     pub clients: Room,
     pub peers: Room,
+    /// How many clients' transfers have become [`Rank::Due`] since this was last taken.
+    pub newly_due: usize,
 }
 
 impl Rooms {
@@ -161,6 +163,11 @@ impl Rooms {
     }
 
     pub fn insert(&mut self, key: Key, entry: &Entry) {
+        self.file(key, entry, false);
+    }
+
+    fn file(&mut self, key: Key, entry: &Entry, was_due: bool) {
+        self.newly_due += usize::from(entry.origin == Origin::Client && entry.is_due() && !was_due);
         self.of_mut(entry.origin).edit(entry, |places| places.insert((entry.rank, key)));
     }
 
@@ -177,9 +184,10 @@ impl Rooms {
                 self.of_mut(entry.origin).unearned.edit(entry.origin, change);
             }
         } else {
+            let was_due = entry.is_due();
             self.remove(key, entry);
             (entry.rank, entry.runnable, entry.earned) = (rank, runnable, earned);
-            self.insert(key, entry);
+            self.file(key, entry, was_due);
         }
     }
 

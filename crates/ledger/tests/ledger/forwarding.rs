@@ -336,3 +336,19 @@ fn on_links_that_seem_slow_a_backlog_is_sent_no_faster_than_a_few_times_what_is_
     });
     assert!(matches!(sent, [20_000..=40_000, 8_000..11_000, 30_000..=40_000]), "{sent:?}");
 }
+
+/// Its first nonces went to another node, and the leader that this one first sent to was too far away.
+#[test]
+fn a_wallet_that_has_changed_its_node_is_renewed_whole_within_its_credit_or_once_the_gap_is_paid() {
+    for (paid_before, paid_after) in [(1_000, 0), (0, 1_100)] {
+        let (mut node, mut elsewhere) = (Node::among(1_200, 2), Node::among(1_200, 2));
+        let mut pay = |node: &mut Node, count| {
+            (0..count).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
+            node.settle(&elsewhere.step().0);
+        };
+        pay(&mut node, paid_before);
+        (1_100..2_100).for_each(|nonce| node.submit(1, nonce).unwrap());
+        pay(&mut node, paid_after);
+        assert!(sent_for(&mut node, 3) >= 750, "with {paid_before} paid before");
+    }
+}
