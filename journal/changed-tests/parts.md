@@ -6,3 +6,4 @@
 | `a_proposer_gets_one_block_relayed` | One body in a round | Up to seven, which together get no more shards relayed than the largest one alone | Parts are bodies to a relay. The bound in bytes is the same |
 | `only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came_first` | A second body is neither gathered nor relayed | It is not gathered | The same |
 | `xtask operate` | Its made-up releases go from wire version 4 to 5 | From 5 to 6 | The wire has version 5 |
+| `a_link_that_overflows_all_the_same_costs_no_slot` | Links of 120 Mbit/s drop over 10%, and no slot is missed | None is missed at 120 or at 100, and the second drops over 10% | Early parts have fewer shards, so the first now drops only 8% |

@@ -112,15 +112,14 @@ fn nor_do_they_on_a_chain_of_version_4() {
 /// Without asking for single shards, nobody can rebuild the larger bodies here.
 #[test]
 fn a_link_that_overflows_all_the_same_costs_no_slot() {
-    let mut scenario = read("shared-links");
-    scenario.shared_links = Some(SharedLinks {
-        mbit_s: 120.try_into().unwrap(),
-        queue_kb: 500,
-        ..scenario.shared_links.unwrap()
+    let [_, drops] = [120, 100].map(|mbit_s| {
+        let (mut scenario, mbit_s) = (read("shared-links"), mbit_s.try_into().unwrap());
+        scenario.shared_links = Some(SharedLinks { mbit_s, queue_kb: 500, ..scenario.shared_links.unwrap() });
+        let Outcome { figures, drops, .. } = run(&scenario);
+        assert_eq!(figures.missed_slots, 0);
+        drops
     });
-    let Outcome { figures, drops, .. } = run(&scenario);
     assert!(drops.percent() > 10.0, "{drops}");
-    assert_eq!(figures.missed_slots, 0);
 }
 
 /// They are most of Europe, and so half of most leaders' relays. They answer pings, and vote. Nobody can ask for shards.

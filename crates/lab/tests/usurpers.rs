@@ -1,4 +1,4 @@
-//! Colluders game the deputies (L14), the hubs (L15) and the choice of relays. Each test checks that its attack was mounted.
+//! Colluders game the deputies (L14), the hubs (L15), the choice of relays and the parts of bodies. Each test checks that its attack was mounted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,13 +9,15 @@ use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{Funds, Simulation};
 use tessel_protocol::Round;
-use tessel_replica::{Event, Message, Output, Recipients, Request};
+use tessel_replica::{Event, Message, Output, Recipients, Request, Source};
 
 struct Outcome {
     figures: Figures,
     /// The rounds in which an honest validator sent a vote to colluders alone, and in which one asked for shards.
     usurped: BTreeSet<Round>,
     short: BTreeSet<Round>,
+    /// Those whose whole body one had to fetch.
+    fetched: BTreeSet<Round>,
     /// Those in which an honest validator proposed as a deputy, and in which a colluder did.
     honest_deputies: usize,
     colluding_deputies: usize,
@@ -32,6 +34,7 @@ fn attack(changes: Value) -> Outcome {
     let scenario: Scenario = serde_json::from_value(scenario).unwrap();
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let (mut usurped, mut short, mut justified) = <(BTreeSet<_>, BTreeSet<_>, BTreeSet<_>)>::default();
+    let mut fetched = BTreeSet::new();
     let (mut proposers, mut simulation) =
         (BTreeMap::new(), Simulation::new(&scenario, 1, &funds, None).unwrap());
     simulation.listen(|_, by, output| match output {
@@ -42,6 +45,9 @@ fn attack(changes: Value) -> Outcome {
             }
             _ if !scenario.is_honest(by) => {}
             (Message::Ask(Request::Shards { round, .. }), _) => _ = short.insert(*round),
+            (Message::Ask(Request::Pieces { source: Source::Shards { block, .. }, .. }), _) => {
+                fetched.insert(block.round);
+            }
             (Message::Signal { signal: Signal::Vote { vote, .. }, .. }, Recipients::Some(to))
                 if to.len() > 1 && !to.iter().any(|&it| scenario.is_honest(it)) =>
             {
@@ -70,6 +76,7 @@ fn attack(changes: Value) -> Outcome {
         figures: report.whole,
         usurped,
         short,
+        fetched,
         honest_deputies: honest.len(),
         colluding_deputies: colluding.len(),
         lost: rounds.map(Round).filter(is_lost).collect(),
@@ -115,4 +122,13 @@ fn relays_that_return_their_shards_and_pass_none_on_cost_no_honest_leader_its_tu
     // Small parts have so many spare shards that they need no asking.
     assert!(!large.short.is_empty());
     assert_eq!([small.lost, large.lost], [[]; 2]);
+}
+
+#[test]
+fn false_lists_of_parts_cost_no_honest_leader_its_turn() {
+    let outcome = attack(json!({"duration_s": 6,
+        "load": {"per_second": 6000, "wallets": 10000, "traffic": "scattered"},
+        "byzantine": [{"validators": [1, 4, 7, 10, 13], "behaviour": "false_parts"}]}));
+    assert!(!outcome.fetched.is_empty());
+    assert_eq!(outcome.lost, []);
 }

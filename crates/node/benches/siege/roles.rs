@@ -93,7 +93,7 @@ impl Play<'_> {
         let share = self.sign(leader, &Statement::Proposal(header.checkpoint()));
         let proposal = Proposal { header: header.clone(), signature: chain.scheme().aggregate(&[&share])? };
         let (_, cut) = shards::encode(chain, header.round, leader, &block.body);
-        let deal = Deal::new(chain, leader, &header.body, &[], &mut rand::rng());
+        let deal = Deal::new(chain, leader, &header.body, &[], shards::Haste::Urgent, &mut rand::rng());
         let shard = |duty: &Duty| {
             Message::Shard(Shard { audience: duty.audience, ..cut[usize::from(duty.index)].clone() })
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_network::shards::{self, Audience, Deal, Duty, Shard};
+use tessel_network::shards::{self, Audience, Deal, Duty, Haste, Shard};
 use tessel_protocol::{BodyRef, Round, Time, ValidatorId};
 
 use super::roll::Roll;
@@ -86,12 +86,12 @@ impl Dissemination {
     }
 
     /// Gives the shards of this validator's own body to their relays.
-    pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard]) {
+    pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard], haste: Haste) {
         let Some(&Shard { round, body, .. }) = shards.first() else { return };
         self.assembler.keep_own(shards);
         let roll = self.handing.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now));
         let Deal { first, reserve } =
-            Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), &mut cx.rng);
+            Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), haste, &mut cx.rng);
         self.send_duties(cx, round, body, &first);
         if self.handing.is_wary(cx) {
             self.send_duties(cx, round, body, &reserve);

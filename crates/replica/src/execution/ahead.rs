@@ -27,7 +27,8 @@ struct HeadStart {
 }
 
 impl HeadStarts {
-    pub fn on_prefix(&mut self, round: Round, prefix: Prefix) {
+    pub fn on_prefix(&mut self, prefix: Prefix) {
+        let round = prefix.round;
         self.rounds.entry(round).or_default().due = Some(prefix);
     }
 
@@ -60,8 +61,8 @@ impl HeadStarts {
     /// Only the newest executed block's child is begun, so the parts of a coming round never hold up the present one's block.
     pub(super) fn begin_next(&mut self, cx: &mut Context, blocks: &Blocks) {
         let parent = blocks.newest_executed();
-        let round = parent.round + 1;
-        if let Some(start) = self.rounds.get_mut(&round).filter(|it| !it.is_over && round >= blocks.round())
+        let round = blocks.round().max(parent.round + 1);
+        if let Some(start) = self.rounds.get_mut(&round).filter(|it| !it.is_over)
             && let Some(prefix) = start.due.take_if(|it| it.parent == parent)
             && let Some(execution) = blocks.start_child(&cx.chain, parent, prefix.beat)
         {

@@ -177,7 +177,7 @@ fn work_on_parts_is_kept_only_if_the_block_has_them_in_that_slot_and_never_chang
         let Header { round, parent, beat, .. } = bench.child(None, 1, &payments);
         for count in [1, 2] {
             let parts = fees[..count].iter().copied().map(Ledger::payment).collect();
-            starts.on_prefix(round, Prefix { parent, beat: beat + later_beats, parts });
+            starts.on_prefix(Prefix { round, parent, beat: beat + later_beats, parts });
             let Some(Outcome::Begun(begun)) = start_jobs(&mut bench, &mut starts).run_jobs().pop() else {
                 panic!("a part was not executed")
             };

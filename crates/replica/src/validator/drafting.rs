@@ -1,4 +1,4 @@
-//! Filling a block while its parent's votes are under way, so that the cut has only the latest transfers left to add.
+//! Filling a block while its parent's votes are under way, or its leader waits after a skip. The cut then adds only the latest.
 //!
 //! On a busy and steady chain the draft leaves in parts as it grows, and voters execute those before the cut.
 //! A draft takes transfers as they come, and not by fee, so it leaves a quarter of the room for the best at the cut.
@@ -43,31 +43,36 @@ impl Drafting {
     /// Hands over the work so far and the parts that have left, for this round's cut.
     pub fn take(&mut self, round: Round) -> Option<(Execution, Vec<BodyRef>)> {
         self.cut = round;
-        let draft = self.draft.take().filter(|it| it.ahead.parts.is_empty() || it.ahead.round() == round)?;
+        let draft = self.draft.take().filter(|it| it.ahead.round == round)?;
         Some((draft.execution, draft.ahead.parts))
     }
 }
 
 impl Validator {
+    fn may_spread(&self) -> bool {
+        self.rules.may_sign() && self.rules.is_steady()
+    }
+
     /// Begins a block if this validator leads the round after the newest executed one. Its slot is a guess.
     pub(super) fn begin_draft(&mut self, cx: &Context, blocks: &Blocks, pool: &Pool) {
         let parent = blocks.newest_executed();
-        let round = parent.round + 1;
-        let is_next =
-            round >= blocks.round() && round > self.drafting.cut && self.rules.leader(round) == self.id();
-        let begun = self.drafting.draft.take().filter(|it| it.ahead.parent == parent);
-        let is_of_use = is_next && (self.rules.is_steady() || !pool.is_crowded());
+        let round = blocks.round().max(parent.round + 1);
+        let is_next = round > self.drafting.cut && self.rules.leader(round) == self.id();
+        let begun =
+            self.drafting.draft.take().filter(|it| (it.ahead.round, it.ahead.parent) == (round, parent));
+        let is_of_use = is_next && (self.may_spread() || !pool.is_crowded());
         let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
         let start = cx.now + u32::from(round > blocks.round()) * cx.chain.duration_of(VOTING_INTERVAL);
         let beat = cx.chain.beat_at(start).max(cx.chain.beat_of(Some(header)) + 1);
         self.drafting.draft = blocks.start_child(&cx.chain, parent, beat).map(|execution| {
             let begun = begun.filter(|it| !it.ahead.parts.is_empty() || it.execution.is_like(&execution));
-            begun.unwrap_or(Draft { execution, ahead: Ahead { parent, beat, parts: Vec::new() } })
+            begun.unwrap_or(Draft { execution, ahead: Ahead { round, parent, beat, parts: Vec::new() } })
         });
     }
 
     /// Adds what has come to the pool meanwhile, and spreads it if that is worth a part.
     pub fn add_to_draft(&mut self, cx: &mut Context, blocks: &Blocks, pool: &Pool) {
+        let may_spread = self.drafting.draft.is_some() && self.may_spread();
         let Drafting { draft: Some(Draft { execution, ahead }), added, spread, .. } = &mut self.drafting
         else {
             return;
@@ -78,15 +83,17 @@ impl Validator {
         *added = cx.now;
         // The block's beat will be no earlier than this, if its slot was guessed right.
         let parent_beat = cx.chain.beat_of(blocks.header(ahead.parent));
+        let eve = cx.chain.eve_of(ahead.beat);
         let beat =
-            cx.chain.beat_at(cx.now).min(ahead.beat).max(parent_beat.max(cx.chain.eve_of(ahead.beat)) + 1);
-        let room = cx.chain.room(parent_beat, beat).min(self.speed.most_bytes(&cx.chain, 0));
+            cx.chain.beat_at(cx.now).min(eve + cx.chain.beats_per_slot()).max(parent_beat.max(eve) + 1);
+        let lost_rounds = ahead.round.0.saturating_sub(ahead.parent.round.0 + 1);
+        let room = cx.chain.room(parent_beat, beat).min(self.speed.most_bytes(&cx.chain, lost_rounds));
         let left = (room * 3 / 4).min(Ahead::MOST_BYTES).saturating_sub(execution.bytes_ahead());
         execution.fill_ahead(pool, left.min(STEP_BYTES));
 
-        let (round, (last_round, last_left)) = (ahead.round(), *spread);
+        let (round, (last_round, last_left)) = (ahead.round, *spread);
         let is_due = match ahead.parts.len() {
-            0 => last_round < round && self.rules.is_steady() && !execution.is_trailing(),
+            0 => last_round < round && may_spread && !execution.is_trailing(),
             count => {
                 count + 1 < MOST_PARTS && cx.now.distance_to(last_left) >= cx.chain.duration_of(PART_INTERVAL)
             }

@@ -12,7 +12,7 @@ impl Job {
             Task::Build { round, .. } => ("build", Some(*round)),
             Task::Rebuild { round, .. } => ("rebuild", Some(*round)),
             Task::Join { round, .. } => ("join", Some(*round)),
-            Task::Begin { prefix, .. } => ("begin", Some(prefix.parent.round + 1)),
+            Task::Begin { prefix, .. } => ("begin", Some(prefix.round)),
             Task::Execute { header, .. } => ("execute", Some(header.round)),
             Task::CheckTransfers { .. } => ("check_transfers", None),
             Task::Serve { .. } => ("serve", None),

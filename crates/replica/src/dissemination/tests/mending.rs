@@ -40,7 +40,8 @@ fn a_peer_gets_no_more_than_it_asks_for_and_only_while_the_shards_are_current() 
     let ((mut rig, shards), all) = (awaiting(50_000), Vec::from_iter(0..200));
     deliver(&mut rig, &shards);
     assert_eq!(answer(&mut rig, ME, &shards[0], &all, 7).len(), 7);
-    rig.part.enter(rig.round + NEAR_ROUNDS + 1);
+    let round = rig.round + NEAR_ROUNDS + 1;
+    rig.call(|it, cx, outlook| it.enter(cx, outlook, round));
     assert_eq!(answer(&mut rig, ME, &shards[0], &all, 7).len(), 0);
 }
 

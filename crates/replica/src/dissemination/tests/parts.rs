@@ -1,5 +1,3 @@
-use tessel_protocol::{Checkpoint, Hash};
-
 use super::*;
 use crate::message::{Ahead, Carriage, Outline};
 use crate::testing::body_of;
@@ -17,9 +15,9 @@ fn block(rig: &Rig) -> ([Body; 4], Header) {
 
 impl Rig {
     fn name_ahead(&mut self, from: ValidatorId, parts: &[Body]) {
-        let (parent, beat) = (Checkpoint { round: self.round - 1, hash: Hash::ZERO }, Default::default());
+        let (round, parent, beat) = (self.round, self.bench.cx.chain.origin(), Default::default());
         self.call(|it, cx, outlook| {
-            it.on_ahead(cx, outlook, from, &Ahead { parent, beat, parts: names(parts) })
+            it.on_ahead(cx, outlook, from, &Ahead { round, parent, beat, parts: names(parts) })
         });
     }
 
@@ -99,7 +97,12 @@ fn a_leader_has_one_outline_and_a_false_one_makes_no_body() {
     let mut rig = Rig::new();
     let (pieces, header) = block(&rig);
     rig.outline(rig.leader, &header, &[0, 2, 1, 3].map(|at| pieces[at].clone()));
-    pieces[1..].iter().for_each(|part| assert!(rig.bring(part)));
+    let joining = |rig: &Rig| rig.part.joining(&rig.bench.cx.chain);
+    assert!(rig.bring(&pieces[1]) && rig.bring(&pieces[2]) && joining(&rig).is_empty());
+    let rebuilding = rig.shards(rig.leader, &pieces[3]);
+    assert_eq!(joining(&rig), [rig.round]);
+    rig.work(rebuilding);
+    assert_eq!(joining(&rig), [], "the body may now be fetched");
     rig.outline(rig.leader, &header, &pieces);
     assert!(!rig.is_whole(&header));
 }
