@@ -75,6 +75,7 @@ impl Driver {
             justified: Vec::new(),
             proposed: None,
             waiting_bytes: 0,
+            drafted: None,
             is_executing: false,
         };
         Self {

@@ -6,7 +6,7 @@
 
 use tessel_ledger::Pool;
 use tessel_network::shards::{self, MOST_PARTS};
-use tessel_protocol::{BodyRef, Interval, Round, Time};
+use tessel_protocol::{Beat, BodyRef, Interval, Round, Time};
 
 use super::Validator;
 use crate::chain::Blocks;
@@ -21,8 +21,6 @@ const STEP_BYTES: usize = 100_000;
 /// A part takes some 50 spare shards however small it is, so it needs so many bytes, and so long since the last.
 const LEAST_PART_BYTES: usize = 24_000;
 const PART_INTERVAL: Interval = Interval::from_millis(40);
-/// About how long a block's votes take.
-const VOTING_INTERVAL: Interval = Interval::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Drafting {
@@ -40,6 +38,11 @@ struct Draft {
 }
 
 impl Drafting {
+    /// A beat of the draft's slot, if a part has left.
+    pub fn spread_for(&self) -> Option<Beat> {
+        self.draft.as_ref().filter(|it| !it.ahead.parts.is_empty()).map(|it| it.ahead.beat)
+    }
+
     /// Hands over the work so far and the parts that have left, for this round's cut.
     pub fn take(&mut self, round: Round) -> Option<(Execution, Vec<BodyRef>)> {
         self.cut = round;
@@ -53,7 +56,7 @@ impl Validator {
         self.rules.may_sign() && self.rules.is_steady()
     }
 
-    /// Begins a block if this validator leads the round after the newest executed one. Its slot is a guess.
+    /// Begins a block if this validator leads the round after the newest executed one.
     pub(super) fn begin_draft(&mut self, cx: &Context, blocks: &Blocks, pool: &Pool) {
         let parent = blocks.newest_executed();
         let round = blocks.round().max(parent.round + 1);
@@ -62,8 +65,7 @@ impl Validator {
             self.drafting.draft.take().filter(|it| (it.ahead.round, it.ahead.parent) == (round, parent));
         let is_of_use = is_next && (self.may_spread() || !pool.is_crowded());
         let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
-        let start = cx.now + u32::from(round > blocks.round()) * cx.chain.duration_of(VOTING_INTERVAL);
-        let beat = cx.chain.beat_at(start).max(cx.chain.beat_of(Some(header)) + 1);
+        let beat = cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(header)) + 1);
         self.drafting.draft = blocks.start_child(&cx.chain, parent, beat).map(|execution| {
             let begun = begun.filter(|it| !it.ahead.parts.is_empty() || it.execution.is_like(&execution));
             begun.unwrap_or(Draft { execution, ahead: Ahead { round, parent, beat, parts: Vec::new() } })
@@ -81,7 +83,7 @@ impl Validator {
             return;
         }
         *added = cx.now;
-        // The block's beat will be no earlier than this, if its slot was guessed right.
+        // The block's beat will be no earlier than this.
         let parent_beat = cx.chain.beat_of(blocks.header(ahead.parent));
         let eve = cx.chain.eve_of(ahead.beat);
         let beat =

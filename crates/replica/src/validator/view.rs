@@ -49,6 +49,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         justified,
         proposed,
         waiting_bytes: waiting * USUAL_TRANSFER_BYTES,
+        drafted: None,
         is_executing,
     }
 }
