@@ -85,10 +85,11 @@ test("B240: a bridge that is deployed after a handover pays each deposit once, w
   );
   assert.equal(await run("refunds", ...urls, "--file", path("relay.json")), "id,to,amount");
 
-  // A statement is returned only if it adds up. Each order is a transfer from the escrow.
-  const { postings } = await client.history(escrows[0]!, {
-    to: (await client.cursorNow()).height,
-    ...bounded(),
-  });
-  assert.equal(postings.filter(({ receipt }) => receipt.transfer.from === escrows[0]!).length, 2);
+  // A statement is returned only if it adds up. Each order is a transfer from the escrow, and so is a culprit's burn.
+  const debitsOf = async (escrow: string) => {
+    const { postings } = await client.history(escrow, bounded());
+    return postings.filter(({ receipt }) => receipt.transfer.from === escrow).length;
+  };
+  await until(async () => (await debitsOf(escrows[0]!)) === 3);
+  assert.equal(await debitsOf(escrows[3]!), 2);
 });
