@@ -60,11 +60,7 @@ impl Network {
             let others = addresses.iter().filter(|&&it| it != own).map(|it| format!("http://{it}"));
             let follower = Config::follower("..".as_ref(), others.collect(), own).follower;
             let config = Config { follower, ..devnet::config(own, own) };
-            let config = devnet.write_home(&devnet::home(folder.path(), number), number, &config).unwrap();
-            if number.0 >= FOUNDERS {
-                std::fs::remove_dir_all(&config.data).unwrap();
-            }
-            config
+            devnet.write_home(&devnet::home(folder.path(), number), number, &config).unwrap()
         };
         let configs = (0..).map(ValidatorId).zip(&addresses).map(write).collect();
         let mut network = Self { nodes: BTreeMap::new(), devnet, addresses, configs, _folder: folder };
