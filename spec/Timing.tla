@@ -108,8 +108,9 @@ AfterHead(s, view, beats) ==
 IsInAStretch(s, view) == view.head.checkpoint.round > s.finalized + StretchRounds
 Rest(s, view)     == IF IsInAStretch(s, view) THEN 2 * LongBeat - 1
                      ELSE IF view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis THEN LongBeat ELSE 1
-OwnRest(s, view)  == IF view.waiting_bytes > 0 /\ ~IsInAStretch(s, view) THEN 1 ELSE Rest(s, view)
-NextBeat(s, view) == AfterHead(s, view, Rest(s, view))
+DueRest(s, view)  == IF IsLagging(s) /\ IsLean(s) /\ ~IsInAStretch(s, view) THEN 1 ELSE Rest(s, view)
+OwnRest(s, view)  == IF view.waiting_bytes > 0 /\ ~IsInAStretch(s, view) THEN 1 ELSE DueRest(s, view)
+NextBeat(s, view) == AfterHead(s, view, DueRest(s, view))
 
 MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE BlockBytes - HeaderBytes
 
