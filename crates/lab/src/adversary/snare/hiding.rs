@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use tessel_consensus::{COLLECTORS, LONGEST_RUN, Signal};
-use tessel_protocol::{Certificate, Round, Share, ValidatorId, Vote};
+use tessel_protocol::{Certificate, Round, Share, Time, ValidatorId, Vote};
 use tessel_replica::{Best, Message};
 
 use super::{MARGIN_MS, by_turn, tactics};
-use crate::adversary::{Hand, Tactic};
+use crate::adversary::{Hand, NEVER, Tactic};
 use crate::scenario::tactics::{Reveal, Rush};
 
 /// One would do, but its vote may not be needed.
@@ -54,6 +54,17 @@ impl Tactic for Hide {
             }
             _ => {}
         }
+    }
+
+    fn tick(&mut self, hand: &mut Hand) -> Time {
+        let round = hand.round();
+        if hand.leader(round) == hand.me
+            && tactics(hand, round).flaunt
+            && let Some((secret, _)) = self.take_secret(hand, round)
+        {
+            show(hand, hand.slowest_honest_link_ms() + MARGIN_MS, hand.others(), justifying(secret));
+        }
+        NEVER
     }
 }
 

@@ -19,6 +19,9 @@ use crate::scenario::tactics::{Block, Tactics};
 const LOOK_MS: u64 = 10;
 /// How long before its beat a block can get votes (L4).
 const EARLY_MS: u64 = 500;
+/// How long a round lasts on quick links (L8), and how long the largest body takes to rebuild from its shards.
+const LEAN_ROUND_MS: u64 = 1_300;
+const REBUILD_MS: u64 = 120;
 /// The most that a transfer of no amount takes in a body.
 const TRANSFER_BYTES: usize = 74;
 const SMALL_BYTES: usize = 10 * TRANSFER_BYTES;
@@ -34,6 +37,7 @@ pub struct Lead {
     called: Round,
     /// When the first honest validator was seen in the round.
     entered: Option<Time>,
+    follows_skip: bool,
     tactics: Tactics,
     /// Those who have yet to get the call, and the header.
     uncalled: Vec<ValidatorId>,
@@ -56,10 +60,14 @@ impl Tactic for Lead {
         let round = hand.round();
         let stands_in = self.called == round && tactics(hand, round).stand_in;
         if (hand.leader(round) == hand.me || stands_in) && self.round != round {
-            let tactics = tactics(hand, round);
+            let mut tactics = tactics(hand, round);
+            let follows_skip = hand.replica.status().justified.round + 1 < round;
+            if tactics.lull && follows_skip && hand.colludes(hand.leader(round + 1)) {
+                tactics = Tactics { block: Block::Empty, prepare: false, ahead: true, ..tactics };
+            }
             let waiting = match tactics.block {
                 Block::None => Vec::new(),
-                Block::Small | Block::Full if tactics.tease => hand.honest(),
+                Block::Small | Block::Full | Block::Largest if tactics.tease => hand.honest(),
                 _ => holders(hand, round),
             };
             let starved =
@@ -68,6 +76,7 @@ impl Tactic for Lead {
                 round,
                 called: round,
                 entered: None,
+                follows_skip,
                 tactics,
                 uncalled: hand.honest(),
                 waiting,
@@ -113,14 +122,16 @@ impl Lead {
     }
 
     fn propose(&mut self, hand: &mut Hand) {
+        let margin_ms = MARGIN_MS + if self.tactics.prepare { REBUILD_MS } else { 0 };
         let is_last_moment = |&to: &ValidatorId| {
-            let arrival = hand.now + hand.link_ms(to) + hand.estimate_error_ms() + MARGIN_MS;
+            let arrival = hand.now + hand.link_ms(to) + hand.estimate_error_ms() + margin_ms;
             hand.timers_of(to).is_some_and(|timers| timers.round == self.round && timers.end <= arrival)
         };
         let is_ready = !self.tactics.drag && (self.proposal.is_some() || self.is_ready(hand));
         let (due, later): (Vec<_>, _) =
             self.waiting.iter().copied().partition(|to| is_ready || is_last_moment(to));
-        if !due.is_empty() && self.proposal.is_none() {
+        let can_prepare = self.tactics.prepare && self.state_after(hand, self.parent(hand)).is_some();
+        if (can_prepare || !due.is_empty()) && self.proposal.is_none() {
             self.proposal = self.make(hand).map(|(header, body)| {
                 if self.tactics.trickle && !body.is_empty() {
                     let shards = shards::encode(&hand.chain, self.round, hand.me, &body).1;
@@ -148,7 +159,7 @@ impl Lead {
     fn is_ready(&self, hand: &Hand) -> bool {
         let parent = self.parent(hand);
         hand.header(parent).is_some_and(|it| hand.chain.time_of(it.beat + 1) <= hand.now + self.lead_ms(hand))
-            && (state_after(hand, parent).is_some()
+            && (self.state_after(hand, parent).is_some()
                 || matches!(self.tactics.block, Block::Phantom | Block::Empty))
     }
 
@@ -156,8 +167,9 @@ impl Lead {
     fn make(&self, hand: &Hand) -> Option<(Header, Bytes)> {
         let parent = self.parent(hand);
         let mut header = hand.empty_child(parent, self.round)?;
-        let mut time = hand.now + self.lead_ms(hand);
-        if parent.round + 1 == self.round {
+        let end = hand.replica.timers().filter(|_| self.tactics.prepare).map_or(hand.now, |it| it.end);
+        let mut time = end.clamp(hand.now, hand.now + hand.chain.scaled(LEAN_ROUND_MS)) + self.lead_ms(hand);
+        if parent.round + 1 == self.round && !(self.follows_skip && self.tactics.flaunt) {
             // The latest date that still gets every honest vote (L4).
             let hops = hand.honest().into_iter().filter_map(|it| Some(hand.timers_of(it)?.hop));
             let latest = self.entered.unwrap_or(hand.now) + hops.min().unwrap_or_default();
@@ -176,20 +188,22 @@ impl Lead {
             Block::Medium => 8 * SMALL_BYTES,
             Block::Full if hand.chain.beats_per_slot() == 1 => room,
             Block::Full => room.min(FULL_BYTES),
+            Block::Largest => room,
         };
-        let Some(state) = state_after(hand, parent).filter(|_| bytes > 0) else {
+        let Some(state) = self.state_after(hand, parent).filter(|_| bytes > 0) else {
             return Some((header, Bytes::new()));
         };
         let body = hand.body(state, slot, Order { from: 0, to: 1, amount: 0, count: bytes / TRANSFER_BYTES });
         let executed = purse::execute(&hand.chain, state, slot, &body)?;
         Some((purse::commit(&hand.chain, header, &body, &executed), body))
     }
-}
 
-/// An empty block leaves the state as it was.
-fn state_after(hand: &Hand, block: Checkpoint) -> Option<&State> {
-    let state = &hand.last_final.as_ref()?.state;
-    (hand.header(block)?.state == state.summary()).then_some(state)
+    /// An empty block leaves the state as it was.
+    fn state_after<'a>(&self, hand: &'a Hand, block: Checkpoint) -> Option<&'a State> {
+        let executed = hand.replica.state_after(block).filter(|_| self.tactics.prepare);
+        let state = executed.or(hand.last_final.as_ref().map(|it| &it.state))?;
+        (hand.header(block)?.state == state.summary()).then_some(state)
+    }
 }
 
 /// Gives the allies the header, and each its share of the shards to pass on. Returns the proposal.

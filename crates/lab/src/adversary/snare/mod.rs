@@ -1,11 +1,12 @@
 //! The attacks on the rounds themselves. [`Tactics`] says what the colluders do, and each file here plays one role:
 //! `leading` a colluder's own rounds, `helping` an ally's, `hiding` the collector's, and `steering` the honest timers.
-//! `confiding` completes keep certificates, and `pleading` says what nobody can check.
+//! `confiding` completes keep certificates, `pleading` says what nobody can check, and `misleading` names false voters.
 
 mod confiding;
 mod helping;
 mod hiding;
 mod leading;
+mod misleading;
 mod pleading;
 mod steering;
 
@@ -13,7 +14,8 @@ use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_protocol::{Hash, Round, ValidatorId};
 
 pub use self::{
-    confiding::Confide, helping::Help, hiding::Hide, leading::Lead, pleading::Plead, steering::Steer,
+    confiding::Confide, helping::Help, hiding::Hide, leading::Lead, misleading::Mislead, pleading::Plead,
+    steering::Steer,
 };
 use super::Hand;
 use crate::scenario::tactics::Holders;
