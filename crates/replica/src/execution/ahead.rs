@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use tessel_protocol::{Round, Time};
 
-use crate::chain::Blocks;
+use crate::chain::{Block, Blocks};
 use crate::context::Context;
-use crate::work::{Begun, Prefix, Task};
+use crate::work::{Begun, Execution, Prefix, Task};
 
 /// For the rounds near the present one.
 #[derive(Default)]
@@ -42,7 +42,7 @@ impl HeadStarts {
         }
     }
 
-    /// How long workers have had a round's parts.
+    /// How long workers have had those parts of a round that its body begins with.
     pub fn spent_ms(&self, round: Round) -> u64 {
         self.rounds.get(&round).map_or(0, |start| start.spent_ms)
     }
@@ -51,11 +51,15 @@ impl HeadStarts {
         self.running.map(|(round, _)| round)
     }
 
-    /// The work so far, for the round's whole body.
-    pub(super) fn take(&mut self, round: Round) -> Option<Begun> {
-        let start = self.rounds.get_mut(&round)?;
+    /// Adds the work so far, for the round's whole body. Parts that its leader gave up say nothing of this node's speed.
+    pub(super) fn hand_over(&mut self, execution: Execution, block: &Block) -> Execution {
+        let Some(start) = self.rounds.get_mut(&block.header.round) else { return execution };
+        let execution = execution.after(start.begun.take());
         start.is_over = true;
-        start.begun.take()
+        if block.body.as_ref().is_none_or(|body| execution.bytes_done(body) == 0) {
+            start.spent_ms = 0;
+        }
+        execution
     }
 
     /// Only the newest executed block's child is begun, so the parts of a coming round never hold up the present one's block.
@@ -67,7 +71,9 @@ impl HeadStarts {
             && let Some(execution) = blocks.start_child(&cx.chain, parent, prefix.beat)
         {
             let execution = execution.after(start.begun.clone());
-            if execution.parts_done(&prefix.parts) < prefix.parts.len() {
+            let done = execution.parts_done(&prefix.parts);
+            if done < prefix.parts.len() {
+                start.spent_ms *= u64::from(done > 0);
                 (start.begun, self.running) = (None, Some((round, cx.now)));
                 cx.work(Task::Begin { execution, prefix });
             }

@@ -185,9 +185,11 @@ fn work_on_parts_is_kept_only_if_the_block_has_them_in_that_slot_and_never_chang
                 offer(&mut bench, 1, &payments);
                 assert!(start_jobs(&mut bench, &mut starts).run_jobs().is_empty(), "one job at a time");
             }
+            bench.cx.now = bench.cx.now + 10;
             starts.on_begun(&bench.cx, begun);
         }
         let effects = start_jobs(&mut bench, &mut starts);
+        assert_eq!(starts.spent_ms(round), 10 * kept as u64, "B420: wasted work counts against its speed");
         let Some(Output::Work(job)) = effects.outputs.last() else { panic!("the block was not executed") };
         assert!(
             matches!(&job.task, Task::Execute { execution, body, .. } if execution.bytes_done(body) == 69 * kept)
