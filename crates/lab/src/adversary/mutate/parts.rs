@@ -24,7 +24,7 @@ impl Inventor<'_> {
             _ => {}
         }
         let beat = self.dice.pick(&[header.beat, header.beat, header.beat, header.beat + 40, Beat(u32::MAX)]);
-        let mut ahead = Ahead { parent: header.parent, beat, parts: Vec::new() };
+        let mut ahead = Ahead { round: header.round, parent: header.parent, beat, parts: Vec::new() };
         for part in &parts {
             ahead.parts.push(part.name());
             self.before.push(Message::Ahead(ahead.clone()));

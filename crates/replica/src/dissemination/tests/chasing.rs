@@ -40,3 +40,21 @@ fn a_coming_leader_is_heeded_once_and_only_for_a_recent_round() {
     let again = tell(&mut rig, round);
     assert!(withheld(&again).is_empty() && again.sent().is_empty());
 }
+
+#[test]
+fn b421_a_later_list_of_voters_does_not_replace_the_first() {
+    let mut rig = Rig::new();
+    rig.propose(&sharded(&rig));
+    let (round, mut heeded) = (rig.round, Vec::new());
+    let mut tellers = Vec::from_iter((1..=4).map(|ahead| rig.rules.leader_after_a_skip(round + ahead)));
+    tellers.retain(|teller| ![rig.leader, rig.part.me].contains(teller));
+    assert!(tellers.iter().any(|&teller| teller != tellers[0]));
+    for &teller in &tellers {
+        let voters = rig.bench.cx.chain.members().set_of([teller]);
+        heeded.extend(withheld(&rig.call(|it, cx, outlook| {
+            it.on_voters(cx, outlook, teller, round, &voters);
+            it.chase(cx, outlook);
+        })));
+    }
+    assert_eq!(heeded, [rig.bench.cx.chain.members().set_of([tellers[0]])]);
+}
