@@ -3,8 +3,7 @@ use tessel_protocol::Signers;
 use super::*;
 
 fn sharded(rig: &Rig) -> Header {
-    let body = Body::new(rig.bench.cx.chain.rules(), vec![1; 5_000].into());
-    rig.header(rig.leader, &body)
+    rig.header(rig.leader, &Ledger::large_body(1))
 }
 
 fn withheld(effects: &Effects) -> Vec<Signers> {
