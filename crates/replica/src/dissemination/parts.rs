@@ -1,13 +1,13 @@
 //! Bodies that travel in parts, most of them before their header.
 //!
-//! Only the leader's own word names a part, so no peer can mislead a validator about an honest leader's. A leader that
-//! lies gains nothing over one that withholds: its body is not whole, and is fetched if it is certified.
+//! A peer's outline counts only if it was asked for, and until the leader's comes. So no peer can spoil an honest leader's body.
+//! A leader that lies gains nothing over one that withholds: its body is not whole, and is fetched if it is certified.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessel_network::shards::{self, Body, Haste, Shard};
-use tessel_protocol::{BodyRef, Chain, Header, Round, ValidatorId};
+use tessel_protocol::{BodyRef, Chain, Header, Round, Time, ValidatorId};
 
 use super::gathering::most_relayed_bytes;
 use super::repairing::HEADER_INTERVAL;
@@ -26,6 +26,16 @@ pub(super) struct Parted {
     named: Ahead,
     here: BTreeMap<BodyRef, Body>,
     stage: Stage,
+    word: Word,
+}
+
+/// Who has said how the body travels.
+enum Word {
+    Unasked,
+    /// Nobody yet, and these peers were asked.
+    Asked(Vec<ValidatorId>),
+    Peers(Outline),
+    Leaders(Option<Outline>),
 }
 
 enum Stage {
@@ -41,24 +51,43 @@ enum Stage {
 
 impl Parted {
     fn new(leader: ValidatorId, named: Ahead) -> Self {
-        Self { leader, named, here: BTreeMap::new(), stage: Stage::Drafted }
+        Self { leader, named, here: BTreeMap::new(), stage: Stage::Drafted, word: Word::Unasked }
     }
 
     fn of(&Header { round, proposer, parent, beat, .. }: &Header, parts: Vec<BodyRef>) -> Self {
         Self::new(proposer, Ahead { round, parent, beat, parts })
     }
 
-    pub fn own(header: &Header, Outline { front, parts }: Outline) -> Self {
-        Self { stage: Stage::Cut { front }, ..Self::of(header, parts) }
+    pub fn own(header: &Header, outline: Outline) -> Self {
+        Self { stage: Stage::Over, word: Word::Leaders(Some(outline)), ..Self::of(header, Vec::new()) }
     }
 
-    fn awaited(&self) -> Option<ValidatorId> {
-        matches!(self.stage, Stage::Drafted).then_some(self.leader)
-    }
-
+    /// As it came from the leader.
     pub fn outline(&self) -> Option<Outline> {
-        let Stage::Cut { front } = &self.stage else { return None };
-        Some(Outline { front: front.clone(), parts: self.named.parts.clone() })
+        if let Word::Leaders(outline) = &self.word { outline.clone() } else { None }
+    }
+
+    /// These peers are being asked for the proposal. Returns the leader, if it should be asked too.
+    pub fn on_asking(&mut self, peers: &[ValidatorId]) -> Option<ValidatorId> {
+        match self.word {
+            Word::Leaders(_) => return None,
+            Word::Peers(_) => {}
+            Word::Unasked | Word::Asked(_) => self.word = Word::Asked(peers.to_vec()),
+        }
+        Some(self.leader)
+    }
+
+    /// Notes what the leader or a `peer` says, and returns whether it counts and is news.
+    fn hear(&mut self, peer: Option<ValidatorId>, outline: Option<&Outline>) -> bool {
+        let word = match (&self.word, peer, outline) {
+            (Word::Leaders(_), ..) => return false,
+            (_, None, _) => Word::Leaders(outline.cloned()),
+            (Word::Asked(asked), Some(peer), Some(outline)) if asked.contains(&peer) => {
+                Word::Peers(outline.clone())
+            }
+            _ => return false,
+        };
+        !matches!(std::mem::replace(&mut self.word, word), Word::Peers(known) if Some(&known) == outline)
     }
 
     pub fn on_body(&mut self, cx: &mut Context, body: &Body) {
@@ -92,9 +121,24 @@ fn size_of(parts: &[BodyRef]) -> Option<usize> {
 }
 
 impl Dissemination {
-    /// The leader that has named parts of this round, unless it has said what became of them.
-    pub(super) fn awaited_leader(&self, round: Round) -> Option<ValidatorId> {
-        self.parted.get(&round)?.awaited()
+    /// Times a round's repair by one of its shards. Those of named parts say nothing of the header, but the first of any
+    /// other shows that the block has been cut.
+    pub(super) fn time_repair(
+        &mut self,
+        cx: &Context,
+        outlook: Outlook,
+        shard: &Shard,
+        last_due: Option<Time>,
+    ) {
+        match self.parted.get(&shard.round).filter(|it| matches!(it.stage, Stage::Drafted)) {
+            None => self.repairs.put_off(cx, shard.round, last_due),
+            Some(Parted { named, word: Word::Unasked, .. })
+                if shard.round <= outlook.blocks.round() && !named.parts.contains(&shard.body) =>
+            {
+                self.repairs.hasten(cx, shard.round)
+            }
+            Some(_) => {}
+        }
     }
 
     /// The rounds whose parts wait only for this validator's own workers.
@@ -126,7 +170,8 @@ impl Dissemination {
         }
         let none = || Parted::new(from, Ahead { parts: Vec::new(), ..*ahead });
         let parted = self.parted.entry(round).or_insert_with(none);
-        if parted.awaited() == Some(from)
+        if parted.leader == from
+            && matches!(parted.stage, Stage::Drafted)
             && let Some(new @ [_, ..]) = ahead.parts.strip_prefix(&parted.named.parts[..])
         {
             parted.named.parts.extend(new);
@@ -145,17 +190,21 @@ impl Dissemination {
         }
     }
 
-    /// Takes the leader's first word on how the body of its admitted header travels.
+    /// Takes word of how the body of an admitted header travels.
     pub(super) fn on_outline(
         &mut self,
         cx: &mut Context,
         outlook: Outlook,
+        from: ValidatorId,
         header: &Header,
         outline: Option<&Outline>,
     ) {
         let Header { round, proposer, body, .. } = *header;
-        let parted = self.parted.entry(round).or_insert_with(|| Parted::of(header, Vec::new()));
-        if parted.awaited().is_none() {
+        if from == proposer {
+            self.parted.entry(round).or_insert_with(|| Parted::of(header, Vec::new()));
+        }
+        let Some(parted) = self.parted.get_mut(&round) else { return };
+        if !parted.hear(Some(from).filter(|&from| from != proposer), outline) {
             return;
         }
         let adds_up =
@@ -168,7 +217,7 @@ impl Dissemination {
             None => (Stage::Over, Vec::new()),
         };
         let old = std::mem::replace(parted, Parted { stage, ..Parted::of(header, parts.clone()) });
-        parted.here = old.here;
+        (parted.here, parted.word) = (old.here, old.word);
         parted.pass_on(cx);
         for &dropped in old.named.parts.iter().filter(|&part| !parts.contains(part) && *part != body) {
             self.mending.forget(round, dropped);

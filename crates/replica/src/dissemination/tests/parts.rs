@@ -106,3 +106,19 @@ fn a_leader_has_one_outline_and_a_false_one_makes_no_body() {
     rig.outline(rig.leader, &header, &pieces);
     assert!(!rig.is_whole(&header));
 }
+
+#[test]
+fn a_lost_outline_is_asked_for_soon_after_the_last_part_and_a_peers_counts_until_the_leaders_comes() {
+    for (order, is_true) in [([0, 1, 2, 3], true), ([0, 2, 1, 3], false)] {
+        let mut rig = Rig::new();
+        let (pieces, header) = block(&rig);
+        rig.name_ahead(rig.leader, &pieces[1..3]);
+        pieces[1..].iter().for_each(|part| _ = rig.bring(part));
+        assert!(rig.repair_after(119).is_empty());
+        assert!(rig.repair_after(120).asked().contains(&(rig.other, Request::Proposal { round: rig.round })));
+        rig.outline(rig.other, &header, &order.map(|at| pieces[at].clone()));
+        assert_eq!(rig.is_whole(&header), is_true);
+        rig.outline(rig.leader, &header, &pieces);
+        assert!(rig.is_whole(&header));
+    }
+}
