@@ -218,7 +218,15 @@ impl Client {
         let chain = &self.chain_in(evidence.epoch_number()).await?;
         let fork = evidence.fork(chain).filter(|&fork| fork.clone().verify(chain).is_ok());
         let fork = fork.map(|fork| self.with_handovers(Evidence::of(fork.clone(), chain)));
-        Ok(fork.filter(|fork| fork.halts(&self.verifier.latest())))
+        let halts = |fork: &Evidence| fork.halts(&self.verifier.latest());
+        // Honest nodes keep and serve a fork that retired keys have signed, and only later handovers show that.
+        if fork.as_ref().is_some_and(halts)
+            && let Err(busy @ Error::Node(_)) = found(self.chain_in(u32::MAX).await)
+            && busy.is_passing()
+        {
+            return Err(busy);
+        }
+        Ok(fork.filter(halts))
     }
 
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {

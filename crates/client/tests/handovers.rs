@@ -5,8 +5,8 @@ mod serving;
 use std::sync::Arc;
 
 use serde_json::json;
-use tessel_client::{Error, Feed, FeedUpdate, Nodes, Verifier};
-use tessel_protocol::{Chain, Cursor, FeedBlock, Genesis, fixture};
+use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Verifier};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Offence, fixture};
 
 use serving::{say, serve};
 
@@ -17,6 +17,9 @@ fn chain() -> Arc<Chain> {
 
 /// A node with blocks of these rounds, and the cursor after each. At the round `closing`, these validators leave.
 fn node(chain: &Chain, rounds: &[u32], closing: u32, left: &[u16]) -> (String, Vec<Cursor>) {
+    let [first, second] = [0, 1].map(|branch| fixture::quorum(chain, fixture::finalize(1, branch)));
+    // Leavers sign a fork, which the node keeps.
+    let evidence = (!left.is_empty()).then(|| Evidence::of(Offence::votes(first, second), chain));
     let (mut chain, mut parent) = (chain.clone(), None);
     let (mut blocks, mut handovers, mut cursors) = (Vec::<FeedBlock>::new(), Vec::new(), Vec::new());
     for &round in rounds {
@@ -40,7 +43,7 @@ fn node(chain: &Chain, rounds: &[u32], closing: u32, left: &[u16]) -> (String, V
             "/v1/feed/stream?after" => blocks.iter().skip(number).map(line).collect(),
             "/v1/handovers?after" => json!({ "handovers": handovers.get(number..) }).to_string(),
             "/v1/blocks" => json!(blocks.get(number - 1)).to_string(),
-            _ => String::new(),
+            _ => json!(evidence).to_string(),
         };
         say(&stream, &body);
     });
@@ -79,5 +82,15 @@ async fn retired_keys_do_not_lead_a_feed_astray_that_resumes() {
         let mut feed = nodes.feed(cursors[2].clone());
         outcome(&mut feed).await.unwrap();
         assert_eq!(feed.cursor(), cursors[3]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
+    let chain = chain();
+    for (left, halts) in [(&[1, 2][..], true), (&[1, 2, 3], false)] {
+        let client =
+            Client::new(&node(&chain, &[1, 2], 2, left).0, Verifier::new(Arc::clone(&chain))).unwrap();
+        assert_eq!(client.fork().await.is_some(), halts);
     }
 }

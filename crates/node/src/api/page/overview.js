@@ -38,7 +38,7 @@ function drawTiles(status, rounds) {
   const last = Math.max(finalBeat, present - 1);
   const span = Math.min(RATE_SLOTS * status.blocks_per_slot, last + 1 - (rounds.find((round) => round.beat !== null)?.beat ?? last));
   const paid = rounds.filter((round) => round.height !== null && round.beat > last - span);
-  const rate = span > 0 ? (1000 * paid.reduce((sum, round) => sum + round.transfers, 0)) / (span * beatMs(status)) : 0;
+  const rate = span > 0 && !isStalled(status) ? (1000 * paid.reduce((sum, round) => sum + round.transfers, 0)) / (span * beatMs(status)) : 0;
   tile("rate", count(rate < 10 ? +rate.toFixed(1) : Math.round(rate)), `${count(status.pending)} pending at this node`);
 }
 
