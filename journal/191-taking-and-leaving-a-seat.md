@@ -21,4 +21,6 @@ It waits for the registry too, since only that says where later members are.
 **A newcomer enters late,** by 0.1 to 0.3 s in the simulator, since it polls for the handover. Seed 7 of `explore --seats` drew one to lead the second round. It had missed the pings, so a deputy proposed too, and the round was lost.
 The first eight rounds are now drawn among those who were members before.
 
+**A leaver pruned as any follower does,** without a census, though others had pruned on its word (seeds 163 and 190). It now keeps what it has of the eras up to its leaving, until its operator gives them up.
+
 **Tested** on real sockets by `node/tests/seats.rs`. Four founders go by two rotations, an exit and a conviction on evidence that only a follower was shown. The founders are stopped, and two newcomers lose their disks.

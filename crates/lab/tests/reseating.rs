@@ -113,6 +113,14 @@ fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
     });
 }
 
+/// The only validator rotates. Its successor has pruned as followers do, so no other node has the old bodies.
+#[test]
+fn one_that_has_left_keeps_the_bodies_of_its_time() {
+    let more = json!({"keep_bodies": 4, "limits": {"era_blocks": 4, "snapshot_interval_blocks": 3},
+        "faults": [{"at_s": 8, "do": "rotate", "validators": [0]}]});
+    play(&story(1, 24.0, more), 1);
+}
+
 /// In a stall, owners sign their orders anew, and hand each to another node.
 #[test]
 fn b400_followers_of_each_other_do_not_swap_rival_orders_without_end() {

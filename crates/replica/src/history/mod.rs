@@ -20,7 +20,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessel_protocol::{Header, Height, Slot, ValidatorId};
+use tessel_protocol::{Header, Height, Slot, ValidatorId, bls};
 use tessel_store::Heights;
 
 use self::census::Census;
@@ -72,9 +72,9 @@ struct Job {
 }
 
 impl History {
-    pub fn new(cx: &Context, settings: &Settings) -> Self {
+    pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>) -> Self {
         let (censuses, rests, suppliers, window, jobs, errands, status) = Default::default();
-        let stock = Stock::new(cx, settings);
+        let stock = Stock::new(cx, settings, key);
         Self {
             stock,
             censuses,

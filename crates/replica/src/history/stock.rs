@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessel_protocol::{Chain, Height, Round};
+use tessel_protocol::{Chain, Height, Round, bls};
 use tessel_store::{Heights, Store, StoreError};
 
 use crate::chain::Blocks;
@@ -22,6 +22,9 @@ pub(super) struct Stock {
     /// The eras that it keeps for good, among those that begin before `drawn`.
     kept: Heights,
     drawn: Height,
+    key: Option<bls::PublicKey>,
+    /// Its key had no seat from this height on. Found with the lots.
+    unseated: Option<Height>,
     /// What the store has, less what has been found damaged.
     held: Heights,
     damaged: Heights,
@@ -47,10 +50,22 @@ fn window_start(chain: &Chain, mut end: Height, window: u32) -> Height {
     end
 }
 
+/// The start of the first era that began after this key's last seat.
+fn unseated(cx: &Context, key: &bls::PublicKey) -> Height {
+    let mut end = Height(u32::MAX);
+    for epoch in cx.chain.epochs_back() {
+        if epoch.members.number_of(key).is_some() {
+            return end;
+        }
+        end = Era::of(&cx.limits, epoch.height + 1).heights().end;
+    }
+    Height(0)
+}
+
 impl Stock {
-    pub fn new(cx: &Context, settings: &Settings) -> Self {
+    pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>) -> Self {
         let (window, floor) = (settings.keep_bodies, Era::of(&cx.limits, settings.forget_below).start());
-        let mut stock = Self { window, floor, drawn: floor, ..Self::default() };
+        let mut stock = Self { window, floor, drawn: floor, key, ..Self::default() };
         if window.is_none() {
             stock.drawn = Height(u32::MAX);
             stock.kept.extend(Some(floor..stock.drawn).filter(|all| !all.is_empty()));
@@ -60,6 +75,7 @@ impl Stock {
 
     /// The keepers of each era may be others now. Nothing is spare until its lots have been drawn again.
     pub fn redraw(&mut self) {
+        self.unseated = None;
         if self.window.is_some() {
             (self.kept, self.spare, self.drawn) = (Heights::new(), Heights::new(), self.floor);
         }
@@ -96,6 +112,13 @@ impl Stock {
             .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
         self.spare = without(&within(&stored, old), &self.kept);
+        // A follower takes no census, and others may have pruned on its word while it had a seat.
+        if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
+            let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));
+            if !vouched.is_empty() {
+                self.spare.remove(vouched);
+            }
+        }
         Ok(new)
     }
 
