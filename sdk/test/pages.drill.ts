@@ -45,13 +45,17 @@ const payment = {
   fee: "1",
   last_valid_slot: chain.slotNow() + 900,
 };
-const transfers = Array.from({ length: 200 }, (_, nonce) =>
-  Wallet.dev(1).sign({ ...payment, nonce: String(nonce), amount: String(nonce === 0 ? AMOUNT : 1) }),
-);
-// The first comes last, so that one block takes them all.
-await client.sendAll(transfers.reverse(), (receipt) => (receipts[Number(receipt.transfer.nonce)] = receipt), {
-  signal,
-});
+/** A block with a whole page of transfers. */
+const longBlock = () => receipts.find(({ finality }) => finality.header.transfers >= 50)?.finality.header;
+while (!longBlock()) {
+  const nonces = Array.from({ length: 500 }, (_, at) => String(receipts.length + at));
+  const transfers = nonces.map((nonce) =>
+    Wallet.dev(1).sign({ ...payment, nonce, amount: String(nonce === "0" ? AMOUNT : 1) }),
+  );
+  await client.sendAll(transfers, (receipt) => (receipts[Number(receipt.transfer.nonce)] = receipt), {
+    signal,
+  });
+}
 const [{ header }, id] = [receipts[0]!.finality, transferId(receipts[0]!.transfer)];
 
 test("the front page shows what payers have waited", async (t) => {
@@ -139,7 +143,7 @@ test("no amount is cut, however narrow the screen", async (t) => {
 });
 
 test("going back returns to the same place in a list, and each receipt has a name of its own", async (t) => {
-  const [page, names] = [await open(t, `block/${header.height}`), new Set<string>()];
+  const [page, names] = [await open(t, `block/${longBlock()!.height}`), new Set<string>()];
   for (const row of [41, 42]) {
     const link = page.locator(`#transfers tbody tr:nth-child(${row}) a`).first();
     await link.scrollIntoViewIfNeeded();
