@@ -43,8 +43,12 @@ fn rules_in(bench: &Bench, round: Round) -> Consensus {
 
 impl Rig {
     fn new() -> Self {
+        Self::from_round(10)
+    }
+
+    fn from_round(first: u32) -> Self {
         let mut bench = Bench::new();
-        let round = (10..).map(Round).find(|&round| rules_in(&bench, round).leader(round) != ME).unwrap();
+        let round = (first..).map(Round).find(|&round| rules_in(&bench, round).leader(round) != ME).unwrap();
         bench.at(round.0, 0);
         bench.skip(round.0 - 1);
         bench.effects();

@@ -42,12 +42,15 @@ fn a_coming_leader_is_heeded_once_and_only_for_a_recent_round() {
 
 #[test]
 fn b421_a_later_list_of_voters_does_not_replace_the_first() {
-    let mut rig = Rig::new();
+    let with_tellers = |rig: Rig| {
+        let mut tellers =
+            Vec::from_iter((1..=4).map(|ahead| rig.rules.leader_after_a_skip(rig.round + ahead)));
+        tellers.retain(|teller| ![rig.leader, ME].contains(teller));
+        tellers.iter().any(|&teller| teller != tellers[0]).then_some((rig, tellers))
+    };
+    let (mut rig, tellers) = (10..).map(Rig::from_round).find_map(with_tellers).unwrap();
     rig.propose(&sharded(&rig));
     let (round, mut heeded) = (rig.round, Vec::new());
-    let mut tellers = Vec::from_iter((1..=4).map(|ahead| rig.rules.leader_after_a_skip(round + ahead)));
-    tellers.retain(|teller| ![rig.leader, rig.part.me].contains(teller));
-    assert!(tellers.iter().any(|&teller| teller != tellers[0]));
     for &teller in &tellers {
         let voters = rig.bench.cx.chain.members().set_of([teller]);
         heeded.extend(withheld(&rig.call(|it, cx, outlook| {
