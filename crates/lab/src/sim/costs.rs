@@ -1,4 +1,5 @@
-//! What work takes on each kind of host. `journal/129-a-rig-and-a-cost-model.md` has the measurements.
+//! What work takes on each kind of host. `journal/129-a-rig-and-a-cost-model.md` has the measurements,
+//! and `journal/170-a-body-in-parts.md` their later fit.
 
 use rand::{Rng, RngExt};
 use rand_distr::Exp1;

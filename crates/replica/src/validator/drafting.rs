@@ -56,14 +56,16 @@ impl Validator {
         self.rules.may_sign() && self.rules.is_steady()
     }
 
-    /// Begins a block if this validator leads the round after the newest executed one.
+    /// Begins a block if this validator is the next to build on the newest executed one.
     pub(super) fn begin_draft(&mut self, cx: &Context, blocks: &Blocks, pool: &Pool) {
         let parent = blocks.newest_executed();
         let round = blocks.round().max(parent.round + 1);
         let is_next = round > self.drafting.cut && self.rules.leader(round) == self.id();
         let begun =
             self.drafting.draft.take().filter(|it| (it.ahead.round, it.ahead.parent) == (round, parent));
-        let is_of_use = is_next && (self.may_spread() || !pool.is_crowded());
+        // A justified block that has yet to be executed will be the parent.
+        let is_highest = parent.round >= blocks.certificates().justified_round();
+        let is_of_use = is_next && is_highest && (self.may_spread() || !pool.is_crowded());
         let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
         let beat = cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(header)) + 1);
         self.drafting.draft = blocks.start_child(&cx.chain, parent, beat).map(|execution| {
@@ -89,7 +91,12 @@ impl Validator {
         let beat =
             cx.chain.beat_at(cx.now).min(eve + cx.chain.beats_per_slot()).max(parent_beat.max(eve) + 1);
         let lost_rounds = ahead.round.0.saturating_sub(ahead.parent.round.0 + 1);
-        let room = cx.chain.room(parent_beat, beat).min(self.speed.most_bytes(&cx.chain, lost_rounds));
+        let room = self.speed.foresee(
+            &cx.chain,
+            lost_rounds,
+            self.rules.links_are_slow(),
+            cx.chain.room(parent_beat, beat),
+        );
         let left = (room * 3 / 4).min(Ahead::MOST_BYTES).saturating_sub(execution.bytes_ahead());
         execution.fill_ahead(pool, left.min(STEP_BYTES));
 

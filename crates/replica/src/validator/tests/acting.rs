@@ -78,3 +78,20 @@ fn the_rules_are_shown_about_how_many_bytes_the_pool_would_take() {
         "each transfer has a signature and little else, and not {bytes}"
     );
 }
+
+#[test]
+fn a_leader_drafts_on_no_older_block_while_it_awaits_its_parent() {
+    for has_parent in [false, true] {
+        let mut starter = Starter::new(Some(Marks::default()));
+        let round = (START + 2..).map(Round).find(|&it| starter.validator.rules.leader(it) == ME).unwrap();
+        let Starter { bench, validator, pool, tip, .. } = &mut starter;
+        let parent = bench.child(Some(tip), round.0 - 1, &[]);
+        bench.offer(&parent, &[]);
+        bench.certify(parent.link());
+        if has_parent {
+            bench.execute(&parent);
+        }
+        validator.begin_draft(&bench.cx, &bench.blocks, pool);
+        assert_eq!(validator.drafting.take(round).is_some(), has_parent);
+    }
+}
