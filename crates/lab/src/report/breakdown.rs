@@ -66,11 +66,12 @@ impl Journeys {
                 _ => continue,
             };
             if let Some(Journey { cut, stages, .. }) = journeys.get_mut(&round) {
-                stages
-                    .entry(stage)
-                    .or_default()
-                    .entry(entry.validator)
-                    .or_insert(entry.at.since(*cut) as u32);
+                let ms = entry.at.since(*cut) as u32;
+                let reached = stages.entry(stage).or_default().entry(entry.validator).or_insert(ms);
+                // A body is gathered once the last of its parts is.
+                if stage == Stage::Gathered {
+                    *reached = ms.max(*reached);
+                }
             }
         }
         Self(journeys)
