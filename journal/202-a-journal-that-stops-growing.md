@@ -28,3 +28,6 @@ One run each, with batches of 10,000 entered straight into the books, all of the
 
 **A trap.** An older SDK skips any entry that it does not know among a summary's archives. It would have opened a folded journal, and paid those ids again. So a summary that lists a fold has a kind of its own, which that SDK refuses.
 Journals of earlier releases open unchanged, and a test folds them.
+
+**Kills.** We ran the three processes of `payroll.test.ts` once with every line folded as soon as it could be, and with amounts that differ. In 121 kills, 14,900 orders were each paid once, and 19,923 calls threw `AlreadyPaid`.
+An earlier try at 500 kills ran out of its seven minutes, with no verdict.

@@ -13,3 +13,5 @@ A user found eleven faults in the status page and the explorer. Our tests had on
 | Who is validator 7? | The page follows the handovers, so a block's signers are those of its own epoch | Names in `/v1/validators`, which are only today's |
 
 The page fetches every handover when it opens, which is up to 3 MB for each year of a chain of 1,200.
+
+The README's picture is of a drill on `world` at 500 transfers a second, with epochs of 12 s, in a development build on a crowded machine. All ten browser tests fail against the pages of 1aeeb25c.
