@@ -13,7 +13,7 @@ So do [those of the black-box check](changed-tests/black-box.md), [those of the 
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the forwarding are in [changed-tests/forwarding.md](changed-tests/forwarding.md).
-Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
+Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md), and as the bridge learned of handovers in [changed-tests/bridge-handovers.md](changed-tests/bridge-handovers.md).
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
