@@ -47,6 +47,8 @@ pub trait Parcel: Clone {
 pub enum Purpose {
     /// The node sends it of its own accord.
     Own,
+    /// Transfers for a coming leader, which are sent again if they are lost.
+    Forward,
     /// A shard of `proposer`'s block, which leaves evenly during `over` if the pace allows.
     Relay { proposer: ValidatorId, over: Duration },
     /// The node's own header, which is of no use before the shards have made their two hops. Among many it takes the
@@ -123,6 +125,7 @@ impl<P: Parcel> Outbox<P> {
             (Purpose::Header, _) | (Purpose::Own, Priority::Urgent) => {
                 self.urgent.push(None, Entry::new(to, parcel))
             }
+            (Purpose::Forward, _) => self.blocks.push_forward(Entry::new(to, parcel), now),
             (Purpose::Own, Priority::Block) => self.blocks.push(None, Entry::new(to, parcel)),
         }
     }

@@ -3,6 +3,8 @@
 //! Broadcasts have every other turn, and messages to one peer have the rest. The first take turns by
 //! whose block they relay, and the second by recipient. So a peer that is sent a lot, or a hostile
 //! proposer whose shards are relayed, takes no more than its share from anyone else.
+//!
+//! Forwarded transfers wait apart, and have one turn in four. On a thin uplink a backlog of them would keep every shard back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -20,6 +22,9 @@ pub const RESERVED_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 128;
 /// How far ahead of its pace a lane may run.
 pub const BURST: Duration = Duration::from_millis(4);
+const TURNS_BETWEEN_FORWARDS: u8 = 3;
+/// A transfer that has waited for so long is too late for its leader, and is dropped.
+const FORWARD_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Entry<P: Parcel> {
     /// Until its turn comes. Then it is cut into `frames`.
@@ -28,6 +33,7 @@ pub struct Entry<P: Parcel> {
     to: Vec<ValidatorId>,
     sent: usize,
     weight: usize,
+    expires: Option<Instant>,
 }
 
 impl<P: Parcel> Entry<P> {
@@ -40,7 +46,7 @@ impl<P: Parcel> Entry<P> {
     /// An entry whose content is counted with a later one.
     pub fn sharing(to: Vec<ValidatorId>, parcel: P) -> Self {
         let weight = ENTRY_BYTES + size_of_val(&to[..]);
-        Self { parcel: Some(parcel), frames: Vec::new(), to, sent: 0, weight }
+        Self { parcel: Some(parcel), frames: Vec::new(), to, sent: 0, weight, expires: None }
     }
 }
 
@@ -78,6 +84,13 @@ impl<P: Parcel> Turns<P> {
         flow.entries.push_back(entry);
     }
 
+    fn drop_expired(&mut self, now: Instant) {
+        let next = |it: &Self| it.flows.get(it.order.front()?)?.entries.front()?.expires;
+        while next(self).is_some_and(|expires| expires <= now) {
+            self.pop();
+        }
+    }
+
     fn pop(&mut self) -> Option<(ValidatorId, P::Frame)> {
         let account = self.order.pop_front()?;
         let flow = self.flows.get_mut(&account)?;
@@ -110,6 +123,8 @@ pub struct Lane<P: Parcel> {
     to_one: Turns<P>,
     to_many: Turns<P>,
     many_went_last: bool,
+    forwards: Turns<P>,
+    turns_until_forward: u8,
 }
 
 impl<P: Parcel> Lane<P> {
@@ -121,10 +136,16 @@ impl<P: Parcel> Lane<P> {
             to_one: Turns::new(),
             to_many: Turns::new(),
             many_went_last: false,
+            forwards: Turns::new(),
+            turns_until_forward: 0,
         }
     }
 
     pub fn is_empty(&self) -> bool {
+        self.has_only_forwards() && self.forwards.flows.is_empty()
+    }
+
+    fn has_only_forwards(&self) -> bool {
         self.to_one.flows.is_empty() && self.to_many.flows.is_empty()
     }
 
@@ -149,17 +170,36 @@ impl<P: Parcel> Lane<P> {
         fits
     }
 
+    /// Says whether there was room.
+    pub fn push_forward(&mut self, entry: Entry<P>, now: Instant) -> bool {
+        let fits = self.forwards.bytes + entry.weight <= MAX_FLOW_BYTES;
+        if let Some(&peer) = entry.to.first().filter(|_| fits) {
+            self.forwards.join(Some(peer), Entry { expires: Some(now + FORWARD_PATIENCE), ..entry });
+        }
+        fits
+    }
+
     /// The next frame and its recipient, if the pace allows one.
     pub fn pop(&mut self, now: Instant) -> Option<(ValidatorId, P::Frame)> {
+        self.forwards.drop_expired(now);
         if self.is_empty() || self.pace.is_spent(now) {
             return None;
         }
-        self.many_went_last =
-            !self.to_many.flows.is_empty() && (!self.many_went_last || self.to_one.flows.is_empty());
-        let (to, frame) = if self.many_went_last { self.to_many.pop() } else { self.to_one.pop() }?;
+        let (to, frame) = self.next_turn().pop()?;
         let bits = 8 * (P::frame_bytes(&frame) + PACKET_OVERHEAD_BYTES) as u64;
         self.pace.spend(Duration::from_nanos(1_000 * bits / self.mbit_s), now);
         Some((to, frame))
+    }
+
+    fn next_turn(&mut self) -> &mut Turns<P> {
+        if !self.forwards.flows.is_empty() && (self.turns_until_forward == 0 || self.has_only_forwards()) {
+            self.turns_until_forward = TURNS_BETWEEN_FORWARDS;
+            return &mut self.forwards;
+        }
+        self.turns_until_forward = self.turns_until_forward.saturating_sub(1);
+        self.many_went_last =
+            !self.to_many.flows.is_empty() && (!self.many_went_last || self.to_one.flows.is_empty());
+        if self.many_went_last { &mut self.to_many } else { &mut self.to_one }
     }
 
     /// How long until the pace allows the next frame. `None` if there is none.

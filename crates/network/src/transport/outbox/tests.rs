@@ -263,3 +263,21 @@ fn amid_a_third_that_crowds_the_history_lane_an_answer_leaves_whole_and_a_frame_
     }
     assert_eq!(left[..16 * 400].iter().filter(|&&to| to == honest).count(), 16);
 }
+
+/// The uplink needs five seconds for the transfers, and a tenth of one for the shards.
+#[test]
+fn b268_a_backlog_of_transfers_neither_keeps_shards_back_nor_outlasts_its_round() {
+    let start = Instant::now();
+    let mut outbox = Outbox::new(4, 10, start);
+    for (purpose, count, frame_bytes) in [(Purpose::Forward, 4_500, 1_400), (Purpose::Own, 90, 1_300)] {
+        let parcel = Datagrams { needed: 1, total: 1, frame_bytes };
+        assert!((0..count).all(|_| outbox.push(peers(1..2), Priority::Block, purpose, parcel, start)));
+    }
+    let mut last_ms = [0; 2];
+    for ms in 0..6_000 {
+        while let Some(left) = outbox.pop(start + Duration::from_millis(ms)) {
+            last_ms[usize::from(left.frame == 1_400)] = ms;
+        }
+    }
+    assert!(matches!(last_ms, [100..150, 990..1_000]), "{last_ms:?}");
+}
