@@ -20,9 +20,7 @@ impl Pool {
                 self.take_out(key, Sender::pay);
             }
         }
-        let own = before - self.client_len();
-        self.outbox.ration.paid += own;
-        self.allowance.paid(own, block.transfers.len());
+        self.allowance.paid(before - self.client_len(), block.transfers.len());
         self.market.paid(&block.transfers);
         self.credits.paid(&block.transfers);
         let recipients = block.transfers.list().iter().filter_map(|it| self.numbers.get(&it.to));

@@ -318,25 +318,6 @@ fn a_steady_wallets_whole_backlog_goes_to_the_first_honest_leader() {
     assert_eq!(sent_for(&mut node, 100), 2_000);
 }
 
-/// B268. Each second another round is lost.
-#[test]
-fn on_links_that_seem_slow_a_backlog_is_sent_no_faster_than_a_few_times_what_is_paid() {
-    let sent = [(100, 0), (600, 0), (600, 10_000)].map(|(hop_ms, paid)| {
-        let mut node = Node::new(2, RICH_BALANCE);
-        node.pool.on_hop(node.now, Duration::from_millis(hop_ms));
-        (0..paid + 10_000).for_each(|nonce| node.submit(1, nonce).unwrap());
-        node.settle(&node.build(75 * paid as usize));
-        let mut sent = 0;
-        for tick in 0..400 {
-            node.aim(2 + tick / 100, &[FIRST]);
-            sent += count(&node.pool.forward(node.now), FIRST);
-            node.now = node.now + 10;
-        }
-        sent
-    });
-    assert!(matches!(sent, [20_000..=40_000, 8_000..11_000, 30_000..=40_000]), "{sent:?}");
-}
-
 /// Its first nonces went to another node, and the leader that this one first sent to was too far away.
 #[test]
 fn a_wallet_that_has_changed_its_node_is_renewed_whole_within_its_credit_or_once_the_gap_is_paid() {
