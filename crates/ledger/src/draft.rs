@@ -90,10 +90,6 @@ impl Draft {
         self.run_then(part, |batch| chain.scheme().verify_transfers(batch), Self::hashed)
     }
 
-    pub fn parts(&self) -> &[Bytes] {
-        &self.parts
-    }
-
     /// A body's transfers after the parts so far, if its transfers begin with those.
     pub fn rest_of<'a>(&self, body: &'a [u8]) -> Option<&'a [u8]> {
         self.parts.iter().try_fold(transfers_in(body), |rest, part| rest.strip_prefix(&part[..]))

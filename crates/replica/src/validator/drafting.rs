@@ -15,19 +15,20 @@ use crate::message::Ahead;
 use crate::notice::Notice;
 use crate::work::Execution;
 
-const PAUSE_MS: u64 = 15;
+/// Each step looks over the whole pool, so they are this far apart.
+const STEP_INTERVAL: Interval = Interval::from_millis(25);
 /// What is added in one step.
-const STEP_BYTES: usize = 100_000;
-/// A part takes some 50 spare shards however small it is, so it needs so many bytes, and so long since the last.
-const LEAST_PART_BYTES: usize = 24_000;
-const PART_INTERVAL: Interval = Interval::from_millis(40);
+const STEP_BYTES: usize = 200_000;
+/// A part costs every validator spare shards and two jobs however small it is, so it needs so many bytes, and so long since the last.
+const LEAST_PART_BYTES: usize = 32_000;
+const PART_INTERVAL: Interval = Interval::from_millis(75);
 
 #[derive(Default)]
 pub(super) struct Drafting {
     draft: Option<Draft>,
     added: Time,
-    /// The round of the last part, and when that left. Peers take only one draft's parts in a round.
-    spread: (Round, Time),
+    /// The round of the last part. Peers take only one draft's parts in a round.
+    spread: Round,
     /// The last round for which a block was cut.
     cut: Round,
 }
@@ -81,7 +82,8 @@ impl Validator {
         else {
             return;
         };
-        if cx.now.distance_to(*added).as_millis() < PAUSE_MS.into() {
+        let pause = if ahead.parts.is_empty() { STEP_INTERVAL } else { PART_INTERVAL };
+        if cx.now.distance_to(*added) < cx.chain.duration_of(pause) {
             return;
         }
         *added = cx.now;
@@ -98,19 +100,19 @@ impl Validator {
             cx.chain.room(parent_beat, beat),
         );
         let left = (room * 3 / 4).min(Ahead::MOST_BYTES).saturating_sub(execution.bytes_ahead());
+        if left < LEAST_PART_BYTES {
+            return;
+        }
         execution.fill_ahead(pool, left.min(STEP_BYTES));
 
-        let (round, (last_round, last_left)) = (ahead.round, *spread);
         let is_due = match ahead.parts.len() {
-            0 => last_round < round && may_spread && !execution.is_trailing(),
-            count => {
-                count + 1 < MOST_PARTS && cx.now.distance_to(last_left) >= cx.chain.duration_of(PART_INTERVAL)
-            }
+            0 => *spread < ahead.round && may_spread && !execution.is_trailing(),
+            count => count + 1 < MOST_PARTS,
         };
         if is_due && let Some(part) = execution.take_part(LEAST_PART_BYTES) {
-            let (name, shards) = shards::encode(&cx.chain, round, self.signer.id(), part);
+            let (name, shards) = shards::encode(&cx.chain, ahead.round, self.signer.id(), part);
             ahead.parts.push(name);
-            *spread = (round, cx.now);
+            *spread = ahead.round;
             cx.notify(Notice::Drafted(ahead.clone(), shards));
         }
     }
