@@ -17,6 +17,7 @@ Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
+Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
 ## Runs
@@ -213,6 +214,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [208](208-payment-requests.md) | How does a shop ask for a payment, so that no part of it gets lost? | A URI that ends with the chain's id, and refuses what is unknown | Yes |
 | [209](209-passwords-for-wallets.md) | Which format gives a wallet's file a password? | That of validators' keys, beside the address | Yes, at 0.9 s to open |
 | [210](210-shared-keys.md) | How do two of three sign, and never use a nonce twice? | FROST, with nonces only in the memory of a command that waits | Yes, unless that memory is copied |
+| [212](212-the-worst-attack-on-lean-timers.md) | What is the worst that a third can do under lean timers? | Send a full block ahead of its header, and show its certificate late | Yes, but one far validator doubles its cost |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -456,3 +458,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
+| [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
+| [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |

@@ -40,6 +40,7 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 [B85](B85-overload-sets-off-the-hurry.md), [B100](B100-a-lost-entry-vote.md), [B102](B102-behind-by-turns.md),
 [B103](B103-only-colluders-lead.md), [B134](B134-a-slow-uplink.md), [B162](B162-a-finalize-vote-barred-by-a-skip.md),
 [B187](B187-saboteurs-among-1200.md), [B290](B290-a-hub-in-debt.md), [B291](B291-a-roll-call-on-two-clocks.md),
+[B420](B420-abandoned-parts-counted-as-slowness.md) and [B421](B421-the-last-collector-was-believed.md) from [the attack on lean timers](212-the-worst-attack-on-lean-timers.md) (212),
 [B320](B320-past-leaders-were-kept.md), [B321](B321-hubs-that-please-a-few.md), [B323](B323-a-roll-call-by-two-clocks.md),
 [B324](B324-a-few-needed-askers.md), [B325](B325-a-returning-leader-and-its-deputy.md).
 

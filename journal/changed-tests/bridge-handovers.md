@@ -15,3 +15,7 @@ No limit, timing, workload or seed of a fault test changed.
 | `handovers.test.ts` in the SDK, the fork | Any signature passes | None passes under another origin | It hid a case ([201](../201-retired-keys-in-the-sdk.md)) |
 | `versions.test.ts` in the SDK | Rules 6 are unknown | Rules 7 are | |
 | `pace.rs` in the client | Has its own server | The same code, in `serving` | `handovers.rs` shares it |
+
+## Second reader
+
+By reading: as strict. Every `require` is still found in the text and mutated, the attacks of both dropped mutants remain, and the limits on gas are the same.

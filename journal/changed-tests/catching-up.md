@@ -23,3 +23,5 @@ which is a change of the rule. The tests of helpers and of the pace kept their b
 | `sync/slow.rs`: a snapshot that is nearly whole; one that has stalled | A state of 1,024 pages, which the upstream gives out by their number | A state of 1,024 chunks, whose balances it gives out by their number. It gives no pages | The follower has every address from the genesis, and so asks for no page. The counts, times and assertions are the same |
 | `sync/tests.rs`: states that are kept for those who asked in time | Three of four | Eight of nine | The rule changed |
 | `sync/tests.rs`: tries at the last state of a chain that moves | Two slots long, and 16 slots apart | Half a slot long, and from half a slot to 16 apart | The rule changed |
+
+Second reader: as strict, since each pins the new rule as exactly as the old. A download that stalls is now tested only with balances. Pages share that code.
