@@ -7,10 +7,8 @@ use tessel_protocol::{Chain, MAX_BODY_BYTES, Time};
 
 use crate::compact;
 
-/// The smallest allowance, however many validators there are, on a quiet chain and on a busy one.
+/// The smallest allowance, however many validators there are, and the same while blocks are crowded.
 const LEAST_ALLOWED_TRANSFERS: [usize; 2] = [64, 16];
-/// A chain is busy while it pays more than this part of what its slots hold.
-const BUSY_PART: usize = 3;
 /// A node's part of the backlog is judged by the last so many transfers that were paid: half as many again as any block holds.
 const SAMPLED_TRANSFERS: usize = MAX_BODY_BYTES / compact::MIN_BYTES * 3 / 2;
 /// So many rounds can begin before a block is final, with none of them lost.
@@ -22,10 +20,8 @@ pub(super) struct Allowance {
     slot_transfers: usize,
     /// The most that a usual block can hold, which has the room of two beats.
     pub block_transfers: usize,
-    /// An equal share of a slot. On a busy chain, where `part` is fresh and leaders have no time to spare, of two usual blocks.
+    /// An equal share of a slot, since a node that lags spends some on what is paid. While blocks are crowded, of two usual blocks.
     shares: [usize; 2],
-    /// What the chain paid in the latest slot, and in the one before.
-    paid: [usize; 2],
     /// About how many of the [`SAMPLED_TRANSFERS`] were this node's clients'. Empty blocks and lost rounds leave it as it is,
     /// so the first honest leader after them can be offered the whole backlog.
     part: usize,
@@ -57,13 +53,13 @@ impl Allowance {
         let [quiet, busy] =
             LEAST_ALLOWED_TRANSFERS.map(|least| least.max(2 * block_transfers / chain.size()));
         let (slot, shares) = (chain.slot_duration(), [quiet.max(slot_transfers / chain.size()), busy]);
-        let (paid, part, earned, burst, rounds, round) = Default::default();
-        Self { slot, slot_transfers, block_transfers, shares, paid, part, earned, burst, rounds, round }
+        let (part, earned, burst, rounds, round) = Default::default();
+        Self { slot, slot_transfers, block_transfers, shares, part, earned, burst, rounds, round }
     }
 
     /// A later slot has a final block. A few empty ones do not undo a good record.
     pub fn next_slot(&mut self) {
-        (self.earned, self.burst, self.paid) = (self.earned * 3 / 4, self.burst * 3 / 4, [0, self.paid[0]]);
+        (self.earned, self.burst) = (self.earned * 3 / 4, self.burst * 3 / 4);
     }
 
     pub fn next_round(&mut self) {
@@ -86,7 +82,6 @@ impl Allowance {
         (self.earned, self.rounds) = (self.earned.max(2 * own), 0);
         let sampled = SAMPLED_TRANSFERS.min(self.slot_transfers);
         self.part = self.part - self.part * all.min(sampled) / sampled + own;
-        self.paid[0] += all;
     }
 
     pub fn admitted(&mut self, due: usize) {
@@ -106,7 +101,6 @@ impl Allowance {
     }
 
     fn unearned(&self, is_crowded: bool) -> usize {
-        let is_busy = is_crowded || self.paid.iter().any(|paid| paid * BUSY_PART > self.slot_transfers);
-        self.shares[usize::from(is_busy)].max(if is_crowded { 0 } else { self.burst })
+        self.shares[usize::from(is_crowded)].max(if is_crowded { 0 } else { self.burst })
     }
 }

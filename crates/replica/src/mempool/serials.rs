@@ -2,7 +2,7 @@
 //!
 //! A node numbers the datagrams that it sends to each leader, and keeps them in case they are asked for. All of a busy
 //! wallet's later transfers wait behind a lost one, and a far leader cuts its block before it could ask. So a busy node
-//! that has lately lost a datagram *echoes* each one a little later. While nothing is lost, nothing is sent twice.
+//! that has lately lost datagrams *echoes* each one a little later. While nothing is lost, nothing is sent twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -53,7 +53,9 @@ pub(super) struct Serials {
     /// Each with when it was first sent.
     by_age: VecDeque<(Time, Number)>,
     unechoed: VecDeque<(Time, Number)>,
-    /// When a datagram was last asked for twice. One that was only overtaken is asked for once.
+    /// Who last asked twice for a datagram, and when. One that was only overtaken is asked for once.
+    last_loser: Option<(ValidatorId, Time)>,
+    /// When another leader did before that. One alone may be swamped, or lying.
     lost: Option<Time>,
 }
 
@@ -112,8 +114,11 @@ impl Serials {
                 break;
             }
             *owed += ASKED_PART;
-            if std::mem::replace(&mut kept.was_asked_for, true) {
-                self.lost = Some(cx.now);
+            if std::mem::replace(&mut kept.was_asked_for, true)
+                && let Some((other, at)) = self.last_loser.replace((leader, cx.now))
+                && other != leader
+            {
+                self.lost = Some(at);
             }
             kept.send_again(cx, leader);
         }
@@ -170,13 +175,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_busy_node_echoes_and_only_for_a_while_after_a_loss() {
-        for (requests, slot, count, echoes) in
-            [(2, 1, 100, 69), (1, 1, 100, 0), (2, 1, 20, 0), (2, 2, 100, 0)]
+    fn only_a_busy_node_echoes_and_only_for_a_while_after_two_leaders_have_lost_something() {
+        for (loser, requests, slot, count, echoes) in
+            [(2, 2, 1, 100, 69), (1, 2, 1, 100, 0), (2, 1, 1, 100, 0), (2, 2, 1, 20, 0), (2, 2, 2, 100, 0)]
         {
             let (mut serials, mut bench) = (Serials::default(), Bench::new());
             bench.at(0, 0);
             send(&mut serials, &mut bench, 1);
+            serials.last_loser = Some((ValidatorId(loser), bench.cx.now));
             (0..requests).for_each(|_| serials.on_request(&mut bench.cx, PEER, 0, 1));
             bench.at(slot, 0);
             send(&mut serials, &mut bench, count);
