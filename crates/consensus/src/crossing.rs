@@ -16,6 +16,8 @@ impl Consensus {
         let old = std::mem::replace(self, Self::new(chain, self.me, now, highest));
         (self.strikes, self.wary_until, self.clock) = (old.strikes, old.wary_until, clock);
         (self.measure, self.hurry) = (old.measure, old.hurry);
+        // A leader that crosses has blank marks, and leads the rounds that it had declined.
+        self.measure.forget_declined();
         // Another set has other leaders in the coming rounds, and a hub may have left.
         if self.chain.members() == old.chain.members() {
             (self.hubs, self.deputies) = (old.hubs, old.deputies.unappointed());
