@@ -162,7 +162,7 @@ impl Arguments {
 
 /// The name is quoted, since its validator chose it.
 pub fn named(chain: &Chain, validator: ValidatorId) -> String {
-    let entry = chain.members().get(validator);
+    let entry = chain.peers().get(validator);
     format!("#{validator} {:?}", entry.map_or("", |entry| &entry.name))
 }
 
@@ -216,7 +216,7 @@ fn why_not_finalizing(status: &NodeStatus) -> (u8, String) {
 }
 
 fn own_votes(status: &NodeStatus, attendance: &Validators) -> Option<String> {
-    let signed = attendance.validators.get(status.validator?.index())?.signed;
+    let signed = attendance.validators.iter().find(|it| Some(it.validator) == status.validator)?.signed;
     Some(match attendance.own_votes? {
         OwnVotes::Counted => {
             format!("counted: in {signed} of the last {} certificates", attendance.certificates)
