@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 use tessel_lab::check::Promise;
 use tessel_lab::explore::{self, Findings, WALLETS_WITH_OWNERS, examine};
-use tessel_lab::record::Fact;
+use tessel_lab::record::{Entry, Fact};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds, Run, Simulation};
@@ -29,6 +29,13 @@ fn story(validators: usize, duration_s: f64, more: Value) -> Scenario {
 
 fn with_run<T>(scenario: &Scenario, seed: u64, look: impl FnOnce(Run) -> T) -> T {
     look(sim::run(scenario, seed, &Funds::new(scenario.funded_wallets()).unwrap(), None).unwrap())
+}
+
+/// When something first happens in a rehearsal.
+fn first_ms(scenario: &Scenario, seed: u64, is_meant: impl Fn(&Entry) -> bool) -> u64 {
+    with_run(scenario, seed, |Run { record, .. }| {
+        record.entries.iter().find(|it| is_meant(it)).unwrap().at.since(record.start)
+    })
 }
 
 /// Every promise must hold, and all that the scenario expects come about.
@@ -99,10 +106,8 @@ fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
         story(4, 14.0, json!({"faults": all, "expect": {"members_at_end": ["0-3"]}}))
     };
     (0..8).into_par_iter().for_each(|seed| {
-        let closed_ms = with_run(&rotation(json!([])), seed, |Run { record, .. }| {
-            let reseats = |fact: &Fact| matches!(fact, Fact::Closed(it) if !it.terms.left.is_empty());
-            record.entries.iter().find(|entry| reseats(&entry.fact)).unwrap().at.since(record.start)
-        });
+        let reseats = |entry: &Entry| matches!(&entry.fact, Fact::Closed(it) if !it.terms.left.is_empty());
+        let closed_ms = first_ms(&rotation(json!([])), seed, reseats);
         let at_s = (closed_ms - 30 + seed * 6) as f64 / 1_000.0;
         for faults in [
             json!([{"at_s": at_s, "do": "power_loss", "validators": ["0-2"]}, {"at_s": at_s + 1.0, "do": "restart", "validators": ["0-2"]}]),
@@ -138,6 +143,30 @@ fn b400_followers_of_each_other_do_not_swap_rival_orders_without_end() {
     simulation.run_until(scenario.end_ms());
     drop(simulation);
     assert!(sent > 20, "{sent}");
+}
+
+/// The newcomer's disk goes back to when it had no seat, or is lost, after it has voted in its first epoch.
+#[test]
+fn a_newcomer_with_an_old_or_empty_disk_signs_nothing_twice() {
+    let joining = |harm: Option<Value>| {
+        let first = [
+            json!({"at_s": 0, "do": "join", "validators": [4]}),
+            json!({"at_s": 0.5, "do": "snapshot_disk", "validators": [4]}),
+        ];
+        let expect = json!({"members_at_end": ["0-4"], "voting_at_end": [4], "signers_killed": 1});
+        story(
+            4,
+            8.0,
+            json!({"standby": 1, "faults": Vec::from_iter(first.into_iter().chain(harm)), "expect": expect}),
+        )
+    };
+    (0..6).into_par_iter().for_each(|seed| {
+        let voted_ms =
+            first_ms(&joining(None), seed, |it| it.validator.0 == 4 && matches!(it.fact, Fact::Voted(_)));
+        let (harm, at_s) =
+            (["restore_disk", "wipe"][seed as usize % 2], (voted_ms + 1 + 200 * seed) as f64 / 1_000.0);
+        play(&joining(Some(json!({"at_s": at_s, "do": harm, "validators": [4]}))), seed);
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod archive;
 mod blast;
 mod columns;
 mod fleet;
+mod gate;
 mod host;
 mod layout;
 mod log;

@@ -13,7 +13,7 @@ use tessel_replica::{Event, Fault, Input, Machine, Output, Status};
 use tessel_store::Store;
 
 use super::log::{Line, Log};
-use super::{probes::NodeProbe, site::Site, stores::Shelf, wire::SharedSeating};
+use super::{gate::Gate, probes::NodeProbe, site::Site, stores::Shelf, wire::SharedSeating};
 use crate::record::{Entry, Fact, Sample, Stage, is_consensus};
 use crate::{clock, conditions::Instance, scenario::Scenario, seating::Seating, watch::Watch};
 
@@ -42,6 +42,7 @@ pub struct Recorder {
 struct Recorded {
     inner: Box<dyn Machine>,
     seating: Seating,
+    gate: Gate,
     store: Store,
     recorder: Recorder,
 }
@@ -85,10 +86,12 @@ impl Recorder {
         Arc::clone(&self.seating)
     }
 
-    pub fn around(self, inner: Box<dyn Machine>, store: &Store) -> Box<dyn Machine> {
+    pub fn around(self, inner: Box<dyn Machine>, store: &Store, mut gate: Gate) -> Box<dyn Machine> {
+        gate.is_following = inner.status().validator.is_none();
         Box::new(Recorded {
             seating: self.reseat(&inner.status().chain),
             inner,
+            gate,
             store: store.clone(),
             recorder: self,
         })
@@ -149,6 +152,7 @@ impl Recorder {
 impl Machine for Recorded {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
         let Some(step) = self.recorder.probe.before(&input) else { return Ok(()) };
+        let input = if self.gate.admits(&input) { input } else { Input::Tick };
         let is_vote = matches!(&input, Input::Message { message, .. } if is_consensus(message));
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
         let heard = self.recorder.watch.hear(&self.seating.chain, &input);
@@ -165,6 +169,7 @@ impl Machine for Recorded {
             eprintln!("error: {error:#}");
             std::process::exit(2);
         }
+        self.gate.narrow(&mut out[first..]);
         // Twins are an attack, and an attacker would not stop for this.
         out.retain(|output| self.recorder.shelf.is_some() || !matches!(output, Output::SignedElsewhere(_)));
         result

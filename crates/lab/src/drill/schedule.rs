@@ -9,6 +9,7 @@ use tessel_protocol::{Time, ValidatorId};
 
 use super::archive::Part;
 use crate::clock;
+use crate::conditions::Conditions;
 use crate::scenario::{Action, Fault, Scenario};
 
 pub struct Schedule {
@@ -38,10 +39,13 @@ impl Schedule {
         schedule
     }
 
-    /// The faults that have happened by `now`.
-    pub fn past(&self, now: Time) -> &[Fault] {
-        let Some(&start) = self.start.get() else { return &[] };
-        &self.faults[..self.faults.partition_point(|fault| start + fault.at_ms() <= now)]
+    /// Applies the faults that have happened by `now`, but for the first `applied`, and counts them in.
+    pub fn catch_up(&self, conditions: &mut Conditions, applied: &mut usize, now: Time) {
+        let Some(&start) = self.start.get() else { return };
+        for fault in self.faults[*applied..].iter().take_while(|fault| start + fault.at_ms() <= now) {
+            conditions.apply(&fault.action);
+            *applied += 1;
+        }
     }
 
     /// The time by a validator's clock.

@@ -63,10 +63,7 @@ impl Links {
 impl Wire for ImpairedWire {
     fn send(&mut self, batch: Vec<Datagram>) {
         let Links { me, conditions, schedule, twin_stride, seating, sent_bytes } = &mut self.links;
-        for fault in schedule.past(clock::now()).iter().skip(self.faults_applied) {
-            conditions.apply(&fault.action);
-            self.faults_applied += 1;
-        }
+        schedule.catch_up(conditions, &mut self.faults_applied, clock::now());
         sent_bytes.fetch_add(
             batch.iter().map(|datagram| datagram.bytes.len() as u64 + HEADER_BYTES).sum(),
             Relaxed,
