@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tessel_lab::clock;
 use tessel_node::devnet::{Devnet, Plan};
 use tessel_node::{Hooks, Node};
+use tessel_protocol::{Chain, Evidence};
 
 /// Promise 5 counts slots, so drills take turns rather than slow each other down.
 static MACHINE: Mutex<()> = Mutex::new(());
@@ -281,4 +282,16 @@ fn validators_join_rotate_and_are_ejected() {
             {"at_s": 0, "do": "rotate", "validators": [0]}]}))
     .run();
     assert_eq!(report["transfers"]["finalized"], report["transfers"]["submitted"]);
+}
+
+#[test]
+fn evidence_of_a_fork_across_handovers_verifies_from_the_genesis() {
+    let scenario = include_str!("../../../scenarios/seats/fork-across-a-handover/scenario.json");
+    let drill = Drill::new(serde_json::from_str(scenario).unwrap());
+    assert_eq!(drill.run()["culprits"], json!([0, 1, 6]));
+    let read = |name| fs::read(drill.path(name)).unwrap();
+    let mut evidence: Evidence = serde_json::from_slice(&read("out/evidence/2.json")).unwrap();
+    let chain = Chain::new(serde_json::from_slice(&read("out/genesis.json")).unwrap()).unwrap();
+    let chain = chain.following(&mut evidence.handovers).unwrap();
+    assert!(evidence.verify(&chain).unwrap().count() == 3 && evidence.proves_fork(&chain));
 }

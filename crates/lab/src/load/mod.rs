@@ -8,6 +8,7 @@ mod attempt;
 mod command;
 mod signer;
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -67,11 +68,13 @@ struct Prepared {
 /// One thread's clients, each with a connection to each node that it has called.
 struct Session {
     clients: Arc<Clients>,
-    verifier: Verifier,
+    verifiers: Arc<Verifiers>,
     /// By client, and then by node.
     links: [OnceLock<Vec<Link>>; 256],
 }
 
+/// By [`Directory::sides_of`], since a verifier follows the handovers of one branch only.
+type Verifiers = Mutex<HashMap<Vec<Option<usize>>, Verifier>>;
 type Link = OnceLock<Option<(Client, Pipeline)>>;
 
 impl Clients {
@@ -81,11 +84,10 @@ impl Clients {
         rows: impl Iterator<Item = (u32, Row)> + Send,
         finish: impl FnMut(&[(Row, Call)]) -> Result<()> + Send,
     ) -> Result<()> {
-        let (verifier, clients, finish) =
-            (Verifier::new(Arc::clone(&self.chain)), Arc::new(self), Mutex::new(finish));
+        let (verifiers, clients, finish) = (Arc::<Verifiers>::default(), Arc::new(self), Mutex::new(finish));
         let lane = |prepared| {
-            let (clients, verifier) = (Arc::clone(&clients), verifier.clone());
-            let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifier, clients });
+            let (clients, verifiers) = (Arc::clone(&clients), Arc::clone(&verifiers));
+            let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifiers, clients });
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(
                 session
@@ -203,7 +205,12 @@ impl Session {
         let connect = || {
             let url = &urls[node.index()];
             let endpoint = Endpoint::from_address(url, source_address(number, url)).ok()?;
-            let client = Client::at(endpoint, self.verifier.clone());
+            let mut verifiers = self.verifiers.lock().unwrap_or_else(PoisonError::into_inner);
+            let verifier = verifiers.entry(self.clients.directory.sides_of(node).into());
+            let client = Client::at(
+                endpoint,
+                verifier.or_insert_with(|| Verifier::new(Arc::clone(&self.clients.chain))).clone(),
+            );
             Some((client.clone(), client.pipeline()))
         };
         attempt::send(node, links[node.index()].get_or_init(connect).as_ref(), item)
