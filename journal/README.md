@@ -9,7 +9,7 @@ order in which they were first committed, and each gives its date. They describe
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
-So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md), [those of parts](changed-tests/parts.md) and [those of shards](changed-tests/shards.md).
+So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md), [those of seats](changed-tests/seats.md), [those of parts](changed-tests/parts.md) and [those of shards](changed-tests/shards.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those that changed with the forwarding are in [changed-tests/forwarding.md](changed-tests/forwarding.md).
@@ -205,6 +205,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [190](190-deposits-as-transfers.md) | Where are deposits and the registry of seats? | In accounts with no key, and in a file by its hash | Yes |
 | [191](191-taking-and-leaving-a-seat.md) | How does a node take a seat, or leave it? | It follows until then, and changes its peers in place | Yes |
 | [192](192-retired-keys.md) | Which forks no longer halt a node? | Those that keys which have left could sign | Yes, but for B390 |
+| [195](195-testing-seats.md) | Do the promises hold while validators change? | The lab and the black box found five faults | Mended |
+| [196](196-replay-across-handovers.md) | Can whole traces be replayed across handovers? | Yes, whoever joins or leaves | Yes |
+| [197](197-an-owners-commands.md) | How does an owner pay a deposit and give an order? | In one file, which is tried before it is signed | Yes |
 | [200](200-a-bridge-across-handovers.md) | How does a contract follow 1,200 validators that change? | Pages of 16 keys, copied when one changes. The watchers need not sign handovers | 1.1 million gas for a handover, and 10.1 with twelve newcomers |
 | [201](201-retired-keys-in-the-sdk.md) | Can retired keys stop a client's feed? | Not one that resumes from a cursor | Three ways closed |
 | [202](202-a-journal-that-stops-growing.md) | Can a bounded journal pay each id once? | If the ids count up | 11.6 MB for 115.7 after a million orders |
@@ -460,3 +463,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
+| [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
