@@ -28,6 +28,8 @@ const MOST_COPIES: usize = 4;
 /// No more pages than this are wanted at once, which is 2 million accounts. A header's count of them is only the word
 /// of a quorum, which after a fork may want this node out of memory.
 const MOST_WANTED_PAGES: usize = 1 << 17;
+/// Of a large state, only so many are asked for at once, which is 0.7 s at the full pace. Each review lists them anew.
+const MOST_ASKED_PAGES: usize = 1 << 14;
 /// Pages go to the disk once so many have come, which is under a megabyte, and in parts of no more than 16 times that.
 const SAVED_PAGES: usize = 1_024;
 /// About what a chunk's balances take on the wire: two fragments and their spare.
@@ -139,7 +141,8 @@ impl Download {
 
     /// No try asks for more than the whole snapshot, copies included.
     pub fn wants(&self, earlier: &State) -> Vec<Want> {
-        self.wants_of(earlier, usize::MAX, (self.count() / self.lacking.max(1)).min(MOST_COPIES))
+        let room = if Chunk::are_many(&self.header.state) { MOST_ASKED_PAGES } else { usize::MAX };
+        self.wants_of(earlier, room, (self.count() / self.lacking.max(1)).min(MOST_COPIES))
     }
 
     /// While another way is taken, it asks only for enough to end a stage.
