@@ -1,12 +1,13 @@
 # B253. A hung disk of eras keeps a node from serving its peers
 
-**Open.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
+**Fixed.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
 
-**Cause.** Reads of old bodies run on the workers' background places, of which two cores have one. Serving peers, checking transfers and restoring a state wait behind a read that never ends.
-Votes go on, since they need none of those. `/health` watches only writes.
+**Cause.** Reads of old bodies run on the workers' background places, of which two cores have one. Serving peers and restoring a state waited behind a read that never ended. `/health` watched only writes.
 
-**Done.** Only one read-back is under way at a time. Before, up to 16 could wait.
+**Fix.** Each read of an era's file has a thread of its own, and is given up after 10 s. Until it ends, all others fail at once, `/health` and old blocks answer `busy`, and the node vouches for no era that it has not just looked over.
 
-**Idea.** Give reads of eras a thread of their own, and fail `/health` when one is overdue.
+A lane of workers for eras was not enough, since any request for shards may turn out to need an era. Counting the blocks as lost would have had them all fetched again, into a log that cannot be folded.
 
-**Test.** None.
+**Left.** A start that needs that disk still waits for it, and the log grows while folding waits. The fix has not been tried on a real disk that hangs.
+
+**Test.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`.

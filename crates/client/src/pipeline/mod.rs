@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use reqwest::{Body, Method, header::CONTENT_TYPE};
-use tessel_protocol::{FinalityProof, SignedTransfer, Transfer};
+use tessel_protocol::{FinalityProof, SignedTransfer};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::endpoint::{Lines, success};
@@ -48,14 +48,18 @@ struct Link {
 struct Unsettled {
     next_line: u64,
     by_line: HashMap<u64, Waiter>,
+    /// So that a transfer which is submitted again takes no second seat at the node.
+    lines: HashMap<[u8; 64], u64>,
     last_used: Instant,
     closed: bool,
 }
 
 struct Waiter {
-    transfer: Transfer,
+    signed: SignedTransfer,
     accepted: Option<oneshot::Sender<()>>,
     settled: oneshot::Sender<Result<Outcome, Error>>,
+    /// Later submissions of the very same.
+    repeats: Vec<Waiter>,
 }
 
 impl Ticket {
@@ -79,10 +83,10 @@ impl Pipeline {
         Self { client, link: Arc::default() }
     }
 
-    /// Queues a transfer at once, in the order of the calls.
+    /// Queues a transfer at once, in the order of the calls. One that is still unsettled here is not sent twice.
     pub fn submit(&self, signed: SignedTransfer) -> Ticket {
         let ((accept, accepted), (settle, settled)) = (oneshot::channel(), oneshot::channel());
-        let mut waiter = Waiter { transfer: signed.transfer, accepted: Some(accept), settled: settle };
+        let mut waiter = Waiter { signed, accepted: Some(accept), settled: settle, repeats: Vec::new() };
         let mut link = lock(&self.link);
         loop {
             match link.get_or_insert_with(|| Link::open(self.client.clone())).push(signed, waiter) {
@@ -96,8 +100,13 @@ impl Pipeline {
 impl Link {
     fn open(client: Client) -> Self {
         let (lines, queue) = mpsc::unbounded_channel();
-        let unsettled =
-            Unsettled { next_line: 0, by_line: HashMap::new(), last_used: Instant::now(), closed: false };
+        let unsettled = Unsettled {
+            next_line: 0,
+            by_line: HashMap::new(),
+            lines: HashMap::new(),
+            last_used: Instant::now(),
+            closed: false,
+        };
         let unsettled = Arc::new(Mutex::new(unsettled));
         tokio::spawn(Reader { client, unsettled: Arc::clone(&unsettled) }.run(queue));
         Self { lines, unsettled }
@@ -109,6 +118,12 @@ impl Link {
         if unsettled.closed {
             return Some(waiter);
         }
+        let Unsettled { lines, by_line, .. } = &mut *unsettled;
+        let first = lines.get(&signed.signature.0).and_then(|line| by_line.get_mut(line));
+        if let Some(first) = first.filter(|first| first.signed == signed) {
+            first.repeat(waiter);
+            return None;
+        }
         if unsettled.by_line.len() >= MAX_UNSETTLED_TRANSFERS {
             let problem = Problem::new("busy", "too many transfers await this node; try again later", true);
             waiter.settle(Ok(Outcome::Refused(problem)));
@@ -116,6 +131,7 @@ impl Link {
         }
         let line = unsettled.next_line;
         unsettled.by_line.insert(line, waiter);
+        unsettled.lines.insert(signed.signature.0, line);
         (unsettled.next_line, unsettled.last_used) = (line + 1, Instant::now());
         // If the request has ended, the reader is about to fail every waiter, this one too.
         let _ = self.lines.send(signed);
@@ -124,7 +140,23 @@ impl Link {
 }
 
 impl Waiter {
+    fn repeat(&mut self, mut later: Self) {
+        if self.accepted.is_none() {
+            later.accept();
+        }
+        self.repeats.retain(|it| !it.settled.is_closed());
+        self.repeats.push(later);
+    }
+
+    fn accept(&mut self) {
+        self.repeats.iter_mut().for_each(Self::accept);
+        if let Some(accepted) = self.accepted.take() {
+            let _ = accepted.send(());
+        }
+    }
+
     fn settle(self, outcome: Result<Outcome, Error>) {
+        self.repeats.into_iter().for_each(|later| later.settle(outcome.clone()));
         // The caller may have dropped its ticket.
         let _ = self.settled.send(outcome);
     }
@@ -172,10 +204,7 @@ impl Reader {
     fn accept(&self, lines: &[u64]) {
         let mut unsettled = lock(&self.unsettled);
         for line in lines {
-            if let Some(accepted) = unsettled.by_line.get_mut(line).and_then(|waiter| waiter.accepted.take())
-            {
-                let _ = accepted.send(());
-            }
+            unsettled.by_line.get_mut(line).into_iter().for_each(Waiter::accept);
         }
     }
 
@@ -184,7 +213,7 @@ impl Reader {
         let block = self.client.verifier().finality(&finality)?;
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
-            let receipt = Box::new(inclusion.into_receipt(waiter.transfer, block.shared()));
+            let receipt = Box::new(inclusion.into_receipt(waiter.signed.transfer, block.shared()));
             let verdict = receipt.verify_with(self.client.chain(), &block).map_err(Error::from);
             waiter.settle(verdict.map(|()| Outcome::Finalized { receipt }));
         }
@@ -192,7 +221,9 @@ impl Reader {
     }
 
     fn take(&self, line: u64) -> Result<Waiter, Error> {
-        let waiter = lock(&self.unsettled).by_line.remove(&line);
+        let mut unsettled = lock(&self.unsettled);
+        let waiter =
+            unsettled.by_line.remove(&line).inspect(|it| _ = unsettled.lines.remove(&it.signed.signature.0));
         waiter.ok_or_else(|| Error::nonsense("it settles a transfer that was not waiting"))
     }
 

@@ -217,6 +217,10 @@ impl Caller {
         *solvent_at = Instant::now().max(*solvent_at) + time;
     }
 
+    pub fn is_short_of_seats(&self) -> bool {
+        self.all.seats.is_nearly_used_by(self.client())
+    }
+
     /// Slows a stream down to the client's rate. False if `most` was not long enough for that.
     pub async fn pause(&self, most: Duration) -> bool {
         let overdraft = self.overdraft();

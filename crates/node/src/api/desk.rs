@@ -26,6 +26,12 @@ const REMEMBERED_FAILURES: usize = 16_384;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// For waiters who may have missed their news. Sending the transfer again gets them the truth.
 const LOST_TRACK: Rejection = Rejection::Busy("it lost track of who was waiting");
+/// A transfer that so many final blocks had room for is waiting for an earlier nonce, or for money.
+const PASSED_OVER_BLOCKS: u64 = 16;
+/// What it waits for may be just what its client has no seat to send.
+const PASSED_OVER: Rejection = Rejection::Busy(
+    "this address waits for too many transfers that cannot be paid yet; this one may still be paid, so send the earlier nonces and then this very transfer again",
+);
 /// The desk's own lane at the readers.
 const LANE: IpAddr = IpAddr::V6(Ipv6Addr::UNSPECIFIED);
 const BUSY_READERS_PAUSE: Duration = Duration::from_millis(100);
@@ -46,6 +52,8 @@ struct Files {
     watched: HashMap<TransferId, Watch>,
     failures: VecDeque<(TransferId, Refusal)>,
     waits: Waits,
+    /// How many final blocks have had room to spare.
+    roomy_blocks: u64,
 }
 
 #[derive(Default)]
@@ -55,6 +63,8 @@ struct Watch {
     /// Whether the pool took it while the node was behind, and the node has not accepted it since.
     is_unconfirmed: bool,
     accepted: Option<Instant>,
+    /// The count of roomy blocks when it was first accepted.
+    roomy_blocks: Option<u64>,
     waiters: Vec<Waiter>,
 }
 
@@ -127,6 +137,7 @@ impl Desk {
             watch.held = true;
         }
         let (batch, now) = (files.submitted.remove(&ticket).unwrap_or_default(), Instant::now());
+        let roomy_blocks = Some(files.roomy_blocks);
         for ((signed, waiter), result) in batch.into_iter().zip(results) {
             match result {
                 Ok(()) => {
@@ -134,6 +145,7 @@ impl Desk {
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
                     (watch.held, watch.is_unconfirmed) = (true, false);
                     watch.accepted.get_or_insert(now);
+                    watch.roomy_blocks = watch.roomy_blocks.or(roomy_blocks);
                     watch.add(waiter);
                 }
                 Err(refusal) if History::must_decide(refusal) => api.judge.refer(signed.transfer, waiter),
@@ -142,8 +154,11 @@ impl Desk {
         }
     }
 
-    fn finalized(&self, finality: &Arc<FinalityProof>, transfers: &Transfers) {
+    fn finalized(&self, api: &Api, finality: &Arc<FinalityProof>, transfers: &Transfers) {
+        let chain = api.node.chain();
+        let beat_bytes = chain.slot_body_bytes() / chain.beats_per_slot() as usize;
         let mut files = lock(&self.files);
+        files.roomy_blocks += u64::from(finality.header.body.size() < beat_bytes * 3 / 4);
         let now = Instant::now();
         let found = (0..).zip(transfers.ids()).filter_map(|(index, id)| {
             let watch = files.watched.remove(id)?;
@@ -172,7 +187,7 @@ impl Desk {
             let reader = Arc::clone(api);
             let block = api.readers.run(LANE, move || reader.history.block(&reader.node.tip(), height)).await;
             match api.check_not_halted().and(block) {
-                Ok(block) => return self.finalized(&block.finality, &block.transfers),
+                Ok(block) => return self.finalized(api, &block.finality, &block.transfers),
                 Err(Rejection::Busy(_)) => tokio::time::sleep(BUSY_READERS_PAUSE).await,
                 Err(halted @ Rejection::Refused(Refusal::Halted)) => return self.dismiss_all(&halted),
                 Err(rejection) => {
@@ -214,8 +229,17 @@ impl Desk {
     }
 
     fn sweep(&self) {
-        lock(&self.files).watched.retain(|_, watch| {
+        let Files { watched, roomy_blocks, .. } = &mut *lock(&self.files);
+        // Decided once for each client, since seats come free as this goes on.
+        let mut short = HashMap::new();
+        let mut is_short = |waiter: &mut Waiter| {
+            *short.entry(waiter.caller().client()).or_insert_with(|| waiter.caller().is_short_of_seats())
+        };
+        watched.retain(|_, watch| {
             watch.waiters.retain(|waiter| !waiter.is_gone());
+            if watch.roomy_blocks.is_some_and(|then| *roomy_blocks >= then + PASSED_OVER_BLOCKS) {
+                watch.waiters.extract_if(.., &mut is_short).for_each(|waiter| waiter.reject(PASSED_OVER));
+            }
             watch.held || !watch.waiters.is_empty()
         });
     }
@@ -241,7 +265,7 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
             Notice::Halted => {}
             Notice::Admitted { ticket, results, kept } => desk.admitted(&api, ticket, results, kept),
             Notice::Finalized { block, .. } => {
-                desk.finalized(&Arc::new(block.proof.clone()), &block.transfers)
+                desk.finalized(&api, &Arc::new(block.proof.clone()), &block.transfers)
             }
             Notice::Stored(height) => desk.finalized_in_store(&api, height).await,
             Notice::Skipped(height) => drop(desk.height.send_replace(height)),

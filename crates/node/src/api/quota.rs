@@ -149,6 +149,12 @@ impl Quota {
         if within { Ok(()) } else { Err(Rejection::ShareUsed(self.resource)) }
     }
 
+    /// Whether a client has used seven eighths of its share.
+    pub fn is_nearly_used_by(&self, client: IpAddr) -> bool {
+        let book = lock(&self.book);
+        book.held_by(client) >= book.most_each - book.most_each / 8
+    }
+
     pub fn used(&self) -> usize {
         lock(&self.book).used
     }

@@ -64,6 +64,43 @@ fn a_stream_of_garbage_is_closed() {
     }
 }
 
+/// B380.
+#[test]
+fn transfers_behind_a_gap_give_up_their_seats_to_the_one_that_fills_it() {
+    let stage = Stage::new(4, Limits { waiting_per_client: Some(3), ..Limits::default() });
+    let later: Vec<_> = (1..4).map(|nonce| stage.payment(0, nonce)).collect();
+    stage.run(async {
+        let pass_over = async {
+            while stage.core().pending() < later.len() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            (0..16).for_each(|_| _ = stage.core().finalize());
+        };
+        let (outcomes, ()) =
+            tokio::join!(stage.client.submit_batch(&later, Duration::from_secs(30)), pass_over);
+        assert!(outcomes.unwrap().into_iter().all(|outcome| word(Ok(outcome)) == "busy"));
+        until_waiting(&stage, 0).await;
+        assert_eq!(word(stage.client.submit(&stage.payment(0, 0), NOW).await), "pending");
+        assert_eq!(stage.core().pending(), 4);
+    });
+}
+
+/// B380.
+#[test]
+fn a_transfer_that_is_repeated_on_a_stream_takes_one_seat_and_each_ticket_gets_its_receipt() {
+    let stage = Stage::new(4, Limits { waiting_per_client: Some(3), ..Limits::default() });
+    stage.run(async {
+        let (pipeline, mut tickets) = (stage.client.pipeline(), Vec::new());
+        for _ in 0..5 {
+            assert!(tickets.push_mut(pipeline.submit(stage.payment(0, 0))).accepted().await);
+        }
+        stage.core().finalize();
+        for ticket in tickets {
+            assert_eq!(word(ticket.settled().await), "finalized");
+        }
+    });
+}
+
 #[test]
 fn a_full_waiting_room_says_busy_and_empties_when_clients_leave() {
     let stage = Stage::new(4, Limits { waiting_per_client: Some(3), ..Limits::default() });
