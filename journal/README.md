@@ -431,7 +431,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Fixed |
 | [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Open |
-| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Open |
+| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Fixed |
 | [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |
 | [B260](B260-a-block-after-a-known-fork.md) | The Rust feed yielded blocks after another of its nodes had proof of a fork | Fixed |
 | [B261](B261-a-proxy-for-ones-own-machine.md) | With a company's `http_proxy`, no client could reach a node on its own machine | Fixed |
@@ -459,6 +459,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B333](B333-an-approval-that-came-back.md) | A void approval came back once its change was undone | Fixed |
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
 | [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
+| [B380](B380-seats-full-of-gaps.md) | After a stall, one busy client was never paid again | Fixed |
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
