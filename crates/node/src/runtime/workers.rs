@@ -14,6 +14,8 @@ use crate::cpu::give_way;
 
 /// When cores are short, votes and datagrams go ahead of jobs, and jobs ahead of the API.
 const NICE: u8 = 5;
+/// A coming leader has one round to check all that it is sent, and its block lacks the rest.
+const SIGNATURES_NICE: u8 = 1;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -45,10 +47,10 @@ struct Queue {
 impl Workers {
     /// Background jobs get a thread less, so that they leave a core.
     pub fn start(count: usize) -> std::io::Result<Self> {
-        let background = Crew::start("background", count.saturating_sub(1).max(1))?;
+        let background = Crew::start("background", count.saturating_sub(1).max(1), NICE)?;
         Ok(Self {
-            round: Crew::start("worker", count)?,
-            transfers: Crew::start("signatures", 1)?,
+            round: Crew::start("worker", count, NICE)?,
+            transfers: Crew::start("signatures", 1, SIGNATURES_NICE)?,
             background,
         })
     }
@@ -70,10 +72,10 @@ impl Workers {
 }
 
 impl Crew {
-    fn start(name: &str, count: usize) -> std::io::Result<Self> {
+    fn start(name: &str, count: usize, nice: u8) -> std::io::Result<Self> {
         let mut crew = Self { shared: Arc::default(), threads: Vec::new() };
         for _ in 0..count {
-            let (shared, give_way) = (Arc::clone(&crew.shared), give_way(NICE));
+            let (shared, give_way) = (Arc::clone(&crew.shared), give_way(nice));
             let work = move || {
                 give_way();
                 shared.work()

@@ -282,3 +282,14 @@ fn a_transfer_whose_nonce_is_used_while_it_waits_is_not_checked() {
     mempool.check_next(&mut bench.cx);
     assert!(bench.effects().is_empty());
 }
+
+#[test]
+fn two_batches_of_a_backlog_are_under_way_at_once() {
+    let (mut mempool, mut bench) = mempool();
+    let first = transfer(&bench, 0);
+    let at = |nonce| SignedTransfer { transfer: Transfer { nonce, ..first.transfer }, ..first };
+    let backlog = offers(&Vec::from_iter((0..4_000).map(at)), true);
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, None, &backlog);
+    (0..4).for_each(|_| mempool.check_next(&mut bench.cx));
+    assert_eq!((bench.effects().run_jobs().len(), mempool.deadline(&bench.cx)), (2, None));
+}
