@@ -51,6 +51,8 @@ MemoryFrom(stored) ==
      valid     |-> {},         \* The links of the unreported blocks that it has executed.
      anchor    |-> stored.anchor,
      closer    |-> None,       \* The block whose finalize certificate has closed the epoch.
+     presumed  |-> Genesis,    \* The last block that it presumed justified,
+     unlinked  |-> FALSE,      \* and whether headers before that are still missing.
      keeps     |-> NoTally,
      entries   |-> NoTally,
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
@@ -71,10 +73,10 @@ Extends(block, ancestor) ==
 (* ancestors are synced.                                                    *)
 RECURSIVE IsSynced(_)
 IsSynced(block) ==
-    \/ block.round <= disk.anchor.round
+    \/ block.round <= disk.anchor.round \/ block = memory.presumed
     \/ block \in disk.blocks /\ Link(block) \in disk.certified /\ IsSynced(parent[block])
 
-IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks /\ IsSynced(checkpoint)
+IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks \cup {memory.presumed} /\ IsSynced(checkpoint)
 
 (* S9. A quorum keeps a block as high. The signers of a certificate had     *)
 (* seen that of its source. An origin counts as held (E4).                  *)
@@ -117,12 +119,26 @@ Justify(link) ==
     /\ Must("S3 a justified link has a certificate", link \in memory.certified)
     /\ Must("S3 a justified link has a justified source", Justifies(link, DOMAIN parent))
     /\ parent' = (link.target :> link.source) @@ parent
-    /\ UNCHANGED <<signer, memory, disk>>
+    /\ memory' = [memory EXCEPT !.unlinked = @ /\ link.target # memory.presumed]
+    /\ UNCHANGED <<signer, disk>>
+
+(* S3. A validator may vote on from a block that a quorum has finalized,    *)
+(* and so keeps, before it has checked the links that lead to it.           *)
+Presume(link) ==
+    /\ Running /\ NotHalted
+    /\ Must("S3 one block at a time is presumed, once both its certificates are synced",
+            ~memory.unlinked /\ {link, FinalizeVote(link.target)} \subseteq disk.certified)
+    /\ parent' = (link.target :> link.source) @@ parent
+    /\ memory' = [memory EXCEPT !.presumed = link.target, !.unlinked = TRUE]
+    /\ UNCHANGED <<signer, disk>>
+
+IsLinked(block) == memory.unlinked => block.round < memory.presumed.round
 
 Finalize(checkpoint) ==
     /\ Running
     /\ Must("S4 a final checkpoint has a finalize certificate", FinalizeVote(checkpoint) \in memory.certified)
     /\ Must("S4 only a justified checkpoint is final", Finalizes(FinalizeVote(checkpoint), DOMAIN parent))
+    /\ Must("S4 nothing is final by a presumption", IsLinked(checkpoint))
     /\ Must("S4 a node never switches sides", Extends(checkpoint, memory.anchor))
     /\ Remember([memory EXCEPT !.anchor = checkpoint])
 

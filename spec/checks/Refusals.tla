@@ -35,6 +35,8 @@ Reached(block)   == Valid(block) \o Certified(block) \o At("justified", block)
 Final(block)     == Reached(block) \o Of("accepted", FinalizeVote(block)) \o At("finalized", block)
 Anchored(block, blocks) == Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}, anchored |-> block, blocks |-> blocks])
 Trusted(block)     == Certified(block) \o Of("accepted", FinalizeVote(block)) \o At("trusted", block)
+Presumed(block)    == Certified(block) \o Of("accepted", FinalizeVote(block))
+                      \o Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}]) \o At("presumed", block)
 Signed(vote)       == Of("voted", vote) \o Of("recorded", vote) \o Of("sent", vote)
 Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 
@@ -68,6 +70,8 @@ Cases == <<
     Case("S2 a valid block has a later beat than its parent, and keeps to its room",
          Starting \o Executed(A, [body |-> [bytes |-> 500000]] @@ Work(A))),
     Case("S3 a justified link has a justified source", Starting \o Certified(B) \o At("justified", B)),
+    Case("S3 one block at a time is presumed, once both its certificates are synced", Starting \o Certified(B) \o At("presumed", B)),
+    Case("S4 nothing is final by a presumption", Starting \o Presumed(B) \o At("finalized", B)),
     Case("S4 a node never switches sides", Starting \o Final(A) \o Final(B) \o At("finalized", A)),
 
     Case("S6 only a new node trusts a checkpoint", Starting \o Final(A) \o Trusted(B)),

@@ -54,14 +54,15 @@ IsFaithful(view) ==
                 \A link \in memory.valid \cap memory.certified :
                     link.target \notin stale /\ link.source = memory.anchor => IsJustified(link.target))
         /\ Must("S4 a justified block with a finalize certificate is final",
-                memory.closer = None => \A block \in open : FinalizeVote(block) \notin memory.certified)
+                memory.closer = None => \A block \in open : IsLinked(block) => FinalizeVote(block) \notin memory.certified)
         /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
         /\ Must("S9 the view has the highest keep vote", view.kept >= disk.vouched)
         /\ Must("S10 the record notes the highest entry vote", disk.entered > 0 => view.skipped >= disk.entered + LongestRun - 1)
         /\ phase = "starting" => ShowsEarlierLives(view)
         /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
         /\ Must("the view's head is the highest valid block that is justified",
-                /\ head \in Held \/ (IsJustified(head) /\ Extends(memory.anchor, head) /\ head.round >= disk.reported.round)
+                /\ head \in Held \/ (memory.unlinked /\ head = memory.presumed)
+                   \/ (IsJustified(head) /\ Extends(memory.anchor, head) /\ head.round >= disk.reported.round)
                 /\ \A block \in Held \ stale : block.round <= head.round)
         /\ Must("the view has the last four justified blocks that are not final",
                 justified = {block \in open : Cardinality({later \in open : later.round > block.round}) < 4})
@@ -196,6 +197,7 @@ Happen(line) ==
       [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "finalized"     -> Finalize(line.checkpoint)
       [] line.event = "closed"        -> Close(line.checkpoint)
+      [] line.event = "presumed"      -> Presume(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "trusted"       -> Trust(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "backfilled"    -> Backfill(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor),

@@ -93,9 +93,34 @@ fn a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_w
     println!("finality resumed after {:?} ms", report.recoveries_ms);
 }
 
-/// It verifies a certificate for each block that it missed. That may cost time, and nothing else.
+/// B275. How long the others wait for a final block, once a validator that has missed so many minutes is back and needed.
+fn others_wait_ms(minutes: u32, crash: &str) -> u64 {
+    let mut scenario = missed_minutes(minutes);
+    scenario.faults[0] = serde_json::from_value(json!({"at_s": 1, "do": crash, "validators": [3]})).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    let violations = run.check().violations;
+    assert!(violations.iter().all(|it| it.detail.contains("finality resumed only after")), "{violations:?}");
+    let back = run.record.start + scenario.faults[2].at_ms();
+    let is_it = |it: &&Entry| it.at > back && it.validator.0 == 1 && matches!(it.fact, Fact::Finalized(_));
+    run.record.entries.iter().find(is_it).unwrap().at.since(back)
+}
+
 #[test]
-fn known_b275_a_needed_validator_on_a_crowded_host_is_late_after_thousands_of_blocks() {
+fn b275_the_chain_does_not_wait_while_a_needed_validator_checks_the_headers_that_it_missed() {
+    let waits_ms = [5, 10].map(|minutes| others_wait_ms(minutes, "kill"));
+    assert!(waits_ms.iter().all(|&ms| ms <= 20_000), "{waits_ms:?}");
+}
+
+/// One of them may show that its record is old.
+#[test]
+fn after_a_reboot_a_validator_signs_nothing_until_it_has_every_certificate_that_it_missed() {
+    assert!(others_wait_ms(7, "power_loss") > 30_000);
+}
+
+/// It verifies a certificate for each block that it missed, before it reports any. That may cost time, and nothing else.
+#[test]
+fn known_b275_a_needed_validator_on_a_crowded_host_reports_late_after_thousands_of_blocks() {
     let scenario = missed_minutes(7);
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let run = sim::run(&scenario, 1, &funds, None).unwrap();

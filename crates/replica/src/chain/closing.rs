@@ -115,6 +115,7 @@ impl Blocks {
     pub fn enter_epoch(&mut self, chain: &Chain) -> Step {
         let left = self.iter().filter(|block| block.place < Place::Final).map(|block| block.checkpoint);
         left.collect::<Vec<_>>().into_iter().for_each(|checkpoint| self.tree.remove(checkpoint));
+        self.presumed = None;
         self.offered_terms.clear();
         self.stored.retain(|block| *block <= chain.origin());
         self.kept.retain(|block| *block <= chain.origin());

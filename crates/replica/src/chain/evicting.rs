@@ -26,7 +26,10 @@ impl Blocks {
             }
             bytes -= u64::from(header.body.bytes);
             let is_needed = needed.contains(&checkpoint) || self.tree.children(checkpoint).any(is_replayed);
-            evicted.extend((!is_needed && self.stored.contains(&checkpoint)).then_some(checkpoint));
+            evicted.extend(
+                (!is_needed && self.stored.contains(&checkpoint) && self.presumed != Some(checkpoint))
+                    .then_some(checkpoint),
+            );
         }
         for checkpoint in evicted {
             self.tree.update(checkpoint, |it| {

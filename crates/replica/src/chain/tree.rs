@@ -101,6 +101,15 @@ impl Tree {
         self.classes[class as usize].by_round.iter().filter_map(|checkpoint| self.get(checkpoint))
     }
 
+    /// The last round before this one that has a block of the class.
+    pub fn last_before(&self, class: Class, round: Round) -> Option<Round> {
+        self.classes[class as usize]
+            .by_round
+            .range(..Checkpoint { round, ..FIRST })
+            .next_back()
+            .map(|it| it.round)
+    }
+
     /// In order of height.
     pub fn at(&self, class: Class, heights: RangeInclusive<Height>) -> impl Iterator<Item = &Block> {
         let from = self.classes[class as usize].by_height.range((*heights.start(), FIRST)..);
@@ -175,7 +184,7 @@ impl Tree {
             Class::Leaf => is_placed && self.children(block.checkpoint).all(|it| it.place < Place::Justified),
             Class::Lacking => !block.is_whole(),
             Class::Executing => matches!(block.stage, Stage::Executing),
-            Class::Executed => is_placed && block.executed().is_some(),
+            Class::Executed => is_placed && block.state().is_some(),
             Class::Unchecked => block.place == Place::Final && !block.is_valid(),
             Class::Front => {
                 matches!(block.stage, Stage::Waiting | Stage::Evicted)

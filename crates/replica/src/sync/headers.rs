@@ -63,6 +63,7 @@ impl Headers {
         let parents = blocks
             .of(Class::Open)
             .filter(|block| block.place == Place::Loose)
+            .chain(blocks.presumed())
             .map(|block| block.header.parent);
         let missing =
             highest.chain(parents).filter(|block| block.round > anchored && blocks.get(block).is_none());
@@ -73,7 +74,7 @@ impl Headers {
         let between = |&round: &Round| {
             let below = blocks.before(round).rfind(|block| blocks.is_certified(block));
             below.map_or(anchored, |block| block.header.round.max(anchored)).0 + 1
-                ..=round.min(reach(cx, blocks)).0
+                ..=round.min(reach(cx, blocks, round)).0
         };
         let finalized = blocks.certificates().finalized_round();
         let passes_over = finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks;
@@ -162,11 +163,14 @@ impl Headers {
             cx.distrust(from);
             return Ok(());
         }
-        if certificates.best().finalized.as_ref().is_some_and(|it| it.vote == finalize) {
+        let is_last = certificates.best().finalized.as_ref().is_some_and(|it| it.vote == finalize);
+        if is_last {
             self.last_final = Some((header.round, cx.chain.date_of(header).time));
         }
-        // The first block after a long stall is in reach, however late its own round.
-        if header.parent.round > reach(cx, blocks) || self.is_unchecked(header.round) {
+        // The first block after a long stall is in reach, however late its own round. The last final one may be presumed.
+        let is_in_reach =
+            header.parent.round <= reach(cx, blocks, header.round) || (is_last && cx.peers.me().is_some());
+        if !is_in_reach || self.is_unchecked(header.round) {
             return Ok(());
         }
         let held = blocks.get(&link.target());
@@ -234,7 +238,7 @@ impl Headers {
     /// The last final round, if the chain stands still there while this validator lacks many headers. It may be needed.
     fn awaited_at(&self, cx: &Context, blocks: &Blocks) -> Option<Round> {
         let (last, time) = self.last_final.filter(|it| it.0 == blocks.certificates().finalized_round())?;
-        let is_within = blocks.frontier() + NEAR_ROUNDS <= last && last <= reach(cx, blocks);
+        let is_within = blocks.frontier() + NEAR_ROUNDS <= last && last <= reach(cx, blocks, last);
         (cx.peers.me().is_some() && is_within && is_older(cx, time, 1)).then_some(last)
     }
 
@@ -319,9 +323,9 @@ pub(super) fn bare_block_bytes(cx: &Context) -> u64 {
     950 + 3 * cx.chain.size() as u64 / 8
 }
 
-/// No header is fetched whose parent is beyond this round, which bounds those that wait to be linked.
-pub(super) fn reach(cx: &Context, blocks: &Blocks) -> Round {
-    blocks.frontier() + cx.limits.segment_headers as u32
+/// No header up to `round` is fetched whose parent is beyond this, which bounds those that wait to be linked.
+pub(super) fn reach(cx: &Context, blocks: &Blocks, round: Round) -> Round {
+    blocks.frontier_below(round) + cx.limits.segment_headers as u32
 }
 
 /// Whether so little is missing that bodies may come with their headers, which saves a round trip.
@@ -331,5 +335,5 @@ pub(super) fn is_near(cx: &Context, blocks: &Blocks) -> bool {
 
 fn is_far(cx: &Context, blocks: &Blocks) -> bool {
     let near = cx.limits.snapshot_gap_blocks.clamp(MAX_PIECES as u32, NEAR_ROUNDS);
-    blocks.certificates().justified_round() >= blocks.head().round + near
+    blocks.presumed().is_some() || blocks.certificates().justified_round() >= blocks.head().round + near
 }

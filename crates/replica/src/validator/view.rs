@@ -16,7 +16,10 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         bytes: header.map_or(0, |header| header.body.size()),
         is_kept: blocks.is_kept(checkpoint),
     };
-    let valid = blocks.of(Class::Executed).rev().take_while(|block| block.place == Place::Justified);
+    let valid = blocks
+        .of(Class::Executed)
+        .rev()
+        .take_while(|it| it.place == Place::Justified && it.executed().is_some());
     let describe = |&Block { checkpoint, .. }| Justified { checkpoint, is_kept: blocks.is_kept(checkpoint) };
     // Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
     let mut justified: Vec<_> = valid.take(NEWEST_BLOCKS).map(describe).collect();
