@@ -8,6 +8,8 @@ When 399 came back in `full-crash`, that took 20 to 36 s, and the p99 wait rose 
 **What has changed since.** A node that is far behind now takes the last state, and catching up no longer spends its peers' rations on repeats ([B188](B188-a-ration-spent-on-repeats.md)).
 At efaa355d, on 240 hosts of 4 cores and at 10,000 a second, a region came back after 40 s. Half voted after 14.6 s and the last after 43 s, and the p99 wait was 4.6 s ([entry 131](131-the-figures-among-1200.md)).
 
-**In the simulator** a third that was away for 25 s votes after 6.2 s among 31 and 6.3 s among 91, with hardly any load. Among 31 it was 6.2 s at bc055182 too. That floor owes nothing to size, and the rest was not traced.
+**In the simulator** a third that was away for 25 s votes after 6.2 s among 31 and 6.3 s among 91, with hardly any load. Among 31 it was 6.2 s at bc055182 too. That floor is L12's nine rounds.
+
+**The rest,** among 100 simulated validators, was bodies and pages, and [entry 180](180-returning-by-balances.md) removes both. It stays open until a run among 1,200 shows that.
 
 **Test.** `known_b190` expects over a slot among 31.

@@ -1,6 +1,8 @@
 # B275: thousands of blocks behind
 
-**Open.** A validator that returns must fetch every header that it missed, and verify a certificate for each, before it votes. A snapshot spares it only
+**Mended for votes,** except after a reboot, by [entry 181](181-presuming.md). **Open for reports.** What follows is from before that.
+
+A validator that returns must fetch every header that it missed, and verify a certificate for each, before it votes. A snapshot spares it only
 the bodies. With twenty beats a busy chain makes five times as many, so the absence that it can make up within five slots is a fifth as long wherever
 the processor or the link is the limit. It is [B58](B58-twenty-minutes-behind.md) again, sooner. It costs time only.
 

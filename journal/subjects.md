@@ -161,6 +161,9 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 - [Trusted checkpoints, and two round trips fewer](74-trusted-checkpoints.md) (74)
 - [Congestion control for catching up](98-congestion-control.md) (98)
 - [What a restart keeps, and what a returning validator skips](99-what-a-restart-keeps.md) (99)
+- [Returning by balances](180-returning-by-balances.md) (180)
+- [Voting before the headers are checked](181-presuming.md) (181)
+- [A third that limps](182-a-third-that-limps.md) (182)
 
 Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind.md), [B57](B57-a-snapshot-thrown-away.md),
 [B58](B58-twenty-minutes-behind.md), [B63](B63-a-crowded-return.md), [B89](B89-a-stretch-read-backwards.md),

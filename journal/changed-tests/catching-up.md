@@ -25,3 +25,13 @@ which is a change of the rule. The tests of helpers and of the pace kept their b
 | `sync/tests.rs`: tries at the last state of a chain that moves | Two slots long, and 16 slots apart | Half a slot long, and from half a slot to 16 apart | The rule changed |
 
 Second reader: as strict, since each pins the new rule as exactly as the old. A download that stalls is now tested only with balances. Pages share that code.
+
+## With presumed blocks and declined turns
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `scenarios/outages/bare` | Four blocks in a slot | The default of twenty, with the same limits | It is in time again |
+| `known_b275` | `…_is_late_…` | `…_reports_late_…`, with the same body | It now votes in time, which a test of its own requires |
+| `l03_not_twice.txt` | A leader that catches up within its round proposes | It does so only if the chain is not steady. Both cases are there | The rule changed, for B325 |
+
+The five minutes on slow processors and `far-behind` keep four beats. With twenty the others go on in time, but those who return [report late](../181-presuming.md).
