@@ -326,7 +326,10 @@ impl Asking {
             self.put_signers_first(&mut peers, blocks, want.holders.as_ref());
         }
         // Where peers are fewer than requests, each that lacks the thing would swallow its share of them.
-        let holders = want.holders.as_ref().filter(|_| self.asks_validators && earlier_tries == 0);
+        let holders = want
+            .holders
+            .as_ref()
+            .filter(|_| self.asks_validators && earlier_tries == 0 && peers.len() < requests);
         let holding = holders.map(|holders| peers.partition_point(|&peer| holders.contains(peer)));
         peers.truncate(holding.filter(|&count| count > 0).map_or(requests, |count| count.min(requests)));
         peers
