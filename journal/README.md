@@ -205,6 +205,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | In the simulator |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most, and now decline their turns | The target of 2 s is missed in half the cases |
+| [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
+| [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | Yes |
 | [190](190-deposits-as-transfers.md) | Where are deposits and the registry of seats? | In accounts with no key, and in a file by its hash | Yes |
 | [191](191-taking-and-leaving-a-seat.md) | How does a node take a seat, or leave it? | It follows until then, and changes its peers in place | Yes |
 | [192](192-retired-keys.md) | Which forks no longer halt a node? | Those that keys which have left could sign | Yes, but for B390 |
@@ -443,8 +445,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B264](B264-a-key-looked-up-as-a-transfer.md) | A key that was given to `tessel receipt` went to the node in a URL | Fixed |
 | [B265](B265-a-login-taken-for-a-host.md) | A proxy's password was printed, and a login was taken for a host | Fixed |
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
-| [B267](B267-a-backlog-after-a-long-stretch.md) | A backlog is paid slowly after a long stretch without finality | Open |
-| [B268](B268-collapse-on-thin-uplinks.md) | Throughput collapses on thin uplinks | Open |
+| [B267](B267-a-backlog-after-a-long-stretch.md) | A backlog is paid slowly after a long stretch without finality | In part |
+| [B268](B268-collapse-on-thin-uplinks.md) | Throughput collapsed on thin uplinks | In part |
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
 | [B290](B290-a-hub-in-debt.md) | A standing collector would have been in debt for ever | Fixed |
@@ -461,7 +463,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B332](B332-an-id-with-its-quotes.md) | An id in quotes after a space was another id | Fixed |
 | [B333](B333-an-approval-that-came-back.md) | A void approval came back once its change was undone | Fixed |
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
-| [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fall, a node may still ask for the old ones | Open |
+| [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fell, a node still asked for the old ones | Fixed |
 | [B380](B380-seats-full-of-gaps.md) | After a stall, one busy client was never paid again | Fixed |
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |

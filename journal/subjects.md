@@ -130,6 +130,8 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 - [What mends a lost datagram, if none is acknowledged?](134-lost-datagrams-of-transfers.md) (134)
 - [What does the pool cost the core thread?](135-the-pool-on-the-core-thread.md) (135)
 - [Who waits when blocks are full?](136-payrolls-and-overload.md) (136)
+- [Why does a busy wallet miss five blocks?](175-busy-wallets-on-lossy-links.md) (175)
+- [How much of a backlog is a leader sent?](176-how-much-of-a-backlog-a-leader-is-sent.md) (176)
 
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
