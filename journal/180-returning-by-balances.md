@@ -36,6 +36,17 @@ A try now ends after 2 s without progress, the pause doubles from there, and pee
 **Real processes,** two of eight on eight cores, with the same load and absence, in one run of the unoptimized build: loaded after 0.3 s, answered after 0.4, headers after 0.7, the state after 1.7, level after 1.8, and the first vote after 3.5.
 The release build of 1aeeb25c took 3.6 and 3.9 s there. So with a core each and no limit on the link, the old way fitted into the nine rounds too, and this run shows only that the new one works.
 
+## Among 1,200
+
+One run of `full-region` at f29c02b9, on hosts that were much slower than run 38's, and with a backlog. All 300 took a state.
+
+| Seconds from the restart | Loaded | A quorum's answers | Headers | The state | Level | First vote |
+|---|---|---|---|---|---|---|
+| Median | 0.8 | 2.1 | 1.9 | 4.9 | 5.3 | **10.2** |
+| p99 | 2.2 | 4.7 | 7.2 | 10.8 | 12.8 | **13.2,** and the last 18.3 |
+
+**The target of 10 s is missed.** The median validator was level for five seconds before L12 let it sign: rounds took about 0.8 s, and two were skipped. The slowest were late at every step, loading too.
+
 ## Costs, and what was not done
 
 - After 15 s of the peak a validator now has a hole in its history, where that took 44 s. It fetches those bodies in the background, so the bytes are put off and not saved.

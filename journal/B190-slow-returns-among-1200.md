@@ -10,6 +10,6 @@ At efaa355d, on 240 hosts of 4 cores and at 10,000 a second, a region came back 
 
 **In the simulator** a third that was away for 25 s votes after 6.2 s among 31 and 6.3 s among 91, with hardly any load. Among 31 it was 6.2 s at bc055182 too. That floor is L12's nine rounds.
 
-**The rest,** among 100 simulated validators, was bodies and pages, and [entry 180](180-returning-by-balances.md) removes both. It stays open until a run among 1,200 shows that.
+**The rest,** among 100 simulated validators, was bodies and pages, and [entry 180](180-returning-by-balances.md) removes both. Among 1,200 on slow hosts, half then voted after 10.2 s and the last after 18.3 s, against a target of 10.
 
 **Test.** `known_b190` expects over a slot among 31.

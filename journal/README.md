@@ -202,7 +202,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [160](160-attacking-deputies-and-hubs.md) | What can colluders do with deputies and hubs? | They take no honest turn, and as hubs cost about what drawn collectors did | `sabotage` is still the worst, and at the peak worse than before |
 | [161](161-recovery-with-twenty-beats.md) | Is recovery on slow links worse with twenty beats? | The recovery table and random scenarios, on fresh seeds | No worse and no better. The table flatters twenty beats |
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
-| [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | In the simulator |
+| [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most, and now decline their turns | The target of 2 s is missed in half the cases |
 | [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
