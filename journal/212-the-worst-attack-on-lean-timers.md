@@ -36,7 +36,7 @@ All runs have 13 colluders of 40, shared hosts, 20 transfers a second and the sa
 | The same, with `lull` and `flaunt` | 3.8 | 5.0 |
 | `sabotage`, and one honest validator 150 ms further away | 7.1 | 8.6 |
 
-Showing the certificate before the skip costs the same. `sabotage` keeps the bait, since only that has lost an honest leader its round: one of 59 at light load, and one of 73 with 2 MB.
+Showing the certificate before the skip costs the same, within what so few cases can tell. In none of these runs was an honest leader's block lost.
 
 ## What was found
 
