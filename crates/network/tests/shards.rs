@@ -276,3 +276,18 @@ fn invented_bodies_displace_only_their_inventors_shards() {
     assembler.forget_before(ROUND + 1);
     assert_eq!(assembler.held(ROUND, &body), 0);
 }
+
+/// Its first deal is the same whoever is down, and the reserve completes the code.
+#[test]
+fn an_early_part_outlasts_losses_by_its_first_deal_and_a_silent_third_by_its_reserve() {
+    let (chain, mut rng) = (chain("a", 1_200), StdRng::seed_from_u64(6));
+    for (bytes, down) in [(32_000, 0), (32_000, 399), (200_000, 0), (200_000, 399)] {
+        let (body, needed) = (named(bytes), shards::needed(Rules::V4, &named(bytes)));
+        let Deal { first, reserve } =
+            Deal::new(&chain, PROPOSER, &body, &present(&chain, down), shards::Haste::Early, &mut rng);
+        assert!(received(&first, 0) < 2 * needed);
+        assert!((0..1_000).all(|to| received(first.iter().filter(|_| rng.random_bool(0.9)), to) >= needed));
+        let heard = || first.iter().chain(&reserve).filter(|duty| duty.relay.0 > 399);
+        assert!((0..4).all(|to| received(heard(), to) >= needed));
+    }
+}

@@ -69,6 +69,8 @@ impl Validator {
         let is_of_use = is_next && is_highest && (self.may_spread() || !pool.is_crowded());
         let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
         let beat = cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(header)) + 1);
+        // L3 dates a block no earlier than by the slot before.
+        let begun = begun.filter(|it| cx.chain.slot_of(it.ahead.beat) + 1 >= cx.chain.slot_of(beat));
         self.drafting.draft = blocks.start_child(&cx.chain, parent, beat).map(|execution| {
             let begun = begun.filter(|it| !it.ahead.parts.is_empty() || it.execution.is_like(&execution));
             begun.unwrap_or(Draft { execution, ahead: Ahead { round, parent, beat, parts: Vec::new() } })
