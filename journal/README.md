@@ -210,6 +210,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [190](190-deposits-as-transfers.md) | Where are deposits and the registry of seats? | In accounts with no key, and in a file by its hash | Yes |
 | [191](191-taking-and-leaving-a-seat.md) | How does a node take a seat, or leave it? | It follows until then, and changes its peers in place | Yes |
 | [192](192-retired-keys.md) | Which forks no longer halt a node? | Those that keys which have left could sign | Yes, but for B390 |
+| [193](193-random-changes-of-seat.md) | Do the promises hold in random changes of seat? | In 977 of 984, and five of the rest are mended | But for B392 |
 | [195](195-testing-seats.md) | Do the promises hold while validators change? | The lab and the black box found five faults | Mended |
 | [196](196-replay-across-handovers.md) | Can whole traces be replayed across handovers? | Yes, whoever joins or leaves | Yes |
 | [197](197-an-owners-commands.md) | How does an owner pay a deposit and give an order? | In one file, which is tried before it is signed | Yes |
@@ -467,6 +468,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B380](B380-seats-full-of-gaps.md) | After a stall, one busy client was never paid again | Fixed |
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
+| [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
