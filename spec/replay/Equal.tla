@@ -23,14 +23,17 @@ FoundedBeats == 4
 FoundedBytes == 2000000  \* A replay puts the genesis's in their place.
 OfEpoch(line, name, founded) == IF name \in DOMAIN line THEN line[name] ELSE founded
 SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes),
-                                 OfEpoch(line, "members", [place \in 1 .. FoundedSize |-> place - 1])>>)
+                                 OfEpoch(line, "members", [place \in 1 .. FoundedSize |-> place - 1]),
+                                 OfEpoch(line, "veterans", <<>>), OfEpoch(line, "veterans_lead_to", 0)>>)
 TracedBeats == TLCGet(9)[1]
 TracedBytes == TLCGet(9)[2]
 TracedSize  == Len(TLCGet(9)[3])
 TracedSet   == Range(TLCGet(9)[3])
 
-(* The draw is of places among so many members.                             *)
-TracedLeader(round) == TLCGet(9)[3][DrawnLeader(round) + 1]
+(* The draw is of places among so many members. Newcomers lead none of an  *)
+(* epoch's first rounds.                                                    *)
+TracedLeader(round) == LET among == TLCGet(9)[IF round <= TLCGet(9)[5] THEN 4 ELSE 3]
+                       IN  among[TLCGet(3)[Len(among)][round] + 1]
 TracedSample(beat)  == LET drawn == DrawnSample(beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
 
 (* A condition that says its name when a line breaks it.                    *)

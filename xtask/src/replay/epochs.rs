@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Map, Value, json};
+use tessel_consensus::LONGEST_RUN;
 use tessel_protocol::{Genesis, Hash, Signers};
 
 use super::run::name_of;
@@ -19,7 +20,11 @@ pub fn arrange(lines: Vec<(usize, Value)>, genesis: &Genesis) -> Vec<(usize, Val
         let found = lines.next_if(|(_, next)| opens && name_of(next) == "entered").map(|(_, next)| next);
         if let Some(entered) = found.as_ref().or(Some(&event).filter(|it| name_of(it) == "entered")) {
             (present, has_seat) = (entered["origin"]["round"].as_u64().unwrap_or_default(), false);
-            epochs.insert(present, particulars(entered, genesis));
+            let mut epoch = particulars(entered, genesis);
+            if let Some((_, before)) = epochs.range(..present).next_back() {
+                add_veterans(&mut epoch, present, before, genesis);
+            }
+            epochs.insert(present, epoch);
         } else if opens {
             (present, has_seat) = (0, false);
         }
@@ -69,6 +74,20 @@ fn particulars(entered: &Value, genesis: &Genesis) -> Map<String, Value> {
         .into_iter()
         .chain(members.map(|it| ("members".into(), json!(Vec::from_iter(it.iter())))))
         .collect()
+}
+
+/// Where some have joined, the others alone lead the first rounds after the origin.
+fn add_veterans(epoch: &mut Map<String, Value>, origin: u64, before: &Map<String, Value>, genesis: &Genesis) {
+    let members = |epoch: &Map<String, Value>| match epoch.get("members") {
+        Some(Value::Array(members)) => members.clone(),
+        _ => (0..genesis.validators.len()).map(Value::from).collect(),
+    };
+    let old = members(before);
+    let (veterans, newcomers): (Vec<_>, Vec<_>) = members(epoch).into_iter().partition(|it| old.contains(it));
+    if !veterans.is_empty() && !newcomers.is_empty() {
+        epoch.insert("veterans".into(), json!(veterans));
+        epoch.insert("veterans_lead_to".into(), json!(origin + u64::from(LONGEST_RUN)));
+    }
 }
 
 /// A trace is named after its node, and the spec knows it by its seat. One that never had a seat gets a number that none has.

@@ -192,23 +192,28 @@ fn traced_size(event: &Value) -> Option<u16> {
 fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous))?;
     let founders = chain.size() as u16;
-    let sizes = batch.iter().flat_map(|trace| trace.events()).filter_map(traced_size).chain([founders]);
+    let events = || batch.iter().flat_map(|trace| trace.events());
+    let veterans = events().filter_map(|event| Some(event["veterans"].as_array()?.len() as u16));
+    let sizes = events().filter_map(traced_size).chain(veterans).chain([founders]);
     let (mut leaders, mut samples) = (Vec::new(), Vec::new());
     for size in BTreeSet::from_iter(sizes) {
         let [left, seated] = [size..founders, founders..size].map(Vec::from_iter);
         let terms = fixture::terms(&chain, chain.parameters().for_a_handover(), &left, &seated);
         let resized = chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 1), terms, 0))?;
-        let [its_leaders, its_samples] = tables(&chain, &Roster::new(&resized), batch);
+        // One epoch later, none is a newcomer.
+        let settled = fixture::changed(&resized, fixture::header(&resized, None, 2), fixture::PARAMETERS);
+        let [its_leaders, its_samples] =
+            tables(&chain, &Roster::new(&settled), &Roster::new(&resized), batch);
         leaders.push(format!("({size} :> <<{its_leaders}>>)"));
         samples.push(format!("({size} :> {{{its_samples}}})"));
     }
     Ok(format!("DrawnLeaders == {}\nDrawnSamples == {}\n", leaders.join(" @@ "), samples.join(" @@ ")))
 }
 
-fn tables(chain: &Chain, roster: &Roster, batch: &[&Trace]) -> [String; 2] {
+fn tables(chain: &Chain, leading: &Roster, sampling: &Roster, batch: &[&Trace]) -> [String; 2] {
     let events = || batch.iter().flat_map(|trace| trace.events());
     let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
-    let leaders = (1..last + DRAWN_AHEAD).map(|round| roster.leader(Round(round)).to_string());
+    let leaders = (1..last + DRAWN_AHEAD).map(|round| leading.leader(Round(round)).to_string());
     let counting = |blocks_per_slot| {
         let parameters = Parameters { blocks_per_slot, ..fixture::PARAMETERS };
         (blocks_per_slot, fixture::changed(chain, fixture::header(chain, None, 1), parameters))
@@ -221,7 +226,7 @@ fn tables(chain: &Chain, roster: &Roster, batch: &[&Trace]) -> [String; 2] {
     };
     let recent = |(beat, long_beat): (_, u32)| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
     let samples = BTreeSet::from_iter(events().filter_map(beat).flat_map(recent)).into_iter().map(|beat| {
-        let sample: Vec<_> = roster.sample(beat).iter().map(ToString::to_string).collect();
+        let sample: Vec<_> = sampling.sample(beat).iter().map(ToString::to_string).collect();
         format!("<<{beat}, <<{}>>>>", sample.join(", "))
     });
     [leaders.collect::<Vec<_>>(), samples.collect()].map(|rows| rows.join(",\n"))
