@@ -10,7 +10,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessel_ledger::Threads;
 use tessel_replica::Lane;
 
-use super::crowding::Crowding;
 use crate::cpu::give_way;
 
 /// When cores are short, votes and datagrams go ahead of jobs, and jobs ahead of the API.
@@ -36,7 +35,6 @@ struct Crew {
 struct Shared {
     queue: Mutex<Queue>,
     queued: Condvar,
-    crowding: Crowding,
 }
 
 /// The replica bounds how many jobs it has under way, and so this queue.
@@ -59,11 +57,7 @@ impl Workers {
 
     /// Over how many one block may be spread.
     pub fn threads(&self) -> Threads {
-        if self.round.shared.crowding.is_crowded() {
-            Threads::ONE
-        } else {
-            Threads::new(self.round.threads.len())
-        }
+        Threads::new(self.round.threads.len())
     }
 
     pub fn push(&self, lane: Lane, task: impl FnOnce() + Send + 'static) {
@@ -97,7 +91,7 @@ impl Shared {
         let mut queue = self.queue.lock();
         while !queue.closed {
             match queue.tasks.pop_front() {
-                Some(task) => MutexGuard::unlocked(&mut queue, || self.crowding.measure(task)),
+                Some(task) => MutexGuard::unlocked(&mut queue, task),
                 None => self.queued.wait(&mut queue),
             }
         }
