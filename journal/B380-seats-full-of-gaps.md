@@ -11,10 +11,10 @@ So each seat that came free soon went to one of those, and then the transfers th
 - Its streams are not read meanwhile, for up to 8 s. The wait has an end, since the line that fills a gap may be the next.
 - `Pipeline` does not send a transfer again while it is unsettled on the same connection.
 
-The first two alone ended the deadlock, but paid only about 1,200 a second after the pause. With all three, nothing was refused and the pool emptied.
+The first two alone ended the deadlock, but paid only about 1,200 a second after the pause. With all three nothing was refused, and the backlog was paid off in 12 s.
 
 **Not chosen.** A transfer with no seat could go to the pool all the same. But its receipt must then be looked up in the index, thousands of times a second.
 
-**Left.** A backlog of over 200,000 is refused by the client itself, in no order, and then drains slowly. `tessel-lab load` keeps every repeat of a waiting transfer, and took 2.3 GB and most of its time for that.
+**Left.** A backlog of over 200,000 is refused by the client itself, in no order, and may then drain slowly. `tessel-lab load` keeps every repeat of a waiting transfer, and on busier cores it grew to 2.3 GB and could not keep up.
 
 **Tests.** `transfers_behind_a_gap_give_up_their_seats_to_the_one_that_fills_it` and `a_transfer_that_is_repeated_on_a_stream_takes_one_seat_and_each_ticket_gets_its_receipt`. No test has the pause of a stream, and no drill has this story.

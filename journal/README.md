@@ -207,6 +207,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most, and now decline their turns | The target of 2 s is missed in half the cases |
 | [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
 | [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | Yes |
+| [185](185-upkeep-in-lockstep.md) | What makes a few bad seconds in a run? | Probably upkeep, which each node now does at its own moment | Not measured |
+| [186](186-a-hundred-million-accounts.md) | Can a node start with 100 million accounts, or join them? | Batches on all cores, and snapshots that are kept for longer | A start in 8.4 to 12 s, and a follower in 318 s |
+| [187](187-waiting-for-memory.md) | What does a transfer cost a node? | Overlap the waits for memory | 22 µs at 40,000 a second. Two targets were missed |
 | [190](190-deposits-as-transfers.md) | Where are deposits and the registry of seats? | In accounts with no key, and in a file by its hash | Yes |
 | [191](191-taking-and-leaving-a-seat.md) | How does a node take a seat, or leave it? | It follows until then, and changes its peers in place | Yes |
 | [192](192-retired-keys.md) | Which forks no longer halt a node? | Those that keys which have left could sign | Yes, but for B390 |
