@@ -13,7 +13,9 @@ In the middle two, the slowest transfers waited 1.3 s for a cut, which fits a le
 
 In the last, a remote leader's word that it is ready comes in time, so it gets no deputy. Its round then takes 1.1 s, and about a third of those are skipped. Three in a row left 3.6 s without a block.
 
-## A remote leader declines
+## A remote leader declines: tried, and taken out
+
+The rule is in 14c9a918.
 
 It has just timed everyone's answers for L15, so it can tell. The question is what to compare that time with.
 
@@ -21,18 +23,22 @@ It has just timed everyone's answers for L15, so it can tell. The question is wh
 |---|---|
 | A quorum takes twice what the hubs claim | No. Two liars who claim 0 would have every honest leader decline on links that are all slow |
 | A quorum takes twice as long as the chain's own keep votes | No. Colluders who vote promptly and answer no ping would do the same, beside a slow third |
-| **The nearest third does, and over 600 ms** | Chosen. A quick quorum holds a third who are honest and near each other, so those keep their turns |
+| The nearest third does, and over 600 ms | Built. I argued that a quick quorum holds a third who are honest and near each other, and that was wrong |
 
-It takes its word back by an answer that nobody asked for, so there is no new message. It declines only while the chain is steady, so the argument for progress is as it was.
-The same field has a validator decline for four rounds after it was unable to lead ([B325](B325-a-returning-leader-and-its-deputy.md)).
+It took its word back by an answer that nobody had asked for, and declined only while the chain was steady.
 
 | 340 ms more each way, at 3,000 a second, on one later commit | Without | With |
 |---|---|---|
 | p50 / p99 over all 24 s | 1.9 / 4.8 s | 1.4 / 4.2 s |
 | The p99 of each two seconds, from 4 s after the links slowed | 2.7 to 5.8 s | **2.0 to 2.5 s** |
 
-**The target is still missed.** The first seconds have leaders who were ready before their links slowed. After those, a wallet at a remote validator pays that link twice. The price is that the other leaders, colluders among them, share the remote ones' turns.
+Even so it missed the target. The first seconds have leaders who were ready before their links slowed. After those, a wallet at a remote validator pays that link twice.
 
 **At 10,000 a second** on that commit the median fell from 2.3 to 1.5 s. But with the rule and without it, the busiest wallet was at a remote validator, waited over 13 s, and had transfers that the checker took for lost. A ration on forwarding caused that, and is gone. Without it or this rule, the p99 there was 6.5 s.
 
-**A mistake on the way.** At first a validator declined whenever a poll found it unable to lead. So everyone did after each handover, which the tests of epochs caught. Now it takes a round that ends meanwhile.
+**An independent attack broke it.** Validators that are near a collector need not be near each other. With honest links of 320 ms, four censors of 16 with links of 50 ms became the hubs, and so every honest leader declined.
+The censors led 382 of 420 blocks, for 117 of 397, and the p99 wait was 34 s for 3.5. Not tried: declining only every other turn. So **a remote third still gives the waits of the first table.**
+
+What stays is that a validator declines for four rounds after it was unable to lead ([B325](B325-a-returning-leader-and-its-deputy.md)).
+
+**A mistake in that.** At first a validator declined whenever a poll found it unable to lead. So everyone did after each handover, which the tests of epochs caught. Now it takes a round that ends meanwhile.

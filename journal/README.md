@@ -204,7 +204,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
-| [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most, and now decline their turns | The target of 2 s is missed in half the cases |
+| [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most. Letting them decline gave colluders nearly every block, and was taken out | The target of 2 s is missed in half the cases |
 | [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
 | [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | Yes |
 | [185](185-upkeep-in-lockstep.md) | What makes a few bad seconds in a run? | Probably upkeep, which each node now does at its own moment | Not measured |

@@ -13,9 +13,9 @@ use crate::entering::Lead;
 use crate::{Action, Consensus, LONGEST_RUN, Signal};
 
 /// A leader says that it is ready this many rounds ahead, so that its word is there before anyone would ping it.
-pub(crate) const READY_ROUNDS: u32 = LONGEST_RUN + 3;
+const READY_ROUNDS: u32 = LONGEST_RUN + 3;
 /// One that is late with that word, and takes longer than this to answer, would lose its round by the timer.
-pub(crate) const ANSWER_HOPS: u32 = 4;
+const ANSWER_HOPS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Deputies {

@@ -95,14 +95,9 @@ impl Consensus {
     pub(crate) fn note_answer(&mut self, from: ValidatorId, sent: Time) {
         if let Some((_, answered)) = self.hubs.timing.as_mut().filter(|(began, _)| *began == sent)
             && answered.insert(from)
+            && answered.count() == self.chain.quorum()
         {
-            let count = answered.count();
-            if count == self.chain.quorum() {
-                self.hubs.quorum_ms = Some(self.now.since(sent).try_into().unwrap_or(u16::MAX));
-            }
-            if count == self.chain.members().overlap() {
-                self.decline_if_remote(sent);
-            }
+            self.hubs.quorum_ms = Some(self.now.since(sent).try_into().unwrap_or(u16::MAX));
         }
     }
 

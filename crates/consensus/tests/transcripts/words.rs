@@ -53,9 +53,6 @@ impl Stage {
             }
             Action::Announce(Signal::Ready { sent: None }) => "ready".into(),
             Action::Announce(Signal::Ready { sent: Some(_) }) => "ready, and ping everyone".into(),
-            Action::Announce(Signal::Pong { leads_from: Some(first), .. }) => {
-                format!("ready only from {first}")
-            }
             Action::Announce(Signal::Certified) => "announce certificates".into(),
             Action::Tell { to, signal: Signal::Certified } => {
                 format!("tell {}", self.list(to, self.rules.round()))
