@@ -9,8 +9,8 @@ A colluding leader makes a block of 1 MB when its round begins, and sends the bo
 So they are executing it when the timer would run out, which stops the timer. They vote, and the round is skipped. Colluding collectors name their allies as its voters.
 The certificate is shown to the next honest leader just before it proposes, and a third of all validators must then fetch and execute the block before anyone votes. That is now `sabotage`.
 
-Among 40 on `world`, with shared hosts and 3,000 a second for 60 s, the simulated wait is 3.6 s at the median, 10.6 s at the 99th percentile and 14.2 s at most. All were paid, and none of 43 honest rounds was lost.
-Among 16 real processes at 1,000 a second it is 2.5, 6.0 and 7.2 s, and the traces show the certificates being hidden and shown. Each is one run, and its tail is the longest run of bad leaders that it drew.
+Among 40 on `world`, with shared hosts and 3,000 a second for 60 s, three seeds give a simulated wait of 3.4 to 4.0 s at the median, 10.0 to 12.7 s at the 99th percentile and 16.8 s at most. All were paid, and none of 158 honest blocks was lost.
+Among 16 real processes at 1,000 a second it is 2.5, 6.0 and 7.2 s, and the traces show the certificates being hidden and shown. A run's tail is the longest run of bad leaders that it drew.
 
 **It is far worse if one honest validator is far away.** A skip needs every honest vote, so a bad round lasts as long as the longest honest deadline, and a hop of over 200 ms ends lean timers.
 With 150 ms added to one validator, a bad leader costs 7.1 s for 3.8, of which 1.4 s is what honest rounds lose too. That part of [B187](B187-saboteurs-among-1200.md) is open.
@@ -46,7 +46,8 @@ Showing the certificate before the skip costs the same, within what so few cases
 | The rest after an empty block | After a skip an empty block may be dated 500 ms ahead, and the next colluder's deadline was then 2.5 s for 1.3. It takes three bad leaders running. Found by reading, and two such runs showed no gain | No rest while finality lags |
 | Naming a withheld block's voters | [B421](B421-the-last-collector-was-believed.md) | Fixed |
 | Parts | [B420](B420-abandoned-parts-counted-as-slowness.md) | Fixed |
-| Numbered datagrams of transfers | An empty one whose number jumps by 1,024 costs the leader as many insertions in a set. One leader's two requests make a busy node echo for two slots | Both are bounded. Neither was measured |
+| A remote leader declines ([182](182-a-third-that-limps.md)) | Honest links take 320 ms, and four of 16 censor, with links of 50 or 150 ms to everyone. As hubs they make the chain look quick, so every honest leader takes itself for remote. They led 91% of the blocks, and the p99 wait was 34 or 49 s. Without the rule the first gives 29% and 3.5 s | The rule is gone |
+| Numbered datagrams of transfers | An empty one whose number jumps by 1,024 costs the leader as many insertions in a set. Two leaders' requests make a busy node echo for two slots | Both are bounded. Neither was measured |
 
 ## What failed
 

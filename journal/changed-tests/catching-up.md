@@ -35,3 +35,5 @@ Second reader: as strict, since each pins the new rule as exactly as the old. A 
 | `l03_not_twice.txt` | A leader that catches up within its round proposes | It does so only if the chain is not steady. Both cases are there | The rule changed, for B325 |
 
 The five minutes on slow processors and `far-behind` keep four beats. With twenty the others go on in time, but those who return [report late](../181-presuming.md).
+
+Second reader: `bare` is harder, with the same limits. The other two keep their old cases. The new test of B275 times only the others' first final block, so promise 5 as the checker judges it is still an expected failure.

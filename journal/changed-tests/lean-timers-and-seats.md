@@ -14,6 +14,8 @@ A second reader went through the changes to tests, scenarios and checkers since 
 | `crowding.rs` | A crowded node renews 48, for 64 | As exact. The rule changed |
 | `a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower` | It runs on the chain of the file's other tests, in place of one with twenty beats in a second | The assertions are the same. It was changed for its running time |
 | The lab's checker | Each epoch is judged by its own validators | The same while they do not change. If they do, pruning is judged by this epoch's keepers or the last one's, and a body counts as lost only by a node that was its keeper in every epoch |
+| The lab's meter of announcements | What follows a handover within one step is judged by the new epoch's collectors | As strict. The old test was wrong: it held a node to collectors that it no longer had |
+| `l14_declining`, and the pool's test of the ration | The cases of remote leaders and the test are gone | Both rules were added and removed since 1aeeb25c |
 | The black box's verifier | It follows changes of validators | As strict. It does not check the signatures of newcomers' single votes, and the stories of seats waive `ledger_adds_up`, so only the lab checks that deposits and burns add up |
 | `shards.rs` of the network | The tests of loss and of a silent third deal as `Urgent` | As strict for whole bodies. They do not cover the leaner deal of early parts |
 

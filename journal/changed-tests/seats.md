@@ -7,3 +7,7 @@
 | The checker's quorums, thirds, leaders and keepers | The founders' | Those of each epoch | Where the set never changes they are the same |
 | `expect.voting_at_end` | All who are named | Those of them who still have a seat | The same |
 | `cargo xtask replay` of a chain with epochs | Only the rules' inputs | Every event | Stricter |
+
+## Second reader
+
+By reading: as strict wherever the validators do not change. [The longer list](lean-timers-and-seats.md) says what is not checked where they do.
