@@ -1,6 +1,6 @@
 # 121. Taking the body out of the round
 
-2027-01-08. **None of this is built.** It is arithmetic on [run 39](131-the-figures-among-1200.md).
+2027-01-08. [The second option has since been built](170-a-body-in-parts.md). This is arithmetic on [run 39](131-the-figures-among-1200.md).
 
 A round takes 247 ms and 32 µs for each transfer, and a block holds what came during a round. So at a rate r it lasts 247 / (1 − 32 µs × r): 273 ms at 3,000 a second, 363 at 10,000 and 686 at 20,000.
 The measured medians were 263, 361 and 681. The wait holds about two and a half such rounds at p99. So tuning the 32 µs gains ever less, and 20,000 needs them off the path.

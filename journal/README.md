@@ -169,7 +169,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 | [119](119-deputies.md) | How are dead leaders kept from costing a round? | By each validator's own pings. With hubs, a third down waits 1.5 s for 2.4 | Deputies |
 | [120](120-hubs.md) | Who should collect the votes? | The two recent leaders nearest to a quorum, and one drawn: 0.86 s for 0.98 | Hubs |
-| [121](121-taking-the-body-out-of-the-round.md) | What would carry 10,000 a second within one? | On paper, spreading a draft while its parent is voted on | Not built |
+| [121](121-taking-the-body-out-of-the-round.md) | What would carry 10,000 a second within one? | On paper, spreading a draft while its parent is voted on | Built in 170 |
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
@@ -205,6 +205,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most. Letting them decline gave colluders nearly every block, and was taken out | The target of 2 s is missed in half the cases |
+| [170](170-a-body-in-parts.md) | Can a body travel before its header? | In parts that are only transport, which voters execute as they come | A fifth off the p99 among 16. No gain among 1,200 on starved hosts |
 | [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
 | [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | Yes |
 | [185](185-upkeep-in-lockstep.md) | What makes a few bad seconds in a run? | Probably upkeep, which each node now does at its own moment | Not measured |
