@@ -54,7 +54,7 @@ impl Drafting {
 
 impl Validator {
     fn may_spread(&self) -> bool {
-        self.rules.may_sign() && self.rules.is_steady()
+        self.rules.may_sign() && self.rules.is_steady() && !self.speed.is_slow()
     }
 
     /// Begins a block if this validator is the next to build on the newest executed one.
