@@ -15,6 +15,10 @@ Among 16 real processes at 1,000 a second it is 2.5, 6.0 and 7.2 s, and the trac
 **It is far worse if one honest validator is far away.** A skip needs every honest vote, so a bad round lasts as long as the longest honest deadline, and a hop of over 200 ms ends lean timers.
 With 150 ms added to one validator, a bad leader costs 7.1 s for 3.8, of which 1.4 s is what honest rounds lose too. That part of [B187](B187-saboteurs-among-1200.md) is open.
 
+**Among 1,200 on strained hosts it broke promise 5.** The median wait was 57 s, 78,138 of 360,000 transfers were unanswered, and nothing was final for 22 s.
+The blocks' sizes show that hops were over 500 ms there, so the small runs say nothing of that. A bad leader's header came after 4 to 7 s, and five honest blocks in a row held four transfers each.
+On slow links a block after a skip is small until its leader is wary (L3), and a leader that builds on the late certificate makes nobody wary.
+
 ## The search
 
 The figure is the mean time from one honest block's cut until the next honest block is reported, by the bad leaders between them. With none it is 1.4 to 1.5 s.
