@@ -45,4 +45,8 @@ Seven validators were simulated on processors 12 times slower, at 5,000 transfer
 
 The first 250 kB were attacked later, by reading only. Every validator that executes such a block times it, so the bound ends with the first honest one, and colluders cannot prolong it.
 
+**With parts and lean timers,** `slow_leaders_cut_blocks_that_can_be_executed_in_time` and `leaders_fill_their_blocks_if_those_can_be_executed_in_time` broke `not_lost`. On seeds 1 to 8 of each, five runs of 16 did, and none at 1aeeb25c.
+One run lost 8 rounds of 27, and each loss shrank its leader's next blocks. Now a validator that needs over a second for 1 MB spreads no parts, and on quick links a lost block of up to 250 kB shrinks nothing.
+Both tests pass unchanged. **One of the 16 still fails:** the first test's scenario with seed 2.
+
 **Found by** the audit of overload, at 1f00fe2.
