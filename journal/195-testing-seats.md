@@ -43,3 +43,21 @@ All were development builds, on a machine with about three runnable threads for 
 | The stories `every_founder_replaced` and `keys_gone_wrong` | Every check holds, over 6,867 and 2,202 transfers. They leave out the check of the whole ledger, since the command line signs transfers too. The lab's drills check that |
 
 **Not tried.** The bridge in the same run as a change of seats. An adversary that aims at the registry: `mutate` makes up no orders, and without a seat an attacker only follows. A change of fees in the lab, whose rows pay a fixed fee.
+
+## Among 1,200 real processes
+
+[`full-seats`](../scenarios/full-scale/full-seats) ran once, at f29c02b9, on several hosts with the `world` network and 3,000 transfers a second. Many hosts were strained. Every promise held, no slot was missed, and all 336,000 were paid: p50 826 ms, p99 1,755 ms.
+
+These are the waits, in ms, of transfers due within 2 s either side of each handover, from `outcomes.csv`.
+
+| Handover at | Keys changed | p50 | p99 | Longest |
+|---|---|---|---|---|
+| 0.6 s | 0 | 1,142 | 1,706 | 2,245 |
+| 20.8 s | 12 | 1,002 | 2,028 | 2,370 |
+| 40.5 s | 12 | 983 | 2,786 | 2,787 |
+| 60.6 s | 12 | 827 | 1,902 | 4,439 |
+| 81.8 s | 12 | 875 | 1,737 | 2,327 |
+| 100.6 s | 0 | 821 | 1,208 | 6,955 |
+| All other times | | 813 | 1,464 | 7,700 |
+
+So p99 is 0.3 to 1.3 s higher around a change of seats. The longest waits came elsewhere, and were not traced.
