@@ -39,5 +39,5 @@ We took this for the cause of run 38, since the signs were the same. **It probab
 Its gauges, and those of 1aeeb25c on the same hosts, show leaders that are short of processor time. Each reads about 7,000 datagrams in a round, and its threads wait two to five times as long as they run.
 
 A leader checked one batch at a time, on a thread that gave way to the others, and such a job took up to 53 ms at the p99. It now has a second batch checked while it admits the first, and that thread hardly gives way.
-**That showed no gain.** On the same hosts, 8ed457b8 had a p99 of 2.8 s when healthy, 6.2 as Frankfurt died and 8.7 while it was down, and 1aeeb25c 2.8, 6.7 and 8.5. The busiest wallet's median while it was down was 5.7 and 5.1 s, twice that of all.
+**The gain of those two was not measured,** and the echo and the new allowance showed none among 1,200. On the same hosts, 8ed457b8 had a p99 of 2.8 s when healthy, 6.2 as Frankfurt died and 8.7 while it was down, and 1aeeb25c 2.8, 6.7 and 8.5. The busiest wallet's median while it was down was 5.7 and 5.1 s, twice that of all.
 Its own node's host was among the most strained, and we did not trace it further. What is left is the number of datagrams: 1.5 for each transfer, of which a sixth only time round trips. Gathering them by region would cut that most.
