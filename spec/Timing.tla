@@ -68,8 +68,9 @@ LinksAreSlow(s)  == Hop(s) > SlowHop
 IsLean(s)        == Hop(s) <= Scaled(200)
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
-IsOverdue(s) == s.now > Max(s.entered, s.listened_at) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
-Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
+IsOverdue(s) == s.now > Max(Max(s.entered, s.listened_at), When(s, TimeOf(0))) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
+Struck(s)    == IF s.floor = None \/ s.round <= s.floor.proposal THEN s.strikes
+                ELSE Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
 
 (* L13. Finality lags unless it has lately got further twice. A host that   *)
 (* is late for its own timers makes any link look slow.                     *)
@@ -112,7 +113,8 @@ DueRest(s, view)  == IF IsLagging(s) /\ IsLean(s) /\ ~IsInAStretch(s, view) THEN
 OwnRest(s, view)  == IF view.waiting_bytes > 0 /\ ~IsInAStretch(s, view) THEN 1 ELSE DueRest(s, view)
 NextBeat(s, view) == AfterHead(s, view, DueRest(s, view))
 
-MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE BlockBytes - HeaderBytes
+MostBytes(s) == IF LinksAreSlow(s) /\ FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes
+                ELSE IF MeasuredHop(s) > SlowHop THEN BlockBytes - HeaderBytes ELSE UsualBytes
 
 RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 
