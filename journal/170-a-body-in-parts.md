@@ -69,6 +69,7 @@ Among 1,200 at 10,000 a second, three builds ran once each on one set of hosts. 
 - **We took work off the path, and ignored that we added work.** On those hosts a part of 700 transfers took 45 ms by the clock, where the model has 9, and the simulator has no contention for cores.
   So parts are now half as many, and run on one thread, and those that are due together are hashed once. A leader also looked over its whole pool every 15 ms, even with a full draft. These four were not measured apart.
 - A leader that had its parent's certificate before its body drafted on the grandparent, and spread useless parts. f29c02b9 had that fault.
+- On simulated processors twelve times slower, parts with the lean timers lost 8 of 27 rounds. So a validator that needs over a second for 1 MB now spreads none.
 - We suspected drafts of the short blocks in those runs. In an overloaded simulation with such blocks, a fresh fill at each cut gave the same length.
 
 ## What is left
