@@ -2,18 +2,18 @@
 
 **Open.**
 
-**How it showed.** `full-sabotage` at bc055182, once, with seed 112, on 60 shared hosts of 8 cores. The wait was 29 s at the median and 47 s at p99. For 24 s nothing became final, 174 transfers expired,
-and a slot had 2.84 million deliveries of votes, for 139,000 on a healthy chain. At d2da58e, before the hurry and the keep vote, the same seed took 30 s at p99.
-
-**Suspected cause.** The deliveries match 801 honest validators who each send nine votes a slot to 399 colluders that say they are in a hurry (L13). That is arithmetic, and was not traced.
-
-**In the simulator,** on `world` at 2 transfers a second, with two seeds for the saboteurs:
-
-| Validators | p99 wait, healthy | With a third of saboteurs | Deliveries a slot, healthy | With them |
+| `full-sabotage`, once each | Median wait | Longest with nothing final | Not paid | Deliveries a slot |
 |---|---|---|---|---|
-| 31 | 1.3 s | 7.8 and 8.0 s | 3,200 | 8,400 and 8,700 |
-| 91 | 1.2 s | 10.0 and 11.2 s | 10,100 | 36,500 and 41,300 |
+| bc055182, seed 112, 60 hosts of 8 cores | 29 s | 24 s | 174 expired | 2.84 million |
+| f29c02b9, seed 803, 240 slow hosts of 4 cores | 57 s | 21.7 s | 78,138 unanswered and 1,701 refused, of 360,000 | 1.86 million |
 
-So a good part of the wait needs no overloaded host, and can be worked on in the simulator. Nothing has been tried.
+**The second run's trace.** The traced validator had 13 strikes before the load began, from the rounds that every new chain skips and from one that waited for the chain's start and counted as overdue. Its hop was 525 to 750 ms throughout, on quick links.
+Colluders led about half of the rounds, so the strikes never came off. So [lean deadlines](163-lean-deadlines.md) never applied, and a bad round took five to seven seconds. Honest leaders took the links for slow, and after a skip proposed four transfers.
+Colluders who asked for every vote were heeded. One honest block of 1.5 MB was lost, probably refused by validators with fewer strikes.
+
+**Mended since, and not run at that size:** those rounds are no strikes, and strikes alone allow no block over 1 MB. The wait for the chain's start has no test.
+
+**Still there.** Strikes from real trouble, such as two partitions, come off by only a third in each round under attack, with the same results ([B61](B61-colluders-on-slow-links.md)). Taking them off faster would let colluders keep timers short for ever where a third are slow.
+With no strikes, 40 simulated validators wait 8 to 11 s at the p99, or more.
 
 **Test.** `known_b187` expects a p99 wait of over a slot among 31.
