@@ -1,4 +1,4 @@
-//! Every client through real nginx over TLS, with the configuration that docs/use/api.md gives.
+//! Every client through real nginx over TLS, with the configuration that docs/operate/configure.md gives.
 
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
@@ -48,7 +48,7 @@ fn start_nginx(shell: &Shell, listen: SocketAddr, node: &str) -> Background {
             listen.ip()
         ),
     ));
-    let guide = include_str!("../../../../docs/use/api.md");
+    let guide = include_str!("../../../../docs/operate/configure.md");
     let server = guide.split("```nginx").nth(1).unwrap().split("```").next().unwrap();
     let server = server
         .replace("listen 443", &format!("listen {listen}"))
