@@ -48,7 +48,7 @@ impl Chase {
 
 /// With fewer votes than this, colluders cannot complete a certificate.
 fn fewest_voters(cx: &Context) -> usize {
-    2 * cx.chain.quorum() - cx.chain.size()
+    (2 * cx.chain.quorum()).saturating_sub(cx.chain.size())
 }
 
 impl Dissemination {
