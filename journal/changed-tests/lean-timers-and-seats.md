@@ -26,3 +26,10 @@ These changed with [entry 212](../212-the-worst-attack-on-lean-timers.md), whose
 | Every run of `sabotage` on quick links | The adversary is stronger. On slow links it is the same. No seed or bound changed |
 | Every run of `mutate` | It invents more kinds of message, so a seed draws other deeds. No seed or bound changed |
 | `a_coming_leader_is_heeded_once_and_only_for_a_recent_round` | Its body is valid. The fixture could not make a header for the junk that it had |
+
+## After the first full run of CI
+
+| Check | Old | New | Why |
+|---|---|---|---|
+| `Timed: broken, no L9` | Must be late with one order of leaders | With that order or one of three rotations of it | Leaner deadlines moved the round in which the fault ends, and that order is now in time even without L9. Each of the three is late |
+| Schemathesis, `POST /v1/seats/requests` | A new route | May answer 400 to a made-up order, as `POST /v1/evidence` may | A schema cannot say which keys and signatures are true |
