@@ -18,6 +18,7 @@ With 150 ms added to one validator, a bad leader costs 7.1 s for 3.8, of which 1
 **Among 1,200 on strained hosts it broke promise 5.** The median wait was 57 s, 78,138 of 360,000 transfers were unanswered, and nothing was final for 22 s.
 The blocks' sizes show that hops were over 500 ms there, so the small runs say nothing of that. A bad leader's header came after 4 to 7 s, and five honest blocks in a row held four transfers each.
 On slow links a block after a skip is small until its leader is wary (L3), and a leader that builds on the late certificate makes nobody wary.
+The simulator shows the same small blocks among 16, if `snare` has these tactics, honest links take 500 ms and the colluders' 50. The wait is then 11 s at the median, and 32 s at the 99th percentile.
 
 ## The search
 
