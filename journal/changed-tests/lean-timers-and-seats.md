@@ -33,3 +33,9 @@ These changed with [entry 212](../212-the-worst-attack-on-lean-timers.md), whose
 |---|---|---|---|
 | `Timed: broken, no L9` | Must be late with one order of leaders | With that order or one of three rotations of it | Leaner deadlines moved the round in which the fault ends, and that order is now in time even without L9. Each of the three is late |
 | Schemathesis, `POST /v1/seats/requests` | A new route | May answer 400 to a made-up order, as `POST /v1/evidence` may | A schema cannot say which keys and signatures are true |
+
+Second reader, by reading:
+
+- `no L9` is **weaker.** It now needs only one of four orders to be late. No check names those orders with L9 in place, so nothing shows that its absence is what makes them late. That control should be added.
+- The new route's exception is right. It also allows 409 and 429, and no error of the server.
+- The replay now draws an epoch's first eight leaders among those who were members before. That follows the new rule, and it finds them from the traces' own lists of members. It is as strict.
