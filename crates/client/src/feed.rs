@@ -11,7 +11,8 @@ use tokio::time::timeout;
 use crate::endpoint::{Lines, success};
 use crate::lookout::Lookout;
 use crate::pacer::{Pacer, Turn};
-use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict, parting};
+use crate::parting::{Partings, is_past_the_close};
+use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
 /// A node's pace is judged as often, and a block within this of the clock has caught up with it.
@@ -37,6 +38,7 @@ pub struct Feed {
     reader: FeedReader,
     link: Option<Link>,
     lookout: Lookout,
+    partings: Partings,
     fork: Option<Evidence>,
     stall: Duration,
 }
@@ -62,6 +64,7 @@ impl Feed {
             reader,
             link: None,
             lookout,
+            partings: Partings::default(),
             fork: None,
             stall,
         }
@@ -157,8 +160,16 @@ impl Feed {
         let Err(Error::Proof(_) | Error::Diverged) = read else { return read };
         let witness = &self.nodes[self.pacer.serving()];
         let wait = self.circuits() * SEARCH_GRACES * grace(witness.chain());
-        let found = Box::pin(parting::inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
-        found.map_or(read, |evidence| Err(Error::Forked(evidence.into())))
+        let found = Box::pin(self.partings.inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
+        match found {
+            Some(evidence) => Err(Error::Forked(evidence.into())),
+            None if self.has_parted() => Err(Error::Diverged),
+            None => read,
+        }
+    }
+
+    fn has_parted(&self) -> bool {
+        self.partings.first(&self.nodes[0].verifier().latest()).is_some()
     }
 
     async fn read(&mut self) -> Result<FeedBlock, Error> {
@@ -167,6 +178,9 @@ impl Feed {
             self.lookout.ask_all(self.pacer.serving()).await?;
         }
         if !self.reader.is_searching() {
+            if self.has_parted() {
+                return Err(Error::Diverged);
+            }
             let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
             let streamed = timeout(patience, self.stream(&node)).await;
             let (mut link, mut block) =
@@ -236,16 +250,32 @@ impl Feed {
 
     fn judge(&mut self, node: &Client, block: Option<&FeedBlock>) -> Result<Verdict, Error> {
         let chain = node.verifier().chain_in(block.map_or(0, |block| block.finality.header.epoch()))?;
-        // E13: retired keys could otherwise start a search, after which no block is credited.
-        let (theirs, ours) = (chain.epoch().number, self.reader.cursor().epoch.map_or(0, |it| it.number));
-        if !self.reader.is_searching() && theirs < ours && node.verifier().latest().is_retired(theirs) {
-            return Err(ProofError::BrokenChain.into());
+        if let Some(block) = block.filter(|_| !self.reader.is_searching()) {
+            self.check_epoch(&node.verifier().latest(), &chain, block)?;
         }
         match self.reader.offer(&chain, block)? {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
             Verdict::AskAnother => Err(Error::Diverged),
             verdict => Ok(verdict),
         }
+    }
+
+    /// Notes a parting if the block after the cursor is final in an epoch to which that height does not belong.
+    fn check_epoch(&mut self, latest: &Chain, chain: &Chain, block: &FeedBlock) -> Result<(), Error> {
+        let (header, cursor) = (&block.finality.header, self.reader.cursor());
+        let (theirs, ours) = (header.epoch(), cursor.epoch.map_or(0, |it| it.number));
+        // A cursor that holds no certificate may just be wrong.
+        if !is_past_the_close(latest, header) && (theirs == ours || cursor.finalized_by.is_none()) {
+            return Ok(());
+        }
+        // E13: retired keys could otherwise start a search, after which no block is credited.
+        if latest.is_retired(theirs) {
+            return Err(ProofError::BrokenChain.into());
+        }
+        block.verify(chain, &Cursor::before(chain, header))?;
+        self.partings.note(ours.min(theirs));
+        // The reader would credit one that follows. Any other may convict by itself.
+        if header.parent == cursor.checkpoint { Err(Error::Diverged) } else { Ok(()) }
     }
 
     /// The link is handed back only with a block, so a call that fails or is dropped leaves none half read.

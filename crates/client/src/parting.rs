@@ -3,32 +3,61 @@
 //! Votes under two origins never conflict, and the other branch's later blocks look forged. So the culprits are
 //! sought in the last epoch that both share, where a branch that has left it ends with its closing block.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Handover, Height};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Handover, Header, Height};
 use tokio::time::timeout;
 
 use crate::{Client, FeedReader, HandoverPage, Verdict};
 
-/// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.
-pub(crate) async fn inquire(
+/// The epochs in which a feed has seen two final branches. Only a quorum can add one.
+#[derive(Default)]
+pub(crate) struct Partings(BTreeSet<u32>);
+
+impl Partings {
+    pub fn note(&mut self, epoch: u32) {
+        self.0.insert(epoch);
+    }
+
+    /// The chain in the first of them whose keys are not retired (E13). While there is one, no block is credited.
+    pub fn first(&self, latest: &Chain) -> Option<Chain> {
+        latest.in_epoch(*self.0.iter().find(|&&epoch| !latest.is_retired(epoch))?)
+    }
+
+    /// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.
+    pub async fn inquire(
+        &mut self,
+        nodes: &[Client],
+        witness: &Client,
+        cursor: &Cursor,
+        wait: Duration,
+    ) -> Option<Evidence> {
+        self.0.extend(join_all(nodes.iter().map(|node| within(wait, parting(node)))).await.iter().flatten());
+        self.first(&witness.verifier().latest())?;
+        // Only later handovers can show that those keys are retired.
+        join_all(nodes.iter().map(|node| timeout(wait, node.chain_in(u32::MAX)))).await;
+        convict(nodes, witness, &self.first(&witness.verifier().latest())?, cursor, wait).await
+    }
+}
+
+/// Whether a handover that is known leaves no room for this header in its epoch.
+pub(crate) fn is_past_the_close(latest: &Chain, header: &Header) -> bool {
+    let next = header.epoch().checked_add(1).and_then(|next| latest.in_epoch(next));
+    next.is_some_and(|next| header.height >= next.epoch().height && header.checkpoint() != next.origin())
+}
+
+/// `chain` is in the last epoch that both branches share.
+async fn convict(
     nodes: &[Client],
     witness: &Client,
+    chain: &Chain,
     cursor: &Cursor,
     wait: Duration,
 ) -> Option<Evidence> {
-    let ours = cursor.epoch.map_or(0, |epoch| epoch.number);
-    if ours == 0 && witness.verifier().latest().epoch().number == 0 {
-        return None;
-    }
+    let (ours, shared) = (cursor.epoch.map_or(0, |epoch| epoch.number), chain.epoch().number);
     let next = cursor.height + 1;
-    let theirs = within(wait, block_at(witness, next)).await?.finality.header.epoch();
-    let partings = join_all(nodes.iter().map(|node| within(wait, parting(node)))).await;
-    let shared = partings.into_iter().flatten().chain((ours != theirs).then_some(ours.min(theirs))).min()?;
-    let latest = witness.verifier().latest();
-    let chain = &latest.in_epoch(shared).filter(|_| !latest.is_retired(shared))?;
-
     let their_end = within(wait, end_of(witness, chain, next)).await?.finalization();
     let ends = join_all(nodes.iter().map(|node| within(wait, end_of(node, chain, next)))).await;
     let held = cursor.finalized_by.clone().filter(|_| ours == shared);

@@ -3,10 +3,11 @@
 mod serving;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::json;
 use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Verifier};
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Offence, fixture};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Offence, ProofError, fixture};
 
 use serving::{say, serve};
 
@@ -17,6 +18,17 @@ fn chain() -> Arc<Chain> {
 
 /// A node with blocks of these rounds, and the cursor after each. At the round `closing`, these validators leave.
 fn node(chain: &Chain, rounds: &[u32], closing: u32, left: &[u16]) -> (String, Vec<Cursor>) {
+    pruned_node(chain, rounds, closing, left, Arc::default())
+}
+
+/// The same, but while `is_pruned` it only streams its blocks.
+fn pruned_node(
+    chain: &Chain,
+    rounds: &[u32],
+    closing: u32,
+    left: &[u16],
+    is_pruned: Arc<AtomicBool>,
+) -> (String, Vec<Cursor>) {
     let [first, second] = [0, 1].map(|branch| fixture::quorum(chain, fixture::finalize(1, branch)));
     // Leavers sign a fork, which the node keeps.
     let evidence = (!left.is_empty()).then(|| Evidence::of(Offence::votes(first, second), chain));
@@ -42,6 +54,7 @@ fn node(chain: &Chain, rounds: &[u32], closing: u32, left: &[u16]) -> (String, V
         let body = match route {
             "/v1/feed/stream?after" => blocks.iter().skip(number).map(line).collect(),
             "/v1/handovers?after" => json!({ "handovers": handovers.get(number..) }).to_string(),
+            "/v1/blocks" if is_pruned.load(Ordering::SeqCst) => "null".into(),
             "/v1/blocks" => json!(blocks.get(number - 1)).to_string(),
             _ => json!(evidence).to_string(),
         };
@@ -69,6 +82,37 @@ async fn b240_a_fork_is_proved_though_one_branch_has_handed_over_since_or_both_h
         let nodes = Nodes::new(&[other, credited], &Verifier::new(Arc::clone(&chain))).unwrap();
         let end = outcome(&mut nodes.feed(cursors[3].clone())).await;
         assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{ours} {theirs}: {end:?}");
+    }
+}
+
+#[tokio::test]
+async fn b445_nothing_is_credited_after_a_fork_across_a_handover_that_no_node_can_prove_yet() {
+    let chain = chain();
+    for (theirs, credited) in [(3, 2), (3, 1), (0, 1)] {
+        let is_pruned = Arc::new(AtomicBool::new(true));
+        let (ours, cursors) = pruned_node(&chain, &[1, 2, 4, 6], 2, &[], Arc::clone(&is_pruned));
+        let (other, _) = pruned_node(&chain, &[1, 3, 7, 8], theirs, &[], Arc::clone(&is_pruned));
+        let nodes = Nodes::new(&[other, ours], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let mut feed = nodes.feed(cursors[credited].clone());
+        assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged), "{theirs} {credited}");
+
+        is_pruned.store(false, Ordering::SeqCst);
+        let end = outcome(&mut feed).await;
+        assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{theirs} {credited}");
+    }
+}
+
+#[tokio::test]
+async fn b445_no_block_is_credited_from_beyond_the_known_close_of_its_epoch() {
+    let chain = chain();
+    for (left, error) in [(&[][..], Error::Diverged), (&[1, 2, 3], ProofError::BrokenChain.into())] {
+        let verifier = Verifier::new(Arc::clone(&chain));
+        let (closed, after) = node(&chain, &[1, 2, 4], 2, left);
+        Nodes::new(&[closed], &verifier).unwrap().feed(after[1].clone()).next().await.unwrap();
+
+        let (open, cursors) = node(&chain, &[1, 3, 7], 0, &[]);
+        let mut feed = Nodes::new(&[open], &verifier).unwrap().feed(cursors[0].clone());
+        assert_eq!(outcome(&mut feed).await.err(), Some(error));
     }
 }
 
