@@ -36,7 +36,7 @@ All were development builds, on a machine with about three runnable threads for 
 | `explore --seats`, seeds 1000 to 1059 | Five failed. One is in the table, three had a block that some validators did not take in time, and in one, colluders held a message up for 0.6 s. Those four pass since the next changes, which let no newcomer lead an epoch's first rounds. Only one of them was traced, to a deputy's block just after a handover |
 | The same with each of `--blackouts`, `--images` and `--changes`, 20 seeds | All hold |
 | Fresh seeds afterwards: 2000 to 2199 | All hold |
-| Seeds 3000 to 3599 | 598 hold. 3202 and 3219 miss the 1 s of `valid_within_ms`, and break no promise of safety. In 3219 a newcomer hears of the handover about 150 ms after the epoch's first block left, and executes that after 1.2 s. 3202 has a bare quorum after restarts, and was not traced |
+| Seeds 3000 to 3599 | 598 hold. 3202 and 3219 miss the 1 s of `valid_within_ms`, and break no promise of safety. In 3219 a newcomer hears of the handover about 150 ms after the epoch's first block left, and executes that after 1.2 s. 3202 has a bare quorum after restarts, and was not traced. Both hold at ae0ab061, though no fix is known, so the cause may remain |
 | 120 stories with one of ten faults within a second of the handover that seats a newcomer, 40% of them with one validator down | 119 hold. In the other the newcomer was needed, and had lost its record, which promise 5 does not cover |
 | 300 simulated validators on `world` at 30 transfers a second, with three rotations at each of three handovers. One seed | p99 870 ms and longest wait 1,307 ms, against 804 and 1,084 with no epochs |
 | Eight real validators as two hosts on `world`, at 200 a second, with two rotations and a join | All 8,800 paid, with p99 884 ms and at most 1,145 |

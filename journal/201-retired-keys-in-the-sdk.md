@@ -17,7 +17,7 @@ A client that knows an epoch to be retired takes no failure proof from it. It ta
 **A fork between two handovers.** The other branch's later blocks are signed over another origin, and so look forged ([155](155-the-sdk-across-handovers.md)). After any false page, the feed now walks that node's handovers back to the last origin that both share.
 A different one that verifies there is a fork, and the usual search finds its culprits. It had to come with the third row, which would otherwise have hidden such forks from a feed that resumes.
 
-The Rust feed takes handovers and seeks such forks in the same way. It makes one attempt after each false block, and unlike the SDK goes on crediting if it sees two handovers and no node has the blocks that convict.
+The Rust feed takes handovers and seeks such forks in the same way. At first it went on crediting if it saw two handovers and no node had the blocks that convict ([B445](B445-a-fork-that-the-feed-forgot.md)).
 
 **A test that hid this.** Its stand-in for signatures took any, under any origin, so the other branch never looked forged. It now minds the origin.
 

@@ -6,3 +6,5 @@
 The checker expects it to return as from any old disk.
 
 **Open.** Nothing wrong is signed. The checker is left as it is.
+
+**Test.** `known_b392`.

@@ -476,6 +476,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
 | [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
+| [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
+| [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |

@@ -265,6 +265,16 @@ fn slow_leaders_cut_blocks_that_can_be_executed_in_time() {
     assert!(bounded > 0, "no leader was slow");
 }
 
+/// The same scenario, with another seed.
+#[test]
+fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
+    let report = run(&slow_backlog(20), 2, |_| {});
+    assert!(
+        report.violations.iter().any(|it| it.promise == Promise::NotLost),
+        "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
 /// The promises that break while clients keep sending more than processors that are slower by `slowdown` can pay.
 fn broken_in_overload(slowdown: u16, per_second: u32, duration_s: u32) -> Vec<Promise> {
     let scenario = json!({"validators": 4, "duration_s": duration_s, "drain_s": 4, "network": "world", "second_node": "never",

@@ -205,3 +205,32 @@ fn random_scenarios_hold_with_changes_of_seat() {
     let findings = (0..16).into_par_iter().map(run).reduce(Findings::default, Findings::and);
     assert!(findings.failures.is_empty(), "{findings}");
 }
+
+/// The run of `explore --seats` with this seed, which an open bug must make fail in these words.
+fn expect_failure(bug: &str, seed: u64, words: &str, look: impl FnOnce(Run)) {
+    let funds = Funds::new(WALLETS_WITH_OWNERS).unwrap();
+    let scenario = explore::with_seats(explore::scenario(seed, false), seed, &funds);
+    let run = sim::run(&scenario, seed, &funds, None).unwrap();
+    let violations = run.check().violations;
+    assert!(violations.iter().all(|it| it.detail.contains(words)), "{violations:?}");
+    assert!(
+        !violations.is_empty(),
+        "{bug} is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+    look(run);
+}
+
+#[test]
+fn known_b392_a_chain_waits_for_a_needed_validator_with_a_disk_from_before_its_seat() {
+    expect_failure("B392", 810, "finality had not resumed", |_| ());
+}
+
+#[test]
+fn known_b446_the_simulated_feed_is_too_slow_to_catch_up_after_a_long_eclipse() {
+    expect_failure("B446", 532, "exchange 0 is stuck", |Run { record, .. }| {
+        let credited = &record.witnesses[0].credited;
+        let times = Vec::from_iter(credited.iter().map(|&(at, _)| at).chain([record.end]));
+        let longest_ms = times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
+        assert!(longest_ms < 1_000, "it stood still for {longest_ms} ms");
+    });
+}
