@@ -132,3 +132,14 @@ fn false_lists_of_parts_cost_no_honest_leader_its_turn() {
     assert!(!outcome.fetched.is_empty());
     assert_eq!(outcome.lost, []);
 }
+
+/// As hubs they make the chain look quick, and every honest leader look remote.
+#[test]
+fn censors_with_the_only_quick_links_get_no_honest_leaders_turn() {
+    let slow = json!({"at_s": 0, "do": "delay", "one_way_ms": 320, "jitter_ms": 0, "loss_percent": 0});
+    let quick = json!({"at_s": 0, "do": "delay", "validators": ["0-3"], "exact": true,
+        "one_way_ms": 50, "jitter_ms": 0, "loss_percent": 0});
+    let outcome = attack(json!({"network": "lan", "faults": [slow, quick],
+        "byzantine": [{"validators": ["0-3"], "behaviour": "censor"}]}));
+    assert!(outcome.colluding_deputies <= 2, "they took {:?}", outcome.lost);
+}
