@@ -25,6 +25,8 @@ pub(super) struct Parted {
     leader: ValidatorId,
     named: Ahead,
     here: BTreeMap<BodyRef, Body>,
+    /// How many of the round's parts and bodies are with workers. If in doubt it is too low, which only costs a fetch.
+    rebuilding: usize,
     stage: Stage,
     word: Word,
 }
@@ -51,7 +53,14 @@ enum Stage {
 
 impl Parted {
     fn new(leader: ValidatorId, named: Ahead) -> Self {
-        Self { leader, named, here: BTreeMap::new(), stage: Stage::Drafted, word: Word::Unasked }
+        Self {
+            leader,
+            named,
+            here: BTreeMap::new(),
+            rebuilding: 0,
+            stage: Stage::Drafted,
+            word: Word::Unasked,
+        }
     }
 
     fn of(&Header { round, proposer, parent, beat, .. }: &Header, parts: Vec<BodyRef>) -> Self {
@@ -90,11 +99,20 @@ impl Parted {
         !matches!(std::mem::replace(&mut self.word, word), Word::Peers(known) if Some(&known) == outline)
     }
 
+    pub fn on_rebuilding(&mut self) {
+        self.rebuilding += 1;
+    }
+
+    pub fn on_rebuilt(&mut self) {
+        self.rebuilding = self.rebuilding.saturating_sub(1);
+    }
+
     pub fn on_body(&mut self, cx: &mut Context, body: &Body) {
+        self.on_rebuilt();
         if matches!(self.stage, Stage::Joining(bytes) if bytes == body.name().size()) {
             self.stage = Stage::Over;
-        } else if self.named.parts.contains(&body.name())
-            && self.here.insert(body.name(), body.clone()).is_none()
+        } else if self.here.insert(body.name(), body.clone()).is_none()
+            && self.named.parts.contains(&body.name())
         {
             self.pass_on(cx);
         }
@@ -145,7 +163,8 @@ impl Dissemination {
     pub fn joining(&self, chain: &Chain) -> Vec<Round> {
         let is_gathered =
             |round, part| self.assembler.held(round, part) >= shards::needed(chain.rules(), part);
-        let at_work = self.parted.values().filter(|Parted { named, stage, .. }| match stage {
+        let at_work = self.parted.values().filter(|Parted { named, stage, rebuilding, .. }| match stage {
+            Stage::Cut { .. } if *rebuilding == 0 => false,
             Stage::Cut { .. } | Stage::Joining(_) => {
                 named.parts.iter().all(|part| is_gathered(named.round, part))
             }
@@ -217,7 +236,7 @@ impl Dissemination {
             None => (Stage::Over, Vec::new()),
         };
         let old = std::mem::replace(parted, Parted { stage, ..Parted::of(header, parts.clone()) });
-        (parted.here, parted.word) = (old.here, old.word);
+        (parted.here, parted.rebuilding, parted.word) = (old.here, old.rebuilding, old.word);
         parted.pass_on(cx);
         for &dropped in old.named.parts.iter().filter(|&part| !parts.contains(part) && *part != body) {
             self.mending.forget(round, dropped);

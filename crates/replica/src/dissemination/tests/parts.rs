@@ -122,3 +122,33 @@ fn a_lost_outline_is_asked_for_soon_after_the_last_part_and_a_peers_counts_until
         assert!(rig.is_whole(&header));
     }
 }
+
+#[test]
+fn b455_a_part_whose_shards_do_not_fit_together_does_not_bar_fetching_the_body() {
+    for is_early in [false, true] {
+        let mut rig = Rig::new();
+        let (pieces, header) = block(&rig);
+        rig.name_ahead(rig.leader, &pieces[1..]);
+        if !is_early {
+            rig.outline(rig.leader, &header, &pieces);
+        }
+        assert!(rig.bring(&pieces[1]) && rig.bring(&pieces[2]));
+        rig.shards(rig.leader, &pieces[3]);
+        rig.part.on_misfit(rig.round);
+        rig.outline(rig.leader, &header, &pieces);
+        assert_eq!(rig.part.joining(&rig.bench.cx.chain), []);
+    }
+}
+
+#[test]
+fn b456_a_part_that_comes_while_a_peers_outline_omits_it_is_kept_for_the_leaders() {
+    let mut rig = Rig::new();
+    let (pieces, header) = block(&rig);
+    rig.name_ahead(rig.leader, &pieces[1..3]);
+    assert!(rig.bring(&pieces[1]) && !rig.bring(&pieces[3]));
+    assert!(rig.repair_after(1_000).asked().contains(&(rig.other, Request::Proposal { round: rig.round })));
+    rig.outline(rig.other, &header, &pieces[..2]);
+    assert!(rig.bring(&pieces[2]));
+    rig.outline(rig.leader, &header, &pieces);
+    assert!(rig.is_whole(&header));
+}
