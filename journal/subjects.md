@@ -136,6 +136,7 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 - [Who waits when blocks are full?](136-payrolls-and-overload.md) (136)
 - [Why does a busy wallet miss five blocks?](175-busy-wallets-on-lossy-links.md) (175)
 - [How much of a backlog is a leader sent?](176-how-much-of-a-backlog-a-leader-is-sent.md) (176)
+- [Whose transfers are the tail among 1,200?](215-whose-transfers-are-the-tail.md) (215)
 
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
