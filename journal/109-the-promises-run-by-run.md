@@ -21,6 +21,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 11 | 8491a72c, f6a78687 and 364343ee | 65 stories and 0 named tests, on 7 cores | 745143, `any_call-406305`, `api_flood-858145`, `archive_behind_a_gap-406305`, `archives-406305`, `as_typed-858145`, `bad_files-858145`, `blocked_log-858145`, `empty_record-858145`, `full-406305`, `handed-858145`, `kept_history-406305`, `late_archive-858145`, `late_witnesses-858145`, `lone-858145`, `nemesis-406305`, `outbound_proxy-858145`, `plain-858145`, `power_cuts-858145`, `preflight-858145`, `relapse-406305`, `relocation-858145`, `rotten_halt-858145`, `secrets-858145`, `short-406305`, `slips-858145`, `slow_uplinks-858145`, `slow_witnesses_rebooted-858145`, `snapshots-406305`, `spent_ration-406305`, `upgrade_halted-406305`, `upgrade_stalled-406305` | 11 broken, 68 held, 21 not run |
 | 12 | af2bef64 | 122 stories and 0 named tests, on 32 cores | 485184, `nemesis-485185`, `nemesis-485186`, `nemesis_quick-485185`, `nemesis_quick-485186`, `nemesis_small-485185`, `nemesis_small-485186`, `slow_restarts-485185`, `slow_restarts-485186` | 9 broken, 75 held, 16 not run. The check itself: api_flood-485184, broke. Also failed: checkpoints-485184, was_asked_with_a_hole. The check itself: checkpoints-485184, forgeries_are_noticed. The check itself: crashes-485184, forgeries_are_noticed. The check itself: plain-485184, forgeries_are_noticed |
 | 13 | 8316f049 | 128 stories and 0 named tests, on 32 cores | 878700, `nemesis-878701`, `nemesis-878702`, `nemesis_quick-878701`, `nemesis_quick-878702`, `nemesis_small-878701`, `nemesis_small-878702`, `slow_restarts-878701`, `slow_restarts-878702` | 15 broken, 76 held, 17 not run. The check itself: api_flood-878700, broke. Also failed: checkpoints-878700, was_asked_with_a_hole. The check itself: checkpoints-878700, forgeries_are_noticed. Also failed: clocks-878700, clocks_were_wrong. The check itself: plain-878700, forgeries_are_noticed. The check itself: returns-878700, broke. The check itself: upstream_in_the_past-878700, story_took_hold |
+| 14 | ee9f56e8 | 41 stories and 0 named tests, on 32 cores | 180633 | 16 broken, 49 held, 1 not checked, 46 not run. The check itself: lost_block-180633, story_took_hold. Also failed: returns-180633, was_met_while_behind. The check itself: returns-180633, forgeries_are_noticed |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -398,3 +399,30 @@ At 8316f049, the first with twenty beats, once, on a release build. An author of
 
 `crashes`, `disks` and `lone` held when played again with the same seed and clients under 4 s late. `private` was not played again. The verdicts above stand as they fell.
 `returns` and `api_flood` broke down, and `checkpoints`, `clocks`, `plain` and `upstream_in_the_past` did not show all that they are for.
+
+## Run 14, mostly not traced
+
+At ee9f56e8, once, on a release build, by someone who wrote none of the code. It was not a whole run. Three batches ran side by side, and the verdicts were put together from the stories' own files.
+The first batch shared its cores with CI for its first 80 s. Nothing was played again.
+
+| Story | Checks that failed | Its clients were late by up to |
+|---|---|---|
+| `crashes` | `finality_resumes` | 17.33 s |
+| `disks` | `finality_resumes`, `every_order_is_settled` | 16.56 s |
+| `empty_disks` | `finality_in_five_slots` | 0.94 s |
+| `handed` | `finality_resumes` | 13.12 s |
+| `lost_block` | `story_took_hold` | 0.13 s |
+| `lost_stores` | `waiters_are_told` | 9.69 s |
+| `old_disks_imaged` | `votes_never_conflict`, `one_block_at_each_height`, `confirmed_is_never_lost`, `catches_up_first`, `nobody_is_accused` | 0.48 s |
+| `partitions` | `final_within_three_slots` | 6.27 s |
+| `private` | `a_fork_convicts_a_third`, `finality_resumes` | 15.80 s |
+| `relapse` | `final_within_three_slots` | 11.55 s |
+| `returns` | `finality_resumes`, `held_for_a_slot`, `was_met_while_behind`, `forgeries_are_noticed` | 15.18 s |
+| `snapshots` | `held_for_a_slot` | 1.66 s |
+
+`old_disks_imaged` and `empty_disks` match [B1](B01-a-third-of-old-disks.md) and [B62](B62-a-third-of-empty-disks.md). `private` made no fork, so it tested nothing of forks. **The others were not traced.**
+Late clients point to an overloaded machine, but do not prove it. Two waits went on after CI had ended: five validators took 98 to 140 s to show a new final block in `disks`, and one took 24.8 s after twenty kills in `crashes`.
+
+**Held:** `backups`, `changes`, `every_founder_replaced`, `fork`, `halt`, `keys_gone_wrong`, `late_witnesses`, `lying_upstream`, `nemesis`, `nemesis_quick`, `nemesis_small`, `old_disk`, `old_disk_imaged`, `old_disks`, `old_disks_copied`, `power_cuts`, `second_copy`, `short`, `slow_return`, `slow_uplinks`, `slow_witnesses`, `switched_off`, `torn_write`, `unfinalized`, `upgrade`, `upgrade_and_change`, `upgrade_halted`, `upgrade_stalled`, `upgrade_with_epochs`.
+
+**Not played:** `any_bit`, `any_call`, `any_cut`, `api_flood`, `archive_behind_a_gap`, `archives`, `as_typed`, `astray`, `backlog`, `bad_files`, `blocked_log`, `bodies`, `busy_disk`, `checkpoints`, `clocks`, `clocks_ahead`, `clocks_at_boot`, `clocks_behind`, `cut_off_upstream`, `empty_record`, `failed_read`, `failed_sync`, `far_behind`, `far_behind_archived`, `fees`, `full`, `full_disk`, `garbage`, `garbage_from_many`, `init_before_the_genesis`, `kept_history`, `kill_in_a_snapshot`, `killed_retiring`, `late_archive`, `lone`, `long_absence`, `long_stretch`, `lost_vote`, `moves`, `nemesis_slow`, `new_config`, `new_rules`, `new_wire`, `old_disk_copied`, `outbound_proxy`, `payrolls`, `peak`, `pile_up`, `plain`, `preflight`, `pruned`, `pruned_queue`, `queue_on_slow_links`, `ready_with_a_slow_clock`, `relocation`, `restored_queue`, `resumed_leader`, `rotten_halt`, `rotten_store`, `rules`, `sdk_feed`, `sdk_queue`, `secrets`, `shared_queue`, `short_statements`, `silent_name`, `silent_name_restarted`, `single`, `slips`, `slow_links`, `slow_restarts`, `slow_restarts_rebooted`, `slow_return_archived`, `slow_witnesses_rebooted`, `spent_ration`, `stale_upstream`, `starved`, `ten_moves`, `thin_volume`, `typed_payrolls`, `undone_change`, `unread_rot`, `upgrade_stopped`, `upstream_gains_old_blocks`, `upstream_in_the_past`.
