@@ -18,6 +18,7 @@ Those that changed with statements and payrolls are in [changed-tests/accounts.m
 The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
+The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
 ## Runs
@@ -233,6 +234,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [212](212-the-worst-attack-on-lean-timers.md) | What is the worst that a third can do under lean timers? | Send a full block ahead of its header, and show its certificate late | Yes. It costs far more once hops are long |
 | [215](215-whose-transfers-are-the-tail.md) | Whose transfers are the tail among 1,200? | A few busy nodes', of which a block often holds only a few datagrams' worth | The cause is not proved |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
+| [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -480,6 +482,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
 | [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
+| [B455](B455-a-body-that-was-never-fetched.md) | A miscoded part, or a false outline, barred fetching the body | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |

@@ -36,6 +36,6 @@ These changed with [entry 212](../212-the-worst-attack-on-lean-timers.md), whose
 
 Second reader, by reading:
 
-- `no L9` is **weaker.** It now needs only one of four orders to be late. No check names those orders with L9 in place, so nothing shows that its absence is what makes them late. That control should be added.
+- `no L9` is **weaker.** It now needs only one of four orders to be late. No check names those orders with L9 in place, so nothing shows that its absence is what makes them late. That control has since been added.
 - The new route's exception is right. It also allows 409 and 429, and no error of the server.
 - The replay now draws an epoch's first eight leaders among those who were members before. That follows the new rule, and it finds them from the traces' own lists of members. It is as strict.
