@@ -233,6 +233,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [210](210-shared-keys.md) | How do two of three sign, and never use a nonce twice? | FROST, with nonces only in the memory of a command that waits | Yes, unless that memory is copied |
 | [212](212-the-worst-attack-on-lean-timers.md) | What is the worst that a third can do under lean timers? | Send a full block ahead of its header, and show its certificate late | Yes. It costs far more once hops are long |
 | [215](215-whose-transfers-are-the-tail.md) | Whose transfers are the tail among 1,200? | A few busy nodes', of which a block often holds only a few datagrams' worth | The cause is not proved |
+| [220](220-where-a-round-goes.md) | Where do a round and its processor time go among 1,200? | Three quarters of a round cross the network, and workers take two fifths of the time | Nothing was changed |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
 | [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
 

@@ -111,6 +111,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 - [A key that runs twice, and a thin link](70-doubled-keys-and-thin-links.md) (70)
 - [Who relays a body, and how fast](137-dealing-shards.md) (137)
 - [A body in parts](170-a-body-in-parts.md) (170)
+- [Where a round goes](220-where-a-round-goes.md) (220)
 - [The cost of a datagram](138-the-cost-of-a-datagram.md) (138)
 - [A leaner code, and voters who relay](139-a-leaner-code.md) (139)
 - [What larger slots let a leader or a peer cost](140-what-larger-slots-let-a-peer-cost.md) (140)
