@@ -22,6 +22,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 12 | af2bef64 | 122 stories and 0 named tests, on 32 cores | 485184, `nemesis-485185`, `nemesis-485186`, `nemesis_quick-485185`, `nemesis_quick-485186`, `nemesis_small-485185`, `nemesis_small-485186`, `slow_restarts-485185`, `slow_restarts-485186` | 9 broken, 75 held, 16 not run. The check itself: api_flood-485184, broke. Also failed: checkpoints-485184, was_asked_with_a_hole. The check itself: checkpoints-485184, forgeries_are_noticed. The check itself: crashes-485184, forgeries_are_noticed. The check itself: plain-485184, forgeries_are_noticed |
 | 13 | 8316f049 | 128 stories and 0 named tests, on 32 cores | 878700, `nemesis-878701`, `nemesis-878702`, `nemesis_quick-878701`, `nemesis_quick-878702`, `nemesis_small-878701`, `nemesis_small-878702`, `slow_restarts-878701`, `slow_restarts-878702` | 15 broken, 76 held, 17 not run. The check itself: api_flood-878700, broke. Also failed: checkpoints-878700, was_asked_with_a_hole. The check itself: checkpoints-878700, forgeries_are_noticed. Also failed: clocks-878700, clocks_were_wrong. The check itself: plain-878700, forgeries_are_noticed. The check itself: returns-878700, broke. The check itself: upstream_in_the_past-878700, story_took_hold |
 | 14 | ee9f56e8 | 41 stories and 0 named tests, on 32 cores | 180633 | 16 broken, 49 held, 1 not checked, 46 not run. The check itself: lost_block-180633, story_took_hold. Also failed: returns-180633, was_met_while_behind. The check itself: returns-180633, forgeries_are_noticed |
+| 15 | ae0ab061 | 124 stories and 0 named tests, on 28 cores | 301240, `upgrade_with_epochs-282827` | 26 broken, 68 held, 1 not checked, 17 not run. Also failed: checkpoints-301240, was_asked_with_a_hole. The check itself: checkpoints-301240, forgeries_are_noticed. The check itself: plain-301240, forgeries_are_noticed. The check itself: torn_write-301240, story_took_hold. The check itself: upstream_in_the_past-301240, story_took_hold |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -400,7 +401,7 @@ At 8316f049, the first with twenty beats, once, on a release build. An author of
 `crashes`, `disks` and `lone` held when played again with the same seed and clients under 4 s late. `private` was not played again. The verdicts above stand as they fell.
 `returns` and `api_flood` broke down, and `checkpoints`, `clocks`, `plain` and `upstream_in_the_past` did not show all that they are for.
 
-## Run 14, mostly not traced
+## Run 14, a partial one
 
 At ee9f56e8, once, on a release build, by someone who wrote none of the code. It was not a whole run. Three batches ran side by side, and the verdicts were put together from the stories' own files.
 The first batch shared its cores with CI for its first 80 s. Nothing was played again.
@@ -420,9 +421,29 @@ The first batch shared its cores with CI for its first 80 s. Nothing was played 
 | `returns` | `finality_resumes`, `held_for_a_slot`, `was_met_while_behind`, `forgeries_are_noticed` | 15.18 s |
 | `snapshots` | `held_for_a_slot` | 1.66 s |
 
-`old_disks_imaged` and `empty_disks` match [B1](B01-a-third-of-old-disks.md) and [B62](B62-a-third-of-empty-disks.md). `private` made no fork, so it tested nothing of forks. **The others were not traced.**
-Late clients point to an overloaded machine, but do not prove it. Two waits went on after CI had ended: five validators took 98 to 140 s to show a new final block in `disks`, and one took 24.8 s after twenty kills in `crashes`.
+`old_disks_imaged` and `empty_disks` match [B1](B01-a-third-of-old-disks.md) and [B62](B62-a-third-of-empty-disks.md). [The other ten were traced later](243-the-clients-were-late.md).
 
 **Held:** `backups`, `changes`, `every_founder_replaced`, `fork`, `halt`, `keys_gone_wrong`, `late_witnesses`, `lying_upstream`, `nemesis`, `nemesis_quick`, `nemesis_small`, `old_disk`, `old_disk_imaged`, `old_disks`, `old_disks_copied`, `power_cuts`, `second_copy`, `short`, `slow_return`, `slow_uplinks`, `slow_witnesses`, `switched_off`, `torn_write`, `unfinalized`, `upgrade`, `upgrade_and_change`, `upgrade_halted`, `upgrade_stalled`, `upgrade_with_epochs`.
 
 **Not played:** `any_bit`, `any_call`, `any_cut`, `api_flood`, `archive_behind_a_gap`, `archives`, `as_typed`, `astray`, `backlog`, `bad_files`, `blocked_log`, `bodies`, `busy_disk`, `checkpoints`, `clocks`, `clocks_ahead`, `clocks_at_boot`, `clocks_behind`, `cut_off_upstream`, `empty_record`, `failed_read`, `failed_sync`, `far_behind`, `far_behind_archived`, `fees`, `full`, `full_disk`, `garbage`, `garbage_from_many`, `init_before_the_genesis`, `kept_history`, `kill_in_a_snapshot`, `killed_retiring`, `late_archive`, `lone`, `long_absence`, `long_stretch`, `lost_vote`, `moves`, `nemesis_slow`, `new_config`, `new_rules`, `new_wire`, `old_disk_copied`, `outbound_proxy`, `payrolls`, `peak`, `pile_up`, `plain`, `preflight`, `pruned`, `pruned_queue`, `queue_on_slow_links`, `ready_with_a_slow_clock`, `relocation`, `restored_queue`, `resumed_leader`, `rotten_halt`, `rotten_store`, `rules`, `sdk_feed`, `sdk_queue`, `secrets`, `shared_queue`, `short_statements`, `silent_name`, `silent_name_restarted`, `single`, `slips`, `slow_links`, `slow_restarts`, `slow_restarts_rebooted`, `slow_return_archived`, `slow_witnesses_rebooted`, `spent_ration`, `stale_upstream`, `starved`, `ten_moves`, `thin_volume`, `typed_payrolls`, `undone_change`, `unread_rot`, `upgrade_stopped`, `upstream_gains_old_blocks`, `upstream_in_the_past`.
+
+## Run 15, traced
+
+At ae0ab061, once, on a release build. Someone who wrote none of the code read the records. Three idle chains shared four of its cores for six minutes. Nothing was played again.
+**The fixes after that commit were not checked.** Not played: `new_rules`, `new_wire`, and the named tests.
+
+| Story | What failed | Cause |
+|---|---|---|
+| `old_disks_imaged` | A fork, and lost payments | [B1](B01-a-third-of-old-disks.md) |
+| `empty_disks` | The chain stopped | [B62](B62-a-third-of-empty-disks.md) |
+| `any_cut` | A paid transfer was `not_found` | New: [B475](B475-not-found-after-a-failed-read.md) |
+| `slow_restarts`, `slow_restarts_rebooted` | Nothing final for 21.1 s, and twice for over 20 s | They look like [B162](B162-a-finalize-vote-barred-by-a-skip.md) and [B79](B79-a-quick-reboot-on-slow-links.md). The votes were not traced |
+| `unfinalized` | 54,975 transfers had no receipt after 121 s | Not traced. It held in run 14 |
+| `pruned_queue` | Two orders stayed open after a restore | Not traced. Its cores were 3% idle |
+| `disks` | Late, and at last the chain stopped | Its core had no idle time, and the nodes themselves took 47 s to recover from one fault. So an empty validator had not rejoined when the story emptied two more, which is B62 |
+| `crashes`, `handed`, `private`, `astray`, `snapshots` | Late blocks or answers, and `private` saw no fork | [The clients were late](243-the-clients-were-late.md), by 2 to 24 s. By the traces of the first four, every recovery took 13.2 s at most |
+| `halt` | A restarted follower showed no evidence in time | It had halted as it started. The clients, up to 12 s late, first asked it 1.7 s after the deadline |
+| `clocks_at_boot` | 235 proofs did not verify | Clocks a day ahead ended the epoch, and the story gives the checker no handovers. So those proofs are unchecked |
+| `checkpoints`, `full`, `torn_write`, `upstream_in_the_past` | They did not make their faults | Not traced. `full` filled a block to 63%. Two forgeries of `checkpoints` went unnoticed |
+| `plain` | A stream that never tells went unnoticed, and the check of statements has no forgery | The check's own faults. The first is not traced |
+| `payrolls` | `the_queue_gets_through` | Not traced |

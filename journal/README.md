@@ -160,6 +160,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [107](107-a-quicker-ci.md) | Why did CI take half an hour on 32 cores? | It mostly waited. Steps now run side by side, in lanes, from one build | The large models moved to `cargo xtask slow` |
 | [108](108-one-rig.md) | Can five harnesses around real nodes be one? | Yes, with a table of where each check went | Two kinds of client remain, each with its checks |
 | [109](109-the-promises-run-by-run.md) | What did each whole run of the black-box check find? | Every run, the failed ones too | The manual has only the last |
+| [243](243-the-clients-were-late.md) | Why did ten stories break in run 14? | In eight, the check's own clients stalled on full cores | One is not settled, and the stories still have too few cores |
 | [110](110-version-4.md) | What must the signed formats hold, if they change only once? | An extension to the header and parameters in the genesis. Verifiers take every value, and validators one | Yes |
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | Built in [113](113-handing-over.md), for equal sets |
@@ -483,6 +484,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
 | [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
+| [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Open |
 | [B455](B455-a-body-that-was-never-fetched.md) | A miscoded part, or a false outline, barred fetching the body | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
