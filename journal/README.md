@@ -46,6 +46,7 @@ and [the last verdict on each promise](runs/promises.md).
 [36-healthy.json](runs/reports/36-healthy.json), [36-healthy.svg](runs/reports/36-healthy.svg), [37-first-at-twenty-beats.json](runs/reports/37-first-at-twenty-beats.json),
 [38-region.json](runs/reports/38-region.json), [39-ten-thousand.json](runs/reports/39-ten-thousand.json), [39-ten-thousand.svg](runs/reports/39-ten-thousand.svg),
 [40-region-on-slow-hosts.json](runs/reports/40-region-on-slow-hosts.json), [41-same-hosts-before.json](runs/reports/41-same-hosts-before.json), [42-sabotage.json](runs/reports/42-sabotage.json), [43-seats.json](runs/reports/43-seats.json), [44-same-hosts-after.json](runs/reports/44-same-hosts-after.json),
+[45-sabotage-901.json](runs/reports/45-sabotage-901.json), [46-ten-thousand.json](runs/reports/46-ten-thousand.json), [47-region.json](runs/reports/47-region.json), [48-baseline.json](runs/reports/48-baseline.json), [49-both-loads.json](runs/reports/49-both-loads.json), [50-sabotage-905.json](runs/reports/50-sabotage-905.json), [51-both-loads.json](runs/reports/51-both-loads.json), [52-sabotage-907.json](runs/reports/52-sabotage-907.json).
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
 </details>
@@ -207,6 +208,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [162](162-payrolls-and-statements-amid-faults.md) | Do payrolls, statements and changes keep their promises amid faults? | Five stories on real nodes | Nothing was paid twice or lost. Five bugs were found and mended |
 | [163](163-lean-deadlines.md) | How little time can a bad leader be given? | Six hops and one body's time, with withheld blocks fetched early | 8 to 11 s among 40 simulated, for 11 to 27. The target needs bodies off the timer |
 | [165](165-among-1200-with-parts.md) | What do parts and lean deadlines do among 1,200? | Five runs on slow hosts | Shorter rounds, and no better p99. `sabotage` broke promise 5 |
+| [166](166-the-final-rules-among-1200.md) | What do the final rules give among 1,200? | Eight runs | Half the wait of bc055182, and every target missed |
+| [167](167-forty-thousand-scenarios.md) | Do fresh random scenarios pass? | 39,816 of them | 100 failed, most of them with changes of seat |
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most. Letting them decline gave colluders nearly every block, and was taken out | The target of 2 s is missed in half the cases |
