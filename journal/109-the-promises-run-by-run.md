@@ -446,4 +446,4 @@ At ae0ab061, once, on a release build. Someone who wrote none of the code read t
 | `clocks_at_boot` | 235 proofs did not verify | Clocks a day ahead ended the epoch, and the story gives the checker no handovers. So those proofs are unchecked |
 | `checkpoints`, `full`, `torn_write`, `upstream_in_the_past` | They did not make their faults | Not traced. `full` filled a block to 63%. Two forgeries of `checkpoints` went unnoticed |
 | `plain` | A stream that never tells went unnoticed, and the check of statements has no forgery | The check's own faults. The first is not traced |
-| `payrolls` | Orders stayed open twice, first 30 after the fee was raised | Not traced. It ran beside CI, on cores that were 7% idle |
+| `payrolls` | Orders stayed open twice, first 30 after the fee was raised | `tessel pay` refused the story's file, which has no header, since an amount and a tag could be one number with a comma. All were paid later. So a file across a rise of the fee was not tested |
