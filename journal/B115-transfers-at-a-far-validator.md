@@ -7,7 +7,7 @@
 | 5 of 200 far | 39, 55 | 3.8, 6.3 | 0.301, 0.311 |
 | 18 of 60 at 1.5 s | 22, 24 | 8.2, 9.9 | 0.455, 0.467 |
 
-Among 100, with one wallet that sent 100 a second through the farthest, 5,478 of its 12,000 were still unpaid 200 s after the last was sent, and the lab reported `NotLost`. Blocks were final in time, so the brief's promises held.
+Among 100, with one wallet that sent 100 a second through the farthest, 5,478 of its 12,000 were still unpaid 200 s after the last was sent, and the lab reported `NotLost`. Blocks were final in time, so the five promises held.
 What broke is that `pending` leads to a settlement, and that sending again to that node ends in a receipt: such a transfer could only expire.
 
 **Cause.** That of [B108](B108-a-far-validator-is-not-ready.md). The next two leaders had proposed when the transfers came, in every round. A leader forgets them after three slots, so only one that led again by then paid them.
