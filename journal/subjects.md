@@ -342,4 +342,5 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 - [One core for the node and the simulator](03-one-core-for-node-and-simulator.md) (3)
 - [A replica made of parts](45-a-replica-of-parts.md) (45)
 - [A short manual](205-a-short-manual.md) (205)
+- [Counting every word of the manual](280-counting-every-word.md) (280)
 - [Details that left the manual](206-details-that-left-the-manual.md) (206)

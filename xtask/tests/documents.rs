@@ -81,21 +81,19 @@ fn no_two_of_the_journals_entries_have_one_number() {
 }
 
 #[test]
-fn the_scenarios_index_lists_every_scenario() {
+fn the_scenarios_index_lists_the_folder_that_each_scenario_is_in() {
     let scenarios = root().join("scenarios");
     let files = files_under(&scenarios).filter(|path| path.ends_with("scenario.json"));
-    assert_indexed(&scenarios, files.map(|path| path.parent().unwrap().into()));
+    assert_indexed(&scenarios, files.map(|path| path.ancestors().nth(2).unwrap().into()));
 }
 
+/// It counts as `git ls-files -z '*.md' ':!journal' | xargs -0 cat | wc -w` does, the borders of tables too.
 #[test]
 fn the_manual_stays_short() {
     const MOST_WORDS: usize = 40_000;
-    // These two only ever grow.
-    let records = ["journal", "blackbox/PROMISES.md"].map(|path| root().join(path));
-    let is_word = |token: &&str| token.chars().any(char::is_alphanumeric);
     let words: usize = pages()
-        .filter(|page| !records.iter().any(|record| page.starts_with(record)))
-        .map(|page| fs::read_to_string(page).unwrap().split_whitespace().filter(is_word).count())
+        .filter(|page| !page.starts_with(root().join("journal")))
+        .map(|page| fs::read_to_string(page).unwrap().split_whitespace().count())
         .sum();
     assert!(words <= MOST_WORDS, "the manual has {words} words: cut repeats, and move history to journal/");
 }
