@@ -6,12 +6,12 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_node::founding::{self, Founding, PeerAddress};
 use tessel_node::{devnet, files, now};
-use tessel_protocol::{Fees, Parameters, Time};
+use tessel_protocol::{Parameters, Time};
 
 use crate::balances;
 use crate::keys::Entry;
+use crate::parameters::FoundingOptions;
 use crate::printout::Printout;
-use crate::validator::SeatOptions;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -36,24 +36,8 @@ pub struct Arguments {
     /// The length of a slot.
     #[arg(long, default_value_t = 4_000, value_name = "MS")]
     slot_ms: u32,
-    /// How many blocks a slot may hold. The most is 40. [default: one for each 200 ms, from 4 to 20]
-    #[arg(long)]
-    blocks_per_slot: Option<u8>,
-    /// How many bytes the blocks of a slot may take together. None takes over 2,000,000.
-    /// [default: 400000 for each block, from 2000000 to 8000000]
-    #[arg(long, value_name = "BYTES")]
-    slot_bytes: Option<u32>,
-    /// Close an epoch after so many slots. Only then can validators change, so with 0 they never do. [default: a day's]
-    #[arg(long, value_name = "SLOTS")]
-    epoch_slots: Option<u32>,
     #[command(flatten)]
-    seats: SeatOptions,
-    /// The least that any transfer burns.
-    #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
-    least_fee: u64,
-    /// What a transfer burns on top of that to open an account, which every validator then keeps for ever.
-    #[arg(long, default_value_t = Fees::DEFAULT.opening, value_name = "UNITS")]
-    opening_fee: u64,
+    options: FoundingOptions,
     /// The folder to write to.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -68,14 +52,11 @@ impl Arguments {
             entries.into_iter().map(|entry| (entry.validator, entry.address)).unzip();
         let start = self.start.map_or(now() + 300_000, |seconds| Time(seconds.saturating_mul(1_000)));
         let accounts = balances::read(&self.balances, self.name == devnet::NAME)?;
-        let fees = Fees { least: self.least_fee, opening: self.opening_fee };
-        let paced = Parameters::paced(self.slot_ms, self.blocks_per_slot, self.slot_bytes);
-        let parameters = Parameters { fees, seats: peers.len() as u16, ..paced };
         let founding = Founding {
             name: self.name,
             start,
             slot_ms: self.slot_ms,
-            parameters: self.seats.founding(parameters, self.epoch_slots, self.slot_ms)?,
+            parameters: self.options.parameters(self.slot_ms, 0, peers.len() as u16)?,
             validators,
             accounts,
         };

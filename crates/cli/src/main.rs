@@ -17,6 +17,7 @@ mod keyfile;
 mod keys;
 mod mnemonic;
 mod node;
+mod parameters;
 mod passwords;
 mod pay;
 mod pins;

@@ -5,8 +5,9 @@ use clap::Subcommand;
 use serde_json::json;
 use tessel_client::{Client, Upgrades, Verifier};
 use tessel_node::{Config, founding::read_chain};
-use tessel_protocol::{Approval, Chain, Change, Fees, Parameters, Rules, Slot};
+use tessel_protocol::{Approval, Chain, Change, Parameters, Rules, Slot};
 
+use crate::parameters::FeeOptions;
 use crate::printout::Printout;
 use crate::remote::diagnose;
 use crate::signer::Home;
@@ -48,12 +49,8 @@ struct New {
     /// How many bytes the blocks of a slot may take together.
     #[arg(long, value_name = "BYTES")]
     slot_bytes: Option<u32>,
-    /// The least that any transfer burns.
-    #[arg(long, value_name = "UNITS")]
-    least_fee: Option<u64>,
-    /// What a transfer burns on top of that to open an account.
-    #[arg(long, value_name = "UNITS")]
-    opening_fee: Option<u64>,
+    #[command(flatten)]
+    fees: FeeOptions,
     /// Close each epoch after so many slots. With 0, only a change closes one.
     #[arg(long, value_name = "SLOTS")]
     epoch_slots: Option<u32>,
@@ -73,16 +70,12 @@ impl Command {
 
 impl New {
     fn after(&self, old: Parameters) -> Parameters {
-        let fees = Fees {
-            least: self.least_fee.unwrap_or(old.fees.least),
-            opening: self.opening_fee.unwrap_or(old.fees.opening),
-        };
         let new = Parameters {
             blocks_per_slot: self.blocks_per_slot.unwrap_or(old.blocks_per_slot),
             slot_bytes: self.slot_bytes.unwrap_or(old.slot_bytes),
             epoch_slots: self.epoch_slots.unwrap_or(old.epoch_slots),
             rules: self.rules.map_or(old.rules, Rules),
-            fees,
+            fees: self.fees.or(old.fees),
             ..old
         };
         if self.rules.is_some() || new == old { new } else { new.for_a_handover() }

@@ -5,6 +5,11 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 
+use nix::sys::signal::Signal;
+
+use crate::devnet;
+use crate::shell::{Background, Shell, until};
+
 /// What becomes of the transfers that are submitted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Transfers {
@@ -41,6 +46,34 @@ impl Gateway {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+}
+
+/// A devnet of one validator, and a gateway to it.
+pub struct Scene {
+    _devnet: Background,
+    pub shell: Shell,
+    pub gateway: Gateway,
+    pub node: String,
+}
+
+impl Scene {
+    pub fn with_wallets(wallets: u32) -> Self {
+        let shell = Shell::new();
+        let (_devnet, mut nodes) =
+            devnet::start(&shell, &format!("--validators 1 --wallets {wallets} --slot-ms 400"));
+        let node = nodes.remove(0);
+        Self { _devnet, shell, gateway: Gateway::to(&node), node }
+    }
+
+    /// Kills a command once it has posted transfers to `path`, and they are lost or paid.
+    pub fn kill_once_sent(&self, transfers: Transfers, line: &str, path: &str, is_paid: impl Fn() -> bool) {
+        self.gateway.state().transfers = transfers;
+        self.gateway.state().heads.clear();
+        let (mut command, post) = (self.shell.start(line), format!("POST {path}"));
+        command.wait_until(|| self.gateway.state().heads.iter().any(|it| it.starts_with(&post)));
+        until(|| transfers == Transfers::Lost || is_paid());
+        command.stop(Signal::SIGKILL);
     }
 }
 

@@ -5,29 +5,19 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::devnet;
-use crate::gateway::{Gateway, Transfers};
-use crate::shell::{Background, Shell, until};
-
-/// A payer with a key file, who reaches the chain through a gateway. The payee starts with 1,000,000,000.
-struct Scene {
-    _devnet: Background,
-    shell: Shell,
-    gateway: Gateway,
-    node: String,
-}
+use crate::gateway::{Scene, Transfers};
+use crate::shell::until;
 
 impl Scene {
-    fn new() -> Self {
-        let shell = Shell::new();
-        let (_devnet, mut nodes) = devnet::start(&shell, "--validators 1 --wallets 2 --slot-ms 400");
-        let node = nodes.remove(0);
+    /// A payer with a key file, who reaches the chain through the gateway. The payee starts with 1,000,000,000.
+    fn with_payer() -> Self {
+        let scene = Self::with_wallets(2);
+        let Self { shell, node, .. } = &scene;
         shell.ok("wallet new payer.key");
         shell.ok(&format!("send --node {node} --from dev:0 --to payer.key --amount 100000"));
-        Self { _devnet, shell, gateway: Gateway::to(&node), node }
+        scene
     }
 
     /// Valid for a day, so that nothing expires unless a test wants it to.
@@ -39,13 +29,7 @@ impl Scene {
     /// Kills a command once the gateway has dealt with its transfer.
     fn interrupt(&self, transfers: Transfers, line: &str) {
         let before = self.payments();
-        self.gateway.state().transfers = transfers;
-        self.gateway.state().heads.clear();
-        let mut command = self.shell.start(line);
-        command
-            .wait_until(|| self.gateway.state().heads.iter().any(|it| it.starts_with("POST /v1/transfers")));
-        until(|| transfers == Transfers::Lost || self.payments() > before);
-        command.stop(Signal::SIGKILL);
+        self.kill_once_sent(transfers, line, "/v1/transfers", || self.payments() > before);
         // Its last requests may not have been taken in yet.
         assert!(self.shell.answers(&self.gateway.url));
         self.gateway.state().transfers = Transfers::Passed;
@@ -82,7 +66,7 @@ fn within(folder: &Path) -> Vec<std::path::PathBuf> {
 
 #[test]
 fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--tag 1"));
     for (paid, transfers) in [(1, Transfers::Unanswered), (2, Transfers::Lost)] {
         scene.interrupt(transfers, &send);
@@ -102,7 +86,7 @@ fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
 
 #[test]
 fn an_old_or_another_commands_payment_is_neither_repeated_nor_passed_off_as_this_one() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send(""));
     for (paid, first, second) in [(2, "", ""), (4, "", "--id a"), (6, "--id b", ""), (8, "--nonce 6", "")] {
         scene.interrupt(Transfers::Unanswered, &scene.send(first));
@@ -125,7 +109,7 @@ fn an_old_or_another_commands_payment_is_neither_repeated_nor_passed_off_as_this
 
 #[test]
 fn b178_an_id_pays_once_and_for_one_payment() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--id order/1"));
     let ids: Vec<Value> = thread::scope(|scope| {
         let commands = Vec::from_iter((0..6).map(|_| scope.spawn(|| shell.json(&send)["id"].take())));
@@ -160,7 +144,7 @@ fn b178_an_id_pays_once_and_for_one_payment() {
 
 #[test]
 fn an_id_whose_transfer_failed_is_signed_anew() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let shell = &scene.shell;
     scene.interrupt(Transfers::Lost, &scene.send("--id outrun"));
     shell.ok(&scene.send("--id equal"));
@@ -181,7 +165,7 @@ fn an_id_whose_transfer_failed_is_signed_anew() {
 
 #[test]
 fn an_equal_transfer_from_elsewhere_may_have_paid_an_id() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--id a"));
     for (paid, by_hand) in [(1, "--nonce 0 --journal elsewhere"), (3, "--nonce 2")] {
         let send = format!("{send}{paid}");
@@ -196,7 +180,7 @@ fn an_equal_transfer_from_elsewhere_may_have_paid_an_id() {
 /// The kills fall wherever they do, and every order of events must give the same end.
 #[test]
 fn ids_are_paid_once_through_kills_at_any_moment() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let orders = Vec::from_iter((0..4).map(|order| scene.send(&format!("--id {order} --json"))));
     let pay = |line: &String| {
         for ms in (0..24).map(|step| step * step) {
@@ -215,7 +199,7 @@ fn ids_are_paid_once_through_kills_at_any_moment() {
 
 #[test]
 fn notes_are_removed_once_they_are_old_and_an_ids_receipt_stays() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, kept) = (&scene.shell, scene.send("--id kept --valid-for 10"));
     // On a slow machine it may expire, and is then signed anew.
     until(|| shell.output(kept.split_whitespace(), []).status.success());
@@ -232,7 +216,7 @@ fn notes_are_removed_once_they_are_old_and_an_ids_receipt_stays() {
 
 #[test]
 fn nothing_is_sent_without_a_journal_that_can_be_read_and_written() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--id a"));
     scene.interrupt(Transfers::Unanswered, &send);
     fs::write(&scene.notes("open")[0], "").unwrap();
@@ -248,7 +232,7 @@ fn nothing_is_sent_without_a_journal_that_can_be_read_and_written() {
 
 #[test]
 fn b262_an_id_from_a_file_that_was_saved_on_windows_is_the_same_id() {
-    let scene = Scene::new();
+    let scene = Scene::with_payer();
     let send = scene.send("--id");
     let run = |id| scene.shell.output(send.split_whitespace().chain([id]), []).status.code();
     assert_eq!(["order-1\r", "order-1", "\u{feff}order-1", " order-1 "].map(run), [Some(0); 4]);

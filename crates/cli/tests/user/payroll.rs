@@ -10,45 +10,24 @@ use serde_json::Value;
 use tessel_protocol::Wallet;
 
 use crate::devnet;
-use crate::gateway::{Gateway, Transfers};
-use crate::shell::{Background, Shell, until};
+use crate::gateway::{Scene, Transfers};
+use crate::shell::{Shell, until};
 
 #[path = "../../../client/examples/shop.rs"]
 mod shop;
 
 const GUIDE: &str = include_str!("../../../../docs/use/statements.md");
 
-struct Scene {
-    _devnet: Background,
-    shell: Shell,
-    gateway: Gateway,
-    node: String,
-}
-
 impl Scene {
-    fn new() -> Self {
-        let shell = Shell::new();
-        let (_devnet, mut nodes) = devnet::start(&shell, "--validators 1 --wallets 4 --slot-ms 400");
-        let node = nodes.remove(0);
-        Self { _devnet, shell, gateway: Gateway::to(&node), node }
-    }
-
     fn line(&self, command: &str) -> String {
         format!("{command} --from dev:0 --journal journal --node {}", self.node)
     }
 
     /// Kills a command once the gateway has dealt with its transfers. The path makes it send batches.
-    fn interrupt(&self, transfers: Transfers, command: &str) {
+    fn interrupt_batches(&self, transfers: Transfers, command: &str) {
         let before = self.paid();
-        self.gateway.state().transfers = transfers;
-        self.gateway.state().heads.clear();
-        let mut command =
-            self.shell.start(&self.line(command).replace(&self.node, &format!("{}/a", self.gateway.url)));
-        command.wait_until(|| {
-            self.gateway.state().heads.iter().any(|it| it.starts_with("POST /a/v1/transfers"))
-        });
-        until(|| transfers == Transfers::Lost || self.paid() != before);
-        command.stop(Signal::SIGKILL);
+        let line = self.line(command).replace(&self.node, &format!("{}/a", self.gateway.url));
+        self.kill_once_sent(transfers, &line, "/a/v1/transfers", || self.paid() != before);
     }
 
     /// How often the payer has paid each amount.
@@ -73,7 +52,7 @@ fn in_guide(language: &str) -> impl Iterator<Item = &'static str> {
 
 #[test]
 fn the_guide_works_as_it_is_written() {
-    let Scene { shell, node, .. } = &Scene::new();
+    let Scene { shell, node, .. } = &Scene::with_wallets(4);
     shell.write("payroll.csv", in_guide("csv").next().unwrap());
     let (mut printed, (watched, pipe)) = (Vec::new(), std::io::pipe().unwrap());
     let mut watches = Vec::new();
@@ -107,23 +86,23 @@ fn the_guide_works_as_it_is_written() {
 
 #[test]
 fn a_killed_run_is_finished_whatever_was_sent_or_changed_meanwhile() {
-    let scene @ Scene { shell, .. } = &Scene::new();
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(4);
     shell.write("first.csv", "a,dev:1,1\nb,dev:1,1\nc,dev:50,2\nd,dev:50,3\n");
-    scene.interrupt(Transfers::Unanswered, "pay first.csv");
+    scene.interrupt_batches(Transfers::Unanswered, "pay first.csv");
     assert_eq!(shell.json(&scene.line("send --to dev:1 --amount 1 --id b"))["earlier"], true);
     shell.ok(&scene.line("pay first.csv"));
     assert_eq!(scene.paid(), [(1, 2), (2, 1), (3, 1)].into());
 
     // Equal payments under other ids, and then a plain one, take the nonces of the transfers that were lost.
     shell.write("second.csv", "e,dev:1,4\nf,dev:1,5\ng,dev:1,6\nh,dev:1,7\n");
-    scene.interrupt(Transfers::Lost, "pay second.csv");
+    scene.interrupt_batches(Transfers::Lost, "pay second.csv");
     shell.write("third.csv", "i,dev:1,4\n");
     shell.ok(&scene.line("pay third.csv"));
     shell.ok(&scene.line("send --to dev:1 --amount 8"));
     shell.write("second.csv", "j,dev:1,9\nh,dev:1,7\nf,dev:1,5\ne,dev:1,4\na,dev:1,1\n");
     assert_eq!(shell.json(&scene.line("pay second.csv"))["earlier"], 1);
 
-    scene.interrupt(Transfers::Unanswered, "send --to dev:1 --amount 10 --id k");
+    scene.interrupt_batches(Transfers::Unanswered, "send --to dev:1 --amount 10 --id k");
     shell.write("fourth.csv", "k,dev:1,10\ne,dev:1,4\n");
     shell.ok(&scene.line("pay fourth.csv --receipts receipts"));
     assert_eq!(shell.json(&scene.line("pay fourth.csv"))["earlier"], 2);
@@ -140,9 +119,9 @@ fn a_killed_run_is_finished_whatever_was_sent_or_changed_meanwhile() {
 
 #[test]
 fn a_row_that_may_have_been_paid_from_elsewhere_is_held_back() {
-    let scene @ Scene { shell, node, .. } = &Scene::new();
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(4);
     shell.write("payroll.csv", "a,dev:1,1\nb,dev:1,2\n");
-    scene.interrupt(Transfers::Lost, "pay payroll.csv");
+    scene.interrupt_batches(Transfers::Lost, "pay payroll.csv");
     shell.ok(&format!("send --node {node} --from dev:0 --to dev:1 --amount 1 --journal elsewhere"));
     shell.fails(&scene.line("pay payroll.csv"), "Line 1 was held back");
     assert_eq!(scene.paid(), [(1, 1), (2, 1)].into());
@@ -153,7 +132,7 @@ fn a_row_that_may_have_been_paid_from_elsewhere_is_held_back() {
 
 #[test]
 fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
-    let scene @ Scene { shell, .. } = &Scene::new();
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(4);
     shell.write("payroll.csv", "old,dev:1,1\n");
     shell.ok(&scene.line("pay payroll.csv"));
     for (row, words) in [

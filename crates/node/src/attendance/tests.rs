@@ -2,6 +2,9 @@ use tessel_protocol::{Slot, fixture};
 
 use super::*;
 
+#[path = "../../tests/stage/status.rs"]
+mod status;
+
 const ME: ValidatorId = ValidatorId(0);
 const CALL: Duration = Duration::from_secs(1);
 
@@ -27,31 +30,7 @@ impl Watcher {
     fn new(validators: u16) -> Self {
         let (chain, now) = (Arc::new(Chain::new(fixture::genesis(validators)).unwrap()), Instant::now());
         assert_eq!(chain.slot_duration(), CALLS_PER_SLOT * CALL);
-        let status = Status {
-            registry: Some(Arc::default()),
-            stepped: Default::default(),
-            distrusted_clock: None,
-            phase: Phase::Running,
-            doubt: None,
-            wait: None,
-            validator: Some(ME),
-            slot: Slot(0),
-            round: Round(1),
-            chain: Arc::clone(&chain),
-            changes: Arc::default(),
-            final_beat: chain.beat_of(None),
-            justified: chain.origin(),
-            finalized: chain.origin(),
-            height: Height(0),
-            anchored: Height(0),
-            best: Arc::default(),
-            pool: 0,
-            pending: 0,
-            fee_now: 0,
-            met: None,
-            history: Default::default(),
-            trails: Arc::default(),
-        };
+        let status = Status { validator: Some(ME), ..status::at_genesis(&chain) };
         Self { attendance: Attendance::new(chain, now), status, now, pings: 0 }
     }
 

@@ -1,6 +1,8 @@
 //! The real API, store and pool, with the test in the place of consensus. So a test decides exactly
 //! when a block is final, and can play 1,200 validators or a fork in one process.
 
+mod status;
+
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -161,31 +163,7 @@ impl Core {
     }
 
     fn new(chain: Arc<Chain>, state: State) -> Self {
-        let status = Status {
-            registry: Some(Arc::default()),
-            chain: Arc::clone(&chain),
-            stepped: Default::default(),
-            distrusted_clock: None,
-            phase: Phase::Running,
-            doubt: None,
-            wait: None,
-            validator: Some(ValidatorId(0)),
-            slot: Slot(0),
-            round: Round(1),
-            changes: Arc::default(),
-            final_beat: chain.beat_of(None),
-            justified: chain.origin(),
-            finalized: chain.origin(),
-            height: Height(0),
-            anchored: Height(0),
-            best: Arc::default(),
-            pool: 0,
-            pending: 0,
-            fee_now: chain.fees().least,
-            met: None,
-            history: Default::default(),
-            trails: Arc::default(),
-        };
+        let status = status::at_genesis(&chain);
         let disk = Arc::new(MemoryFs::default());
         Self {
             store: Store::new(disk.clone(), chain.id()).unwrap(),
