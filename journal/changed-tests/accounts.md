@@ -12,3 +12,9 @@
 
 By a reader who wrote none of these changes, from the diff. The first four are as strict, and `b181` and the `Gateway` cover more than they did.
 The exception in schemathesis is for new routes only. It would not notice one of them refusing a good request, so their own tests must.
+
+## A header for the payroll that is killed
+
+`rows_are_paid_once_through_kills_at_any_moment` failed once, on a busy machine. Its first command had ended before the kill, so its second file held only rows 1,500 to 2,999, whose tags all have three digits.
+Without a header `pay` refuses such a file, as it should, since `1,500` could be one amount ([B331](../B331-a-stray-comma-in-a-payroll.md)). 939c4fe3 refuses those rows too, and takes them under a header.
+The test's files now have the header. Its rows, seed, kills and checks are the same. This change has had no second reading yet.

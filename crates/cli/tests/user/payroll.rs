@@ -199,7 +199,8 @@ fn rows_are_paid_once_through_kills_at_any_moment() {
         }
         rows.shuffle(&mut random);
         nodes.shuffle(&mut random);
-        shell.write("payroll.csv", rows.concat());
+        // With no header, a file in which every tag has three digits is refused (B331).
+        shell.write("payroll.csv", format!("id,to,amount,tag\n{}", rows.concat()));
         let line = format!("pay payroll.csv --from dev:0 --journal journal --node {}", nodes.join(","));
         let command = shell.start(&line);
         std::thread::sleep(Duration::from_millis(random.random_range(3..30_u64).pow(2)));
