@@ -233,6 +233,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [205](205-a-short-manual.md) | How do 87,000 words become a manual? | Rewrite each page for one reader, say each thing once, and move runs and details here | Yes |
 | [206](206-details-that-left-the-manual.md) | Which constants and rare cases did the manual give before? | Its longer sections, word for word | As of 1aeeb25c |
 | [280](280-counting-every-word.md) | Why was the manual over its limit while its test passed? | The test left out the promises and the borders of tables. Count as `wc` does, and remove what the code says already | Yes |
+| [281](281-the-small-switches.md) | Why are the JSON log and the other small switches off? | The log is larger by half, and each other would put somebody at risk or to trouble | Yes |
 | [208](208-payment-requests.md) | How does a shop ask for a payment, so that no part of it gets lost? | A URI that ends with the chain's id, and refuses what is unknown | Yes |
 | [209](209-passwords-for-wallets.md) | Which format gives a wallet's file a password? | That of validators' keys, beside the address | Yes, at 0.9 s to open |
 | [210](210-shared-keys.md) | How do two of three sign, and never use a nonce twice? | FROST, with nonces only in the memory of a command that waits | Yes, unless that memory is copied |

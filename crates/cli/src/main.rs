@@ -64,7 +64,7 @@ struct Arguments {
     command: Command,
     /// Print JSON for programs, errors too.
     // It gains output that a program can parse, which was not measured. Off, since people read text more
-    // easily. Turn it on in scripts. It has no journal entry.
+    // easily. Turn it on in scripts. See journal/281.
     #[arg(long, global = true, display_order = 900)]
     json: bool,
 }

@@ -41,7 +41,7 @@ pub struct Init {
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
     /// Keep every block's transfers for ever.
-    // It sets `Config::archive`, which says what that gains and costs. See journal/B09.
+    // It sets `Config::archive`, which says what that gains and costs. See journal/95.
     #[arg(long)]
     archive: bool,
 }
@@ -122,8 +122,7 @@ pub struct Run {
     home: PathBuf,
     /// Stop when standard input ends. By this a devnet's nodes stop even if the devnet is killed.
     // It gains that no node outlives its parent, which has no figure. Off, since a service's standard input
-    // is closed from the start. It is for a program that starts nodes and holds the pipe. It has no journal
-    // entry.
+    // is closed from the start. Give it from a program that starts nodes and holds the pipe. See journal/281.
     #[arg(long, hide = true)]
     supervised: bool,
     /// Answer for each account's transfers, whatever config.toml says. A devnet's nodes do.

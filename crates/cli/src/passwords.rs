@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tessel_node::{keystore::Password, password};
 
+// It gains signing with nobody at a terminal. Off, since whoever reads that file can open the keys. Set it in scripts.
+// See journal/209.
 pub const VARIABLE: &str = "TESSEL_WALLET_PASSWORD_FILE";
 
 #[derive(clap::Args)]

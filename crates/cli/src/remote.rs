@@ -30,6 +30,8 @@ pub struct Remote {
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: Option<PathBuf>,
     /// Take the nodes' genesis only if it has this id, whatever chain they were on before, and remember it.
+    // It gains a way on once a URL serves another chain. Off, since a node could otherwise swap the chain unseen. Give
+    // it once, with an id from someone you trust. See journal/105.
     #[arg(long, value_name = "ID")]
     trust_chain: Option<ChainId>,
 }

@@ -62,7 +62,8 @@ pub struct Watch {
 #[derive(clap::Args)]
 struct Style {
     /// Print CSV, with a header.
-    // It gains a file for a spreadsheet. Off, since people read the text more easily. See journal/150.
+    // It gains a file for a spreadsheet. Off, since people read the text more easily. Give it to import a statement
+    // into your books. See journal/150.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     /// Print JSON, with each transfer's receipt for `tessel verify`.

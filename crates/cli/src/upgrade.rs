@@ -34,9 +34,13 @@ pub struct Approve {
     #[command(flatten)]
     seats: SeatOptions,
     /// Make the change no earlier than this, in seconds since 1970: try $(date -d '2030-05-01 12:00 UTC' +%s).
+    // It gains notice for users. Off, since only the operators know how much is due. Give it when clients must act
+    // first. See journal/281.
     #[arg(long, value_name = "SECONDS")]
     not_before: Option<u64>,
     /// From then on two thirds are enough, in seconds since 1970. Without it they never are.
+    // It gains a change that a silent sixth cannot block. Off, since new rules then stall the chain if over a third lack
+    // them. Give it when over a sixth will never approve. See journal/281.
     #[arg(long, value_name = "SECONDS")]
     deadline: Option<u64>,
 }

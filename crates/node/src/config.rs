@@ -39,8 +39,12 @@ pub const KEY_FILE: &str = "validator.key";
 const ARCHIVE_MARK: &str = "this store is an archive's, so it keeps every body. In config.toml, set archive = true, \
                             or else prune_archive = true to lose its old bodies for good\n";
 /// Names the folder for the signing record's mirror, in place of the usual ones.
+// It gains the guard against old disks where neither usual folder can be used. Off, since they nearly always can. Set
+// it when the node warns that it has no mirror. See journal/B01 and 281.
 pub const MIRROR_VARIABLE: &str = "TESSEL_MIRROR_DIR";
 /// Names the folder for the mirrors' seals. Runs that differ in it are as on different machines.
+// With it one machine can stand for several in a test. Off, since a run that misses another's seal can believe a stale
+// mirror. Set it in tests, or alike for every run of a key. See journal/B01 and 281.
 pub const SEAL_VARIABLE: &str = "TESSEL_SEAL_DIR";
 /// Stands for both variables, in a process that sets up others' homes and must leave no trace in the machine's memory.
 pub static OWN_MIRRORS: std::sync::OnceLock<PathBuf> = std::sync::OnceLock::new();
@@ -61,8 +65,12 @@ pub struct Config {
     /// Final blocks keep their bodies for at least this long. If absent, 24.
     pub keep_hours: Option<u16>,
     /// A number of blocks in place of that, for tests.
+    // With it a test sees pruning within seconds. Off, since a number of blocks is no fixed time. Set it only in
+    // tests. See journal/281.
     pub keep_bodies: Option<u32>,
     /// Shorter eras, for tests. Every node of a chain needs the same, or it prunes nothing.
+    // With it a test sees an era end within seconds, and not after 14 minutes. Off, since all nodes must agree on it.
+    // Set it only in tests. See journal/95.
     pub era_blocks: Option<std::num::NonZeroU32>,
     /// Keeps every body, and fetches any that it lacks.
     // It gains a search for any transfer by its id alone, and one more copy of every era. Off, since at 3,000
@@ -90,8 +98,9 @@ pub struct Config {
     // It lets a run be replayed against the spec. Off, since the file grows without limit; what it costs a
     // node in time was not measured. Turn it on for a drill, or to trace a fault. See journal/21 and 62.
     pub trace: Option<PathBuf>,
-    // JSON gains lines that a program can parse, which was not measured. Off, since people read text more
-    // easily. Turn it on when a collector reads the log. It has no journal entry.
+    /// How the lines of the log are written.
+    // JSON gains lines that a program can parse. Off, since people read text more easily, and a line is half as
+    // long again. Turn it on when a collector reads the log. See journal/281.
     #[serde(default)]
     pub log: LogFormat,
     #[serde(default)]
@@ -117,6 +126,8 @@ pub struct ValidatorConfig {
     /// Where datagrams are received.
     pub udp: SocketAddr,
     /// Where peers are to send them, if that is no longer what their peers files say.
+    // It gains a move for which no peer edits a file. Off, since peers know a founder's first address. Set it after a
+    // move, or to join. See journal/69.
     pub address: Option<SocketAddr>,
     /// The pace at which shards are sent. Keep it under what the uplink can take.
     #[serde(default = "default_pace")]

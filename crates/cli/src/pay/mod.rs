@@ -53,7 +53,8 @@ pub struct Arguments {
     #[arg(long)]
     max_fee: Option<u64>,
     /// Only check the file and the funds, and say what would be paid.
-    // It gains a look at the total before any money moves. Off, since the command is there to pay. See journal/151.
+    // It gains a look at the total before any money moves. Off, since the command is there to pay. Give it first for
+    // each new file. See journal/151.
     #[arg(long, conflicts_with = "receipts")]
     check: bool,
     /// Once all are paid, write a new file with each row's id and receipt, as JSON on a line.

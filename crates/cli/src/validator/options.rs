@@ -9,6 +9,8 @@ const DAY_MS: u32 = 86_400_000;
 pub struct SeatOptions {
     /// What a newcomer must deposit for a seat. With 0, nobody can join. [default for a new chain: 0, and for a devnet
     /// 1000000]
+    // It gains newcomers. Off, since only the founders know what a unit is worth, and cheap seats let anyone buy a
+    // third. Set it to open the chain. See journal/190 and 281.
     #[arg(long, value_name = "UNITS")]
     deposit: Option<u64>,
     /// The most validators that joining may lead to. [default for a new chain: its founders, and for a devnet twice as many]

@@ -75,8 +75,7 @@ pub struct Options {
     base_port: u16,
     /// The hosts' own network has the delays of the scenario's `network`, so do not add them
     // It gains delays that the lab does not make itself, which has no figure. Off, since hosts in one place
-    // have none. Turn it on when theirs are the scenario's. It has no journal entry: journal/runs has its
-    // run.
+    // have none. Turn it on when theirs are the scenario's. See journal/281.
     #[arg(long, requires = "hosts", help_heading = "Many hosts")]
     real_network: bool,
     /// Each validator's `pace_mbit_s`. The default suits a host with 25 Mbit/s for each validator

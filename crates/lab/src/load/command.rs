@@ -38,8 +38,7 @@ pub struct Options {
     #[arg(long)]
     seed: Option<u64>,
     /// Print the result as JSON
-    // As `tessel --json`: off for people, and on for scripts. Its gain was not measured, and it has no
-    // journal entry.
+    // As `tessel --json`: off for people, and on for scripts. See journal/281.
     #[arg(long)]
     json: bool,
 }

@@ -41,7 +41,7 @@ pub struct Options {
     network: Vec<Links>,
     /// Also write each run's scenario in OUT, which `sim` replays, with traces, from the same seed
     // It lets a late run be replayed, which has no figure. Off, since it writes a file for each of thousands
-    // of runs. Turn it on for the seeds to be traced. It has no journal entry.
+    // of runs. Turn it on for the seeds to be traced. See journal/281.
     #[arg(long)]
     scenarios: bool,
     /// Where recovery.json goes
