@@ -157,12 +157,21 @@ impl Api {
     }
 
     fn fate(&self, tip: &Tip, transfer: &tessel_protocol::Transfer) -> Result<mailbox::Proof, Rejection> {
+        self.search(tip, |history| history.fate(tip, transfer))
+    }
+
+    /// An archive that lacks a block which the search needs is busy, for as long as it may yet fetch one.
+    fn search<T>(
+        &self,
+        tip: &Tip,
+        search: impl FnOnce(&History) -> Result<T, Rejection>,
+    ) -> Result<T, Rejection> {
         let whole = self.check_not_filling(tip);
-        match self.history.fate(tip, transfer) {
+        match search(&self.history) {
             unknown @ Err(Rejection::Refused(Refusal::HistoryUnavailable)) => {
                 whole.and(self.check_not_filling(tip)).and(unknown)
             }
-            fate => fate,
+            found => found,
         }
     }
 

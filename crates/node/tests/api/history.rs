@@ -68,6 +68,23 @@ fn so_is_one_that_finds_the_transfers_block_rotten_as_it_reads_it() {
     assert_eq!(word(stage.run(stage.client.submit(&transfers[0], NOW))), "busy");
 }
 
+#[test]
+fn b475_a_transfer_whose_block_cannot_be_read_is_not_called_unknown() {
+    for (is_archive, expected) in [(false, "history_unavailable"), (true, "busy")] {
+        let stage = stage();
+        let transfers = Vec::from_iter((0..4).map(|nonce| stage.payment(0, nonce)));
+        pay_each(&stage, transfers.clone());
+        if is_archive {
+            stage.core().expect_history_from(Height(1));
+        }
+        stage.core().rot_bodies();
+        let look_up = |signed: SignedTransfer| stage.run(stage.client.transfer(signed.transfer.id(), NOW));
+        // The first read meets the damage, and by the second the store has given the block up.
+        assert_eq!([(); 2].map(|()| code(look_up(transfers[0]))), [expected; 2]);
+        assert_eq!(look_up(stage.payment(1, 0)) == Ok(None), !is_archive);
+    }
+}
+
 /// Four blocks of a transfer each. The node has pruned three, of which its peers have the first two.
 fn pruned() -> (Stage, Vec<SignedTransfer>) {
     let stage = stage();

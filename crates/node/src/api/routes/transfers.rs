@@ -147,7 +147,8 @@ pub async fn transfer(
 
 /// What became of a transfer that the pool does not hold. Only a node that is serving says that it does not know.
 async fn settled(api: &Arc<Api>, caller: &Arc<Caller>, id: TransferId) -> Result<Option<Answer>, Rejection> {
-    if let Some(proof) = api.prove(caller, move |api, tip| api.history.find(tip, &id)).await? {
+    let found = api.prove(caller, move |api, tip| api.search(tip, |history| history.find(tip, &id)));
+    if let Some(proof) = found.await? {
         return Ok(Some(Answer::Final(proof.into())));
     }
     api.check_serving()?;
