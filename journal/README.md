@@ -18,6 +18,7 @@ Those that changed with statements and payrolls are in [changed-tests/accounts.m
 The check of statements has [one](changed-tests/a-beats-time.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
+The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidence.md](changed-tests/keepers-and-evidence.md).
 The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
@@ -494,3 +495,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
+| [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed |

@@ -84,6 +84,29 @@ fn culprits_cannot_bury_a_fork_by_changing_their_keys() {
     assert_eq!(json!(play(&story(7, 72.0, fork), 1).culprits), json!([0, 1, 2]));
 }
 
+/// Node 7 sits down on one branch only. Validator 1 is its upstream, but neither knows its key nor calls it.
+#[test]
+fn b490_a_newcomer_and_a_founder_on_two_branches_find_the_fork() {
+    let twins = json!([0, "2-6"]);
+    let fork = json!({"byzantine": [{"validators": twins, "behaviour": "twins"}], "standby": 1, "expect": {"forked_blocks": 10},
+        "faults": [{"at_s": 0, "do": "partition", "sides": [[1], [7]]}, {"at_s": 1, "do": "join", "validators": [7]},
+            {"at_s": 20, "do": "kill", "validators": twins}, {"at_s": 20, "do": "heal"}]});
+    let scenario = story(7, 20.0, fork);
+    assert!(first_ms(&scenario, 1, |it| it.validator.0 == 7 && matches!(it.fact, Fact::Voted(_))) < 16_000);
+    assert!(play(&scenario, 1).culprits.len() >= 3);
+}
+
+/// Node 7 returns an epoch behind when the fork is known, and all its upstreams but validator 3 are gone.
+#[test]
+fn b491_a_follower_learns_of_a_fork_from_its_one_live_upstream() {
+    let twins = json!(["0-2", "5-6"]);
+    let fork = json!({"byzantine": [{"validators": twins, "behaviour": "twins"}], "standby": 1, "expect": {"forked_blocks": 1},
+        "faults": [{"at_s": 0, "do": "kill", "validators": [7]}, {"at_s": 11, "do": "partition", "sides": [[3], [4]]},
+            {"at_s": 18, "do": "kill", "validators": twins}, {"at_s": 18, "do": "heal"},
+            {"at_s": 21, "do": "restart", "validators": [7]}], "epoch_slots": 12});
+    (0..16).into_par_iter().for_each(|seed| _ = play(&story(7, 21.0, fork.clone()), seed));
+}
+
 #[test]
 fn an_absent_validator_is_ejected_with_its_deposit_and_joins_again_in_its_old_seat() {
     let absence = json!({"expect": {"members_at_end": ["0-4"], "burned": []},

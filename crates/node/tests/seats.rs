@@ -242,3 +242,19 @@ fn every_founder_is_replaced_and_the_chain_goes_on_without_them() {
     assert_eq!(network.account(Wallet::dev(8).address()).0, devnet::FIRST_BALANCE - 12);
     first_receipt.verify(&network.devnet.chain).unwrap();
 }
+
+/// The follower's only upstream has stopped, so it can tell nobody.
+#[test]
+fn b490_validators_halt_on_a_fork_that_only_an_upstream_holds() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut network = Network::found();
+    (FOUNDERS..NODES).for_each(|follower| drop(network.nodes.remove(&follower)));
+    let stopped = format!("http://{}", network.addresses[usize::from(FOUNDERS)]);
+    network.configs[usize::from(NODES - 1)].follower.as_mut().unwrap().upstreams = vec![stopped];
+    network.start(NODES - 1);
+    runtime.block_on(async {
+        assert!(network.client().hand_in(&network.evidence(&[0, 1, 2])).await.unwrap().halted);
+        let have_halted = || network.nodes.values().all(|node| node.handle().is_halted());
+        until("all have halted", async || have_halted().then_some(())).await
+    });
+}

@@ -38,8 +38,8 @@ impl Gate {
     pub fn admits(&mut self, input: &Input) -> bool {
         self.schedule.catch_up(&mut self.conditions, &mut self.faults_applied, clock::now());
         match input {
-            // It does not say which upstream it is from.
-            Input::Horizon(_) => self.all().all(|upstream| self.reaches(upstream)),
+            // These do not say which upstream they are from.
+            Input::Horizon(_) | Input::Offence { .. } => self.all().all(|upstream| self.reaches(upstream)),
             &Input::Message { from, .. } => !self.is_following || self.reaches(from),
             _ => true,
         }

@@ -17,11 +17,13 @@ pub struct Draws {
     zero: Instant,
     /// When it drew the latest challenge that is met.
     current_at: Option<Moment>,
+    /// The quarters of a slot since it started.
+    quarters: u32,
 }
 
 impl Default for Draws {
     fn default() -> Self {
-        Self { challenges: Challenges::default(), zero: Instant::now(), current_at: None }
+        Self { challenges: Challenges::default(), zero: Instant::now(), current_at: None, quarters: 0 }
     }
 }
 
@@ -34,12 +36,17 @@ impl Simulation<'_> {
         let (slot, own) = (self.chain.slot_duration(), Hash(self.rng.random()));
         let Some(node) = self.node(at) else { return };
         let (Some(process), life) = (&mut node.process, node.life) else { return };
-        let Draws { challenges, zero, current_at } = &mut process.draws;
+        let Draws { challenges, zero, current_at, quarters } = &mut process.draws;
+        let is_slot_over = *quarters > 0 && quarters.is_multiple_of(4);
+        *quarters += 1;
         *current_at = process.machine.status().met.and_then(|met| challenges.drawn_at(met)).or(*current_at);
         let now = Moment { timer: *zero + passed, clock };
         if process.backlog.is_none() && challenges.is_due(now.timer, current_at.map(|at| at.timer), slot) {
             let input = challenges.draw(own, now);
             self.deliver(at, input);
+        }
+        if is_slot_over {
+            self.look_out(at);
         }
         self.schedule(clock + slot / 4, Happening::Draw { at, life });
     }

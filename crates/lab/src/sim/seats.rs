@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tessel_node::api::withholds_answer;
 use tessel_protocol::{Newcomer, SeatRequest, ValidatorId};
-use tessel_replica::{Input, Message, Phase, Question, Recipients, Request, serve_follower};
+use tessel_replica::{Input, Lookout, Message, Phase, Question, Recipients, Request, serve_follower};
 
 use super::node::Process;
 use super::{Happening, Place, Simulation, scheme};
@@ -25,6 +25,8 @@ pub struct Call {
     to: Place,
     message: Arc<Message>,
     is_answered: bool,
+    /// What was asked, if it was the host that called, to look for a fork.
+    lookout: Option<Arc<Message>>,
 }
 
 fn is_current(process: &Process) -> bool {
@@ -82,7 +84,7 @@ impl Simulation<'_> {
         }
     }
 
-    /// Tells a node that has no recent block how far its upstreams' handovers go.
+    /// Tells a node that has no recent block how far its upstreams' handovers go. Those of another branch would not verify.
     pub(super) fn show_horizon(&mut self, at: Place) {
         let (Some(node), Some(process)) = (self.nodes[at as usize].as_deref(), self.serving(at)) else {
             return;
@@ -90,6 +92,10 @@ impl Simulation<'_> {
         let upstreams = self.upstreams[node.instance.validator.index()].iter();
         let reached =
             upstreams.filter_map(|&it| self.serving(self.place(self.conditions.route(node.instance, it)?)));
+        let own = self.chain_of(&process.store).epoch().id();
+        let reached = reached.filter(|upstream| {
+            self.chain_of(&upstream.store).in_epoch(own.number).is_none_or(|it| it.epoch().id() == own)
+        });
         if process.desk.closed_slot() + STALE_SLOTS < self.chain.slot_at(self.clock(node.instance.validator))
             && let Some(epoch) = reached.map(|upstream| upstream.store.epoch()).max()
         {
@@ -99,6 +105,32 @@ impl Simulation<'_> {
 
     /// Calls suffer the links' delay, loss and partitions.
     pub(super) fn call_upstreams(&mut self, at: Place, to: Recipients, message: &Arc<Message>) {
+        self.dial(at, to, message, false);
+    }
+
+    /// An attacker does not help to find a fork.
+    pub(super) fn look_out(&mut self, at: Place) {
+        if let Some(Process { store, machine, meter: Some(_), .. }) = self.serving(at)
+            && let Ok(call) = Lookout::first_call(store, &machine.status().chain)
+        {
+            self.dial(at, Recipients::Everyone, &call, true);
+        }
+    }
+
+    fn on_lookout(&mut self, asked: &Message, answer: &Call) {
+        let Some(Process { store, machine, .. }) = self.serving(answer.from) else { return };
+        match Lookout::after(store, &machine.status().chain, asked, &answer.message) {
+            Ok(Some(Lookout::Call(next))) => {
+                self.dial(answer.from, Recipients::One(answer.upstream), &next, true)
+            }
+            Ok(Some(Lookout::Found { epoch, offence })) => {
+                self.deliver(answer.from, Input::Offence { epoch, offence })
+            }
+            Ok(None) | Err(_) => {}
+        }
+    }
+
+    fn dial(&mut self, at: Place, to: Recipients, message: &Arc<Message>, is_lookout: bool) {
         let Some(node) = self.nodes[at as usize].as_deref() else { return };
         let (from, life, upstreams) =
             (node.instance, node.life, Arc::clone(&self.upstreams[node.instance.validator.index()]));
@@ -112,22 +144,28 @@ impl Simulation<'_> {
                 upstreams.get(upstream.index()).and_then(|&it| self.conditions.route(from, it))
             {
                 let (to, message) = (self.place(callee), Arc::clone(message));
-                self.carry(Call { from: at, life, upstream, to, message, is_answered: false });
+                let lookout = is_lookout.then(|| Arc::clone(&message));
+                self.carry(Call { from: at, life, upstream, to, message, is_answered: false, lookout });
             }
         }
     }
 
     fn carry(&mut self, call: Call) {
         let [from, to] = [call.from, call.to].map(|at| ValidatorId((at as usize % self.plan.nodes()) as u16));
-        if let Some(us) = self.conditions.link(from, to).draw_us(&mut self.rng) {
+        let rng = if call.lookout.is_some() { &mut self.lookout_rng } else { &mut self.rng };
+        if let Some(us) = self.conditions.link(from, to).draw_us(rng) {
             self.schedule(self.now() + us / 1_000 + 1, Happening::Call(call.into()));
         }
     }
 
     pub(super) fn on_call(&mut self, call: Call) {
         if call.is_answered {
-            if self.lives(call.from, call.life) {
-                self.deliver(call.from, Input::Message { from: call.upstream, message: call.message });
+            match &call.lookout {
+                _ if !self.lives(call.from, call.life) => {}
+                Some(asked) => self.on_lookout(asked, &call),
+                None => {
+                    self.deliver(call.from, Input::Message { from: call.upstream, message: call.message })
+                }
             }
             return;
         }

@@ -1,16 +1,17 @@
 //! Whom the replica talks to: the validators while its key has a seat, and otherwise its upstreams.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::Result;
 use tessel_client::Upstream;
 use tessel_protocol::{Chain, ValidatorId};
-use tessel_replica::{Machine, Message, Recipients, Status};
+use tessel_replica::{Lookout, Machine, Message, Recipients, Status};
 use tokio::task::spawn_blocking;
 
 use super::inbox::{CoreInbox, Senders};
 use super::peers::{Berth, Peers};
-use super::upstreams::Upstreams;
+use super::upstreams::{Upstreams, exchange};
 use crate::handle::Handle;
 
 /// A node whose last final block is older than this may have missed handovers.
@@ -115,4 +116,38 @@ pub(super) async fn look_ahead(node: Handle, upstream: Upstream) {
         }
         tokio::time::sleep(status.chain.slot_duration()).await;
     }
+}
+
+/// Looks for a fork at an upstream in every slot, until this node has halted and the upstream has taken the proof.
+pub(super) async fn look_out(node: Handle, upstream: Upstream) {
+    loop {
+        tokio::time::sleep(node.chain().slot_duration()).await;
+        match compare_with(&node, &upstream).await {
+            Ok(ControlFlow::Break(())) => return,
+            Ok(ControlFlow::Continue(())) => {}
+            Err(error) => tracing::debug!(upstream = upstream.url(), %error, "cannot look for a fork"),
+        }
+    }
+}
+
+async fn compare_with(node: &Handle, upstream: &Upstream) -> Result<ControlFlow<()>> {
+    let chain = node.chain();
+    let mut call = Lookout::first_call(node.store(), &chain)?;
+    while let Some(answer) = exchange(upstream, &chain, &call).await? {
+        let (store, chain, asked) = (node.store().clone(), Arc::clone(&chain), Arc::clone(&call));
+        let read = move || anyhow::Ok(Lookout::after(&store, &chain, &asked, &borsh::from_slice(&answer)?)?);
+        match spawn_blocking(read).await?? {
+            Some(Lookout::Call(next)) => call = next,
+            Some(Lookout::Found { epoch, offence }) => {
+                node.accuse(epoch, offence);
+                break;
+            }
+            None => break,
+        }
+    }
+    Ok(if matches!(call.bare(), Message::Offence(_)) {
+        ControlFlow::Break(())
+    } else {
+        ControlFlow::Continue(())
+    })
 }

@@ -111,7 +111,7 @@ impl Upstreams {
 }
 
 /// Carries a message, and returns the encoded reply if there is one.
-async fn exchange(
+pub(super) async fn exchange(
     client: &Upstream,
     chain: &Chain,
     message: &Message,

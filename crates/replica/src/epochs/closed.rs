@@ -7,17 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_protocol::{Certificate, Chain, Evidence, Offence, Rules, ValidatorId, Verified};
-use tessel_store::StoreError;
+use tessel_store::{Store, StoreError};
 
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::Event;
 use crate::interface::{Recipients, Step};
-use crate::message::Message;
+use crate::message::{MAX_PIECES, Message};
 use crate::notice::Notice;
 
 /// An offence that is news is passed to this many peers.
 const FANOUT_PEERS: usize = 4;
+/// No honest message has more certificates, and each costs a read.
+const MOST_COMPARED: usize = 3 * MAX_PIECES;
 
 #[derive(Default)]
 pub struct Closed {
@@ -30,11 +32,24 @@ pub struct Closed {
     aware: BTreeSet<ValidatorId>,
 }
 
-fn conflict(blocks: &Blocks, chain: &Chain, theirs: &Certificate) -> Result<Option<Offence>, StoreError> {
-    let (store, number) = (blocks.store().in_epoch(chain.epoch().number), theirs.vote.span().target);
+fn conflict(store: &Store, chain: &Chain, theirs: &Certificate) -> Result<Option<Offence>, StoreError> {
+    let (store, number) = (store.in_epoch(chain.epoch().number), theirs.vote.span().target);
     let near = [store.certificates_before(number, 1)?, store.certificates_from(number, 2)?].concat();
     let ours = near.iter().find(|ours| ours.vote.conflict(&theirs.vote).is_some());
     Ok(ours.map(|ours| Offence::votes(Certificate::clone(ours), theirs.clone())))
+}
+
+/// The offence that a message is, or that one of its quorum certificates makes with a neighbour in the store. It is not verified.
+pub(super) fn offence_in(
+    store: &Store,
+    chain: &Chain,
+    message: &Message,
+) -> Result<Option<Offence>, StoreError> {
+    if let Message::Offence(offence) = message {
+        return Ok(Some(offence.clone()));
+    }
+    let quorums = message.certificates().filter(|it| it.signers.count() >= chain.quorum());
+    quorums.take(MOST_COMPARED).find_map(|theirs| conflict(store, chain, theirs).transpose()).transpose()
 }
 
 impl Closed {
@@ -60,15 +75,8 @@ impl Closed {
         chain: &Chain,
         message: &Message,
     ) -> Step {
-        if let Message::Offence(offence) = message {
-            self.accuse(cx, blocks, from, chain, offence.clone());
-            return Ok(());
-        }
-        for theirs in message.certificates().filter(|it| it.signers.count() >= chain.quorum()) {
-            if let Some(offence) = conflict(blocks, chain, theirs)? {
-                self.accuse(cx, blocks, from, chain, offence);
-                break;
-            }
+        if let Some(offence) = offence_in(blocks.store(), chain, message)? {
+            self.accuse(cx, blocks, from, chain, offence);
         }
         Ok(())
     }
@@ -82,7 +90,8 @@ impl Closed {
         certificate: &Certificate,
     ) -> Step {
         if let Some(chain) = cx.chain.in_epoch(epoch)
-            && let Some(Ok(offence)) = conflict(blocks, &chain, certificate)?.map(|it| it.verify(&chain))
+            && let Some(Ok(offence)) =
+                conflict(blocks.store(), &chain, certificate)?.map(|it| it.verify(&chain))
         {
             self.add(cx, blocks, &chain, &offence);
         }

@@ -13,16 +13,19 @@
 mod closed;
 mod early;
 mod inherited;
+mod lookout;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_consensus::Signal;
 use tessel_protocol::{Chain, Evidence, ValidatorId};
+use tessel_store::Store;
 
 use self::closed::Closed;
 use self::early::Early;
 use self::inherited::Inherited;
+pub use self::lookout::Lookout;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Recipients, Step};
@@ -61,6 +64,13 @@ fn look_in_on_a_leaver(cx: &mut Context) {
         let leaver = leavers[cx.random_below(leavers.len())];
         cx.ask(leaver, Request::Status { nonce: 0 });
     }
+}
+
+/// Asks for what follows the last block that a closed epoch finalized here. If the peer is on another branch of it,
+/// its answer has either a link that passes that block, or the certificates of an earlier one that a link here passes.
+fn poll_after_closing(store: &Store, closed: &Chain) -> Option<Message> {
+    let after = store.handover(closed.epoch().number)?.finality.last().round;
+    Some(Message::Ask(Request::Poll { after, bodies_after: None }))
 }
 
 impl Epochs {
@@ -128,16 +138,13 @@ impl Epochs {
         Ok(())
     }
 
-    /// Asks for what follows the last block that a closed epoch finalized here. If the peer is on another branch of it,
-    /// its answer has either a link that passes that block, or the certificates of an earlier one that a link here passes.
     fn poll(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId, chain: &Chain) {
         let epoch = chain.epoch().id();
-        if let Some(handover) = blocks.store().handover(epoch.number)
+        if let Some(poll) = poll_after_closing(blocks.store(), chain)
             && !blocks.is_halted()
             && self.polled.insert((peer, epoch.number))
         {
-            let request = Request::Poll { after: handover.finality.last().round, bodies_after: None };
-            cx.send_in(epoch, Recipients::One(peer), Message::Ask(request));
+            cx.send_in(epoch, Recipients::One(peer), poll);
         }
     }
 

@@ -1,0 +1,89 @@
+//! Looking for a fork at an upstream, which a host does in every slot whether or not the node has a seat.
+//!
+//! A key that sat down on one branch is a stranger on the other, so no datagram crosses between them. An upstream's API
+//! answers anyone. All this reads only the store, and costs one empty answer unless the two nodes are in different epochs.
+
+use std::sync::Arc;
+
+use tessel_protocol::{Chain, Offence, Verified};
+use tessel_store::{Store, StoreError};
+
+use super::closed::offence_in;
+use super::poll_after_closing;
+use crate::message::{Message, Request};
+use crate::tag::When;
+
+/// What an upstream's answer leads to.
+pub enum Lookout {
+    /// Another call to the same upstream, in an earlier epoch than the last.
+    Call(Arc<Message>),
+    /// For [`Input::Offence`](crate::Input::Offence).
+    Found { epoch: u32, offence: Verified<Offence> },
+}
+
+impl Lookout {
+    /// The first call of a slot: the fork that this node has halted on, or else a request for the upstream's.
+    pub fn first_call(store: &Store, chain: &Chain) -> Result<Arc<Message>, StoreError> {
+        let evidence = store.evidence()?.filter(|evidence| evidence.halts(&store.furthest(chain)));
+        let fork = evidence.and_then(|it| it.fork(chain).cloned().zip(chain.in_epoch(it.epoch_number())));
+        Ok(match fork {
+            Some((fork, forked)) => Arc::new(Message::Offence(fork)).tagged(forked.epoch().id()),
+            None => Arc::new(Message::Ask(Request::Fork)).tagged(chain.epoch().id()),
+        })
+    }
+
+    /// An upstream that does not have the epoch of the `call` answers with its status in one that it has. It is then
+    /// polled in ever earlier ones, down to the last that the two share, where their certificates conflict.
+    pub fn after(
+        store: &Store,
+        chain: &Chain,
+        call: &Message,
+        answer: &Message,
+    ) -> Result<Option<Self>, StoreError> {
+        let next = match When::of(chain, answer.tag()) {
+            When::Present => return Self::found(store, chain, answer.bare()),
+            When::Earlier(shared) if matches!(answer.bare(), Message::Status(_)) => Some(shared),
+            When::Earlier(shared) => return Self::found(store, &shared, answer.bare()),
+            When::Rival(number) => number.checked_sub(1).and_then(|before| chain.in_epoch(before)),
+            When::Later(_) => None,
+        };
+        let earlier = next.filter(|next| call.tag().is_some_and(|last| next.epoch().number < last.number));
+        Ok(earlier.and_then(|closed| {
+            Some(Self::Call(Arc::new(poll_after_closing(store, &closed)?).tagged(closed.epoch().id())))
+        }))
+    }
+
+    fn found(store: &Store, chain: &Chain, answer: &Message) -> Result<Option<Self>, StoreError> {
+        let verified = offence_in(store, chain, answer)?.and_then(|offence| offence.verify(chain).ok());
+        Ok(verified.map(|offence| Self::Found { epoch: chain.epoch().number, offence }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{EpochId, Hash, Height, fixture};
+    use tessel_store::MemoryFs;
+
+    use super::*;
+    use crate::testing::after_a_change;
+
+    #[test]
+    fn only_a_true_offence_of_this_branch_is_taken_from_an_upstream() {
+        let chain = after_a_change(Height(1), 20);
+        let store = Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap();
+        let call = Lookout::first_call(&store, &chain).unwrap();
+        let is_taken = |branches: [u8; 2], epoch: EpochId| {
+            let [first, second] = branches.map(|it| fixture::quorum(&chain, fixture::justify(2, 3, it)));
+            let answer = Arc::new(Message::Offence(Offence::votes(first, second))).tagged(epoch);
+            matches!(
+                Lookout::after(&store, &chain, &call, &answer).unwrap(),
+                Some(Lookout::Found { epoch: 1, .. })
+            )
+        };
+        let own = chain.epoch().id();
+        assert!(is_taken([0, 1], own));
+        assert!(!is_taken([0, 0], own));
+        assert!(!is_taken([0, 1], EpochId { origin: Hash::ZERO, ..own }));
+        assert!(!is_taken([0, 1], EpochId { number: 2, ..own }));
+    }
+}
