@@ -141,6 +141,36 @@ fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
     });
 }
 
+/// Of the three whom validator 3 knows, two have changed their keys and the third goes down as it returns.
+#[test]
+fn b501_a_needed_member_whose_peers_have_all_left_turns_to_its_upstreams_in_time() {
+    let faults = json!([{"at_s": 0, "do": "kill", "validators": [3]}, {"at_s": 0, "do": "rotate", "validators": [0, 1]},
+        {"at_s": 48, "do": "kill", "validators": [2]}, {"at_s": 48, "do": "restart", "validators": [3]}]);
+    let scenario = story(4, 50.0, json!({"slot_ms": 4_000, "faults": faults}));
+    play(&scenario, 1);
+    let moves_on = |it: &Entry| it.validator.0 == 3 && matches!(it.fact, Fact::Entered { epoch: 2.., .. });
+    let waited_ms = first_ms(&scenario, 1, moves_on) - 48_000;
+    assert!(waited_ms < 5_000, "{waited_ms} ms");
+}
+
+/// Validator 3 is down, so the chain waits for the newcomer, and one of the newcomer's upstreams is silent.
+#[test]
+fn b502_a_newcomer_votes_for_its_epochs_first_block_within_the_pause_between_two_polls() {
+    let faults =
+        json!([{"at_s": 0, "do": "rotate", "validators": [0]}, {"at_s": 0, "do": "kill", "validators": [3]}]);
+    let scenario = story(4, 24.0, json!({"slot_ms": 4_000, "drain_s": 0, "faults": faults}));
+    (0..24).into_par_iter().for_each(|seed| {
+        with_run(&scenario, seed, |Run { record, .. }| {
+            let mut entries = record.entries.iter();
+            entries.find(|it| matches!(&it.fact, Fact::Closed(it) if !it.terms.seated.is_empty())).unwrap();
+            let proposed = entries.find(|it| matches!(it.fact, Fact::Proposed(_))).unwrap().at;
+            let voted =
+                entries.find(|it| it.validator.0 == 4 && matches!(it.fact, Fact::Voted(_))).unwrap().at;
+            assert!(voted.since(proposed) < 300, "seed {seed}: {} ms", voted.since(proposed));
+        })
+    });
+}
+
 /// The only validator rotates. Its successor has pruned as followers do, so no other node has the old bodies.
 #[test]
 fn one_that_has_left_keeps_the_bodies_of_its_time() {
@@ -226,6 +256,15 @@ fn random_scenarios_hold_with_changes_of_seat() {
         examine(&explore::with_seats(explore::scenario(seed, false), seed, &funds), seed, &funds).unwrap()
     };
     let findings = (0..16).into_par_iter().map(run).reduce(Findings::default, Findings::and);
+    assert!(findings.failures.is_empty(), "{findings}");
+}
+
+/// An owner's transfer meets a full inbox in this run, and no client waits for its answer.
+#[test]
+fn the_lab_turns_away_a_transfer_that_is_no_clients() {
+    let (funds, seed) = (Funds::new(WALLETS_WITH_OWNERS).unwrap(), 9_208_312);
+    let scenario = explore::with_seats(explore::scenario(seed, false), seed, &funds);
+    let findings = examine(&scenario, seed, &funds).unwrap();
     assert!(findings.failures.is_empty(), "{findings}");
 }
 

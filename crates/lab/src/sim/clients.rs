@@ -158,7 +158,7 @@ impl Simulation<'_> {
 
     /// The inbox had no room for a submission.
     pub(super) fn turn_away(&mut self, at: Place, ticket: u64) {
-        let Some(node) = self.node(at) else { return };
+        let Some(node) = self.node(at).filter(|_| ticket != NOBODYS_TICKET) else { return };
         let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
         process.desk.submitted.remove(&(ticket as u32));
         self.reply(ticket as u32, me, None);

@@ -30,8 +30,14 @@ pub(super) enum Ending {
 }
 
 impl Blocks {
-    pub(super) fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         matches!(self.ending, Ending::Open)
+    }
+
+    /// Whether the next finalize certificate may close the epoch.
+    pub fn is_about_to_close(&self) -> bool {
+        let last = self.certificates.best().justified.as_ref().and_then(|it| self.get(&it.vote.target()));
+        self.is_open() && last.is_some_and(|block| block.header.role() != Role::Plain {})
     }
 
     /// Each peer has one place, so that a liar cannot displace the true terms before their header comes.

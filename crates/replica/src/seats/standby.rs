@@ -12,6 +12,8 @@ use crate::interface::Step;
 
 /// A member that is behind tries its other link once it has got no further for so long.
 const PATIENCE_SLOTS: u32 = 3;
+/// Any peer that is in a later epoch shows how this one closed (E7), within the longest round trip of promise 5.
+const ANSWER_SLOTS: u32 = 1;
 
 pub struct Standby {
     /// `None` while the validator has it, and for a plain follower.
@@ -41,12 +43,22 @@ impl Standby {
     ) -> Option<ValidatorId> {
         let height = [blocks.anchor().height(), blocks.root().height()];
         let is_stuck = height == self.progress.0
-            && cx.now.distance_to(self.progress.1) >= PATIENCE_SLOTS * cx.chain.slot_duration();
+            && cx.now.distance_to(self.progress.1)
+                >= self.patience_slots(cx, blocks) * cx.chain.slot_duration();
         let is_behind = self.upstreams > 0 && self.is_short_of_horizon(cx, blocks) && !blocks.is_halted();
         if height != self.progress.0 || (is_stuck && is_behind) {
             self.progress = (height, cx.now);
         }
         seat.filter(|_| !is_behind || cx.peers.me().is_some() != is_stuck)
+    }
+
+    /// The chain may need this member, so it waits long only for peers that have shown something to fetch.
+    fn patience_slots(&self, cx: &Context, blocks: &Blocks) -> u32 {
+        let is_alone = cx.peers.me().is_some()
+            && cx.chain.epoch().number < self.horizon
+            && blocks.is_open()
+            && blocks.certificates().finalized_round() <= blocks.anchor().checkpoint.round;
+        if is_alone { ANSWER_SLOTS } else { PATIENCE_SLOTS }
     }
 
     /// The handovers say who the members are, but only a recent registry says where.

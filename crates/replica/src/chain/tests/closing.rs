@@ -4,6 +4,7 @@ use tessel_protocol::{Header, Parameters, Role, Rules, Terms, ValidatorId, fixtu
 
 use crate::event::Event;
 use crate::interface::Fault;
+use crate::message::Best;
 use crate::testing::{Bench, Ledger};
 
 /// A justified first block that closes the epoch on terms with these rules, and a justified one that trails it.
@@ -30,6 +31,18 @@ fn the_next_epoch_begins_at_the_closing_block_once_the_handover_is_synced() {
     bench.sync();
     assert_eq!(bench.blocks.next_epoch(bench.cx.now).unwrap().unwrap().origin(), closing.checkpoint());
     assert_eq!(bench.blocks.store().handover(0).unwrap().finality.last(), &trailing);
+}
+
+/// B500. News makes a node poll at once, and every answer shows the same certificate again.
+#[test]
+fn a_trailing_blocks_certificate_is_no_news_while_the_handover_waits_for_the_disk() {
+    let (mut bench, [closing, trailing]) = closed(fixture::PARAMETERS.with_epoch_slots(1), Rules::V5);
+    let later = fixture::in_role(fixture::header(&bench.cx.chain, Some(&trailing), 22), Role::Trailing {});
+    let best = Best { justified: Some(fixture::quorum(&bench.cx.chain, later.link())), ..Best::default() };
+    bench.finalize(&closing);
+    bench.effects();
+    bench.blocks.check_best(&mut bench.cx, ValidatorId(1), &best).unwrap();
+    assert!(bench.effects().notices.is_empty());
 }
 
 /// By a block of slot 20.
