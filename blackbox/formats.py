@@ -65,6 +65,16 @@ class Wallet:
         return {"transfer": transfer, "signature": self.key.sign(bytes.fromhex(transfer_id(transfer))).signature.hex()}
 
 
+@cache
+def address_of(account: int | str) -> str:
+    """That of a development wallet. An account with no key is known by its address already."""
+    return account if isinstance(account, str) else Wallet(account).address
+
+
+def escrow(chain: str, owner: str) -> str:
+    return address(digest("tessel/escrow", bytes.fromhex(chain) + key_of(owner)))
+
+
 def transfer_id(t):
     parties = bytes.fromhex(t["chain"]) + key_of(t["from"]) + key_of(t["to"])
     numbers = uint(8, t["amount"]) + uint(8, t["fee"]) + uint(8, t["nonce"]) + uint(4, t["last_valid_slot"])

@@ -7,24 +7,25 @@ import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import verdicts
 from checks.vectors import ROOT, wrong_vectors
+from harness.cluster import PR_SET_PDEATHSIG
+from harness.node import LIBC
 from stories import STORIES
 from stories.exchanges import SDK
 
-# The longest go first.
-LONG = ["far_behind", "slow_links", "peak", "pile_up", "backlog", "long_stretch"]
-LONG += ["slow_restarts_rebooted", "far_behind_archived", "clocks_behind"]
 # These are played with three seeds.
 RANDOM = ["nemesis_quick", "nemesis", "nemesis_small", "slow_restarts"]
 SLOW = {f"test_{name}": command for name, command in verdicts.ALSO["slow_tests"].items()}
 TESTS = {f"test_{name}": command for name, command in verdicts.ALSO["tests"].items()} | SLOW
+TICK_S = 0.2
 
 
 @dataclass
@@ -32,12 +33,16 @@ class Run:
     story: str
     seed: int
     out: Path
-    cores: tuple = ()
+    # Then only its record is left to check. That takes all of one core, and so is not done beside a story.
+    is_played: bool
+    seconds: float = 0
+    # Its share of each.
+    cores: dict[int, float] = field(default_factory=dict)
     process: subprocess.Popen | None = None
 
     @property
     def needs(self):
-        return STORIES[self.story].cores
+        return 1 if self.is_played else STORIES[self.story].cores
 
     @property
     def name(self):
@@ -49,20 +54,24 @@ class Run:
 
     def start(self, options, cores):
         command = [ROOT / "blackbox/play.py", self.story, str(self.seed), options.tessel, self.folder]
-        command += ["--recheck"] * options.recheck + ["--keep-disks"] * options.keep_disks
+        command += ["--recheck" if self.is_played else "--no-check"] + ["--keep-disks"] * options.keep_disks
         # What such a story mounts and plugs in is its own, and ends with it.
-        alone = ["unshare", "--mount", "--net"] * ("root" in STORIES[self.story].needs and not options.recheck)
+        alone = ["unshare", "--mount", "--net"] * ("root" in STORIES[self.story].needs and not self.is_played)
         self.cores = cores
-        with open(f"{self.folder}.log", "w") as log:
+        with open(f"{self.folder}.log", "w" if options.recheck else "a") as log:
             command = ["taskset", "-c", ",".join(map(str, cores)), *alone, sys.executable, *command]
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+            # In one session, the clients of all stories would have one share of the processors between them.
+            apart = {"start_new_session": True, "preexec_fn": lambda: LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGINT)}
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, **apart)
 
-    def finish(self):
-        """Prints the story's own report, and returns what each check found."""
-        print(Path(f"{self.folder}.log").read_text(), end="", flush=True)
-        if self.process.returncode:
+    def summary(self) -> str:
+        return Path(f"{self.folder}.log").read_text()
+
+    def found(self) -> dict[str, list[str]]:
+        """What each check found."""
+        if (self.process and self.process.returncode) or not (file := self.folder / "breaches.json").exists():
             return {"broke": [f"see {self.folder}.log"]}
-        return json.loads((self.folder / "breaches.json").read_text())
+        return json.loads(file.read_text())
 
 
 class Test(Run):
@@ -77,33 +86,48 @@ class Test(Run):
         command = ["taskset", "-c", ",".join(map(str, cores)), "sh", "-c", ":" if options.recheck else script]
         self.process = subprocess.Popen(command, cwd=ROOT)
 
-    def finish(self):
+    def summary(self) -> str:
+        return f"{self.story}: {'FAILED' if any(self.found().values()) else 'passed'}: {TESTS[self.story]}\n"
+
+    def found(self) -> dict[str, list[str]]:
         text = Path(f"{self.folder}.log").read_text(errors="replace")
         passed, failed = len(re.findall(r"(?m)^test .* ok$", text)), re.findall(r"(?m)^test (\S+) .* FAILED$", text)
         is_good = text.endswith("status 0\n")
-        print(f"{self.story}: {'passed' if is_good else 'FAILED'}: {TESTS[self.story]}", flush=True)
         if self.story not in SLOW and not failed and not (is_good and passed):
             return {"broke": [f"no test gave a verdict: see {self.folder}.log"]}
         return {"passes": [] if is_good else failed or [f"see {self.folder}.log"]}
 
 
+def shares_of(free: dict[int, float], needs: float) -> dict[int, float]:
+    """Whole cores, and any rest from the fullest core that has room for it. There are none if too few are free."""
+    shares, left = dict[int, float](), min(needs, len(free))
+    while (share := min(left, 1)) > 0:
+        if not (fitting := [core for core in free if free[core] >= share and core not in shares]):
+            return {}
+        shares[min(fitting, key=free.__getitem__)] = share
+        left -= share
+    return shares
+
+
 def play_all(runs, options):
-    """Gives each story cores of its own, so that no other can make it late."""
+    """Gives each story cores of its own, so that no other can make it late. They start in order, so that none starves."""
     free, waiting, running = dict.fromkeys(sorted(os.sched_getaffinity(0)), 1.0), list(runs), []
     while waiting or running:
-        for run in list(waiting):
-            needs = min(run.needs, len(free))
-            share, count = min(needs, 1), math.ceil(needs)
-            if len(cores := sorted((core for core in free if free[core] >= share), key=free.get)[:count]) == count:
-                free |= {core: free[core] - share for core in cores}
-                run.start(options, cores)
-                waiting.remove(run)
-                running.append(run)
-        time.sleep(0.5)
+        while waiting and (cores := shares_of(free, waiting[0].needs)):
+            free |= {core: free[core] - share for core, share in cores.items()}
+            running.append(run := waiting.pop(0))
+            run.start(options, cores)
+        time.sleep(TICK_S)
+        for run in running:
+            run.seconds += TICK_S
         for run in [run for run in running if run.process.poll() is not None]:
             running.remove(run)
-            free |= {core: free[core] + min(run.needs, 1) for core in run.cores}
-            yield run, run.finish()
+            free |= {core: free[core] + share for core, share in run.cores.items()}
+            if run.is_played or run.process.returncode:
+                print(run.summary(), end="", flush=True)
+            else:
+                run.is_played = True
+                waiting.insert(0, run)
 
 
 def prepare(runs):
@@ -135,23 +159,34 @@ def lacking(story):
     return [need for need in needs if not given.get(need, os.environ.get(f"TESSEL_{need.upper()}"))]
 
 
+def run_of(story: str, seed: int, out: Path, is_played: bool) -> Run:
+    return Test(story, seed, out, True) if story in TESTS else Run(story, seed, out, is_played)
+
+
+def runs_in(out: Path) -> list[Run]:
+    names = (log.stem.partition("-") for log in sorted(out.glob("*-*.log")))
+    return [run_of(story, int(seed), out, True) for story, _, seed in names]
+
+
 def choose(parser, options):
+    if options.sum_up:
+        return []
     if options.recheck and not options.stories:
-        options.stories = sorted(log.stem for log in options.out.glob("*.log"))
+        return runs_in(options.out)
     named = [(story, int(seed or options.seed)) for story, _, seed in (each.partition("-") for each in options.stories)]
     if unknown := {story for story, _ in named} - set(STORIES) - set(TESTS):
         parser.error(f"no such story: {', '.join(unknown)}")
     if unable := [f"{story} needs {lacking(story)}" for story, _ in named if lacking(story) and not options.recheck]:
         parser.error(", ".join(unable) + ". README.md says how to give that")
-    whole = [(story, options.seed) for story in LONG]
-    whole += [(story, options.seed + more) for more in range(3) for story in RANDOM]
+    seconds = json.loads(verdicts.SECONDS.read_text())
+    longest_first = sorted(STORIES, key=lambda story: -seconds.get(story, math.inf))
+    whole = [(story, options.seed + more) for story in longest_first for more in range(3 if story in RANDOM else 1)]
     whole += [(name, 1) for name in TESTS if name not in SLOW and not options.no_tests]
-    whole += [(story, options.seed) for story in STORIES if story not in LONG + RANDOM]
     whole += [(name, 1) for name in SLOW if options.slow]
     for story in (story for story, _ in named or whole if lacking(story) and not named):
         print(f"NOT RUN: the story {story}, which needs {lacking(story)}")
     chosen = named or [(story, seed) for story, seed in whole if not lacking(story)]
-    return [(Test if story in TESTS else Run)(story, seed, options.out) for story, seed in chosen]
+    return [run_of(story, seed, options.out, options.recheck) for story, seed in chosen]
 
 
 def main():
@@ -165,6 +200,9 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default a fresh one")
     parser.add_argument("--keep-disks", action="store_true", help="keep the nodes' data folders")
     parser.add_argument("--recheck", action="store_true", help="check the records that are in --out, and run nothing")
+    parser.add_argument(
+        "--sum-up", action="store_true", help="only give the verdicts, which cover all that is in --out"
+    )
     parser.add_argument("--no-tests", action="store_true", help="play the stories, and run none of the named tests")
     parser.add_argument("--list", action="store_true", help="print each story's cores and what it does")
     parser.add_argument("--slow", action="store_true", help="run the slow tests too")
@@ -184,8 +222,12 @@ def main():
     # The nodes are on loopback, which a proxy cannot reach.
     os.environ |= dict.fromkeys(["no_proxy", "NO_PROXY"], "*")
     print(f"Records go to {options.out}.", flush=True)
-    results = sorted(play_all(runs, options), key=lambda result: result[0].name)
-    report = verdicts.Report(about, results)
+    play_all(runs, options)
+    if is_whole and runs and not options.recheck:
+        seconds = {run.story: round(run.seconds) for run in runs if run.story in STORIES}
+        (options.out / "seconds.json").write_text(json.dumps(seconds))
+    by_name = {run.name: run for run in runs_in(options.out) + runs}
+    report = verdicts.Report(about, [(run, run.found()) for run in by_name.values()])
     report.save(options.out)
     print("\n" + "\n".join(report.lines(is_whole)))
     return report.has_failed()

@@ -5,7 +5,9 @@ import asyncio
 import gc
 import json
 import logging
+import os
 import resource
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -43,7 +45,7 @@ def make_record(options):
             print(json.dumps({"kind": kind, "at": time.time(), **fields}, separators=(",", ":")), file=file)
 
         asyncio.run(play(options, note))
-        note("closed")
+        note("closed", cpu_s=sum(os.times()[:4]), own_cpu_s=sum(os.times()[:2]))
 
 
 def main():
@@ -53,8 +55,11 @@ def main():
     parser.add_argument("tessel", type=Path)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--recheck", action="store_true")
+    parser.add_argument("--no-check", action="store_true")
     parser.add_argument("--keep-disks", action="store_true")
     options = parser.parse_args()
+    # The end of main.py sends this, and a shell's background job would ignore it.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # aiohttp logs a traceback for each stream that it was writing to a node that is killed.
@@ -63,6 +68,8 @@ def main():
 
     if not options.recheck:
         make_record(options)
+    if options.no_check:
+        return
     record = Record(load(options.folder / "record.jsonl"))
     found = checker.judge(options.story, record, options.tessel, options.folder)
     lines = list(checker.summary(record))

@@ -12,6 +12,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 ALSO = tomllib.loads((HERE / "also.toml").read_text())
+# About how long each story takes, with its checks.
+SECONDS = HERE / "seconds.json"
 # What a check of the check itself finds is no verdict on a promise.
 OWN = ("story_took_hold", "forgeries_are_noticed", "broke")
 
@@ -104,7 +106,10 @@ def cell(row):
 
 
 def publish(out):
-    """Adds a row to the journal's table of runs, and replaces the manual's verdicts."""
+    """Adds a row to the journal's table of runs, and replaces the manual's verdicts and the stories' times."""
+    if (file := out / "seconds.json").exists():
+        seconds = json.loads(SECONDS.read_text()) | json.loads(file.read_text())
+        SECONDS.write_text(json.dumps(seconds, indent=1, sort_keys=True) + "\n")
     run = json.loads((out / "verdicts.json").read_text())
     played = [name for name in run["runs"] if not name.startswith("test_")]
     what = f"{len(played)} stories and {len(run['runs']) - len(played)} named tests, on {run['cores']} cores"

@@ -33,4 +33,4 @@ The limit for a recovery is 20 s. Copied keys take 12 s because a rebooted valid
 ## What follows
 
 The verdicts stand as they fell. A trace is the node's own word, so it explains a breach and does not show that a promise held.
-These stories need more than half a core each, or cheaper clients, before their verdicts on time mean anything. That change has not been made.
+These stories need more than half a core each, or cheaper clients, before their verdicts on time mean anything. [275](275-why-the-clients-were-late.md) found the cause later.

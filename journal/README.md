@@ -162,7 +162,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [107](107-a-quicker-ci.md) | Why did CI take half an hour on 32 cores? | It mostly waited. Steps now run side by side, in lanes, from one build | The large models moved to `cargo xtask slow` |
 | [108](108-one-rig.md) | Can five harnesses around real nodes be one? | Yes, with a table of where each check went | Two kinds of client remain, each with its checks |
 | [109](109-the-promises-run-by-run.md) | What did each whole run of the black-box check find? | Every run, the failed ones too | The manual has only the last |
-| [243](243-the-clients-were-late.md) | Why did ten stories break in run 14? | In eight, the check's own clients stalled on full cores | One is not settled, and the stories still have too few cores |
+| [243](243-the-clients-were-late.md) | Why did ten stories break in run 14? | In eight, the check's own clients stalled on full cores | One is not settled. [275](275-why-the-clients-were-late.md) has the cause |
 | [110](110-version-4.md) | What must the signed formats hold, if they change only once? | An extension to the header and parameters in the genesis. Verifiers take every value, and validators one | Yes |
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | Built in [113](113-handing-over.md), for equal sets |
@@ -233,6 +233,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [203](203-the-pages.md) | What should the status page show? | The waits that the node has timed, and why the chain stands | Eleven faults mended |
 | [205](205-a-short-manual.md) | How do 87,000 words become a manual? | Rewrite each page for one reader, say each thing once, and move runs and details here | Yes |
 | [206](206-details-that-left-the-manual.md) | Which constants and rare cases did the manual give before? | Its longer sections, word for word | As of 1aeeb25c |
+| [275](275-why-the-clients-were-late.md) | Why were the black box's clients late? | Nodes in sessions of their own did not give way to them | They are 1.3 s late on a full core, where they were 21 s |
+| [276](276-stories-that-missed-their-faults.md) | Why did seven stories show less than they claimed? | The chain had changed under them | Each now makes its fault, and holds |
+| [277](277-slow-restarts-vote-by-vote.md) | Why do restarts on slow links take 20 s? | A barred finalize vote, and then a wary leader or a late skip vote | They are B162 and B79 |
 | [280](280-counting-every-word.md) | Why was the manual over its limit while its test passed? | The test left out the promises and the borders of tables. Count as `wc` does, and remove what the code says already | Yes |
 | [281](281-the-small-switches.md) | Why are the JSON log and the other small switches off? | The log is larger by half, and each other would put somebody at risk or to trouble | Yes |
 | [208](208-payment-requests.md) | How does a shop ask for a payment, so that no part of it gets lost? | A URI that ends with the chain's id, and refuses what is unknown | Yes |

@@ -331,6 +331,9 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [A core thread that takes time](75-a-core-thread-that-takes-time.md) (75)
 - [A CI that does not wait](107-a-quicker-ci.md) (107)
 - [One black-box rig](108-one-rig.md) (108)
+- [Why the black box's clients were late](275-why-the-clients-were-late.md) (275)
+- [Stories that missed their faults](276-stories-that-missed-their-faults.md) (276)
+- [The slow restarts, vote by vote](277-slow-restarts-vote-by-vote.md) (277)
 - [The promises, run by run](109-the-promises-run-by-run.md) (109)
 - [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
 - [Payment requests](208-payment-requests.md) (208)

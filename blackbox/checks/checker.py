@@ -69,6 +69,9 @@ def summary(record: Record) -> Iterator[str]:
         for each in (record.branches if record.calls else [record])
     )
     yield f"{record.end - record.zero:.0f} s, {paid}; {record.host(0, record.end)}"
+    closed, seconds = record.events[-1], record.end - record.events[0]["at"]
+    if "cpu_s" in closed:
+        yield f"it used {closed['cpu_s'] / seconds:.2f} cores, and its clients {closed['own_cpu_s'] / seconds:.2f} of those"
     words = Counter(row[2] for event in record["said"] for row in event["rows"])
     words.update(f"{kind} proofs" for call in record.calls for kind, _ in calls.proofs(call))
     yield "answers: " + ", ".join(f"{count} {word}" for word, count in words.most_common())

@@ -444,11 +444,11 @@ def deposits_are_credited_once(record):
 def orders_are_paid_once(record):
     """Each order is paid at most once, and never if `cancel` was true. One that `pay` returned for was paid."""
     payments, ordered = defaultdict(list), {event["order"]: event for event in record["ordered"]}
-    for number, tag in record.tags.items():
-        payer, payee, amount = record.transfers[number][:3]
+    for event in record["adopted"]:
+        payer, payee, amount = record.transfers[event["number"]][:3]
         # The queue's marks move nothing.
         if (payee, amount) != (payer, 0):
-            payments[int(tag or -1)].append([payee, amount])
+            payments[int(event["tag"] or -1)].append([payee, amount])
     for order, paid in payments.items():
         if order not in ordered or paid != [[ordered[order]["payee"], ordered[order]["amount"]]]:
             yield f"order {order} was paid as {paid}"

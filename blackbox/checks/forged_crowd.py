@@ -2,7 +2,8 @@
 
 import copy
 
-from checks import crowd, nodes
+from checks import crowd, nodes, statements
+from checks.record import Record
 from harness.stage import RETURN_S
 
 FORGERIES: list[tuple] = []
@@ -42,8 +43,44 @@ def a_hidden_transfer(r):
     r.last("body", lambda event: event["numbers"])["numbers"].pop()
 
 
+def true_statement(r):
+    """Adds the busy wallet's, and returns its lines. It must pass as it is, or its forgeries would show nothing."""
+    postings = list(statements.postings_of(r.true, 0))
+    r.add("statement", wallets=[0], period={"to": r.true.top}, postings=postings, said="")
+    if any(statements.statements_are_whole(Record(r.events))):
+        raise ValueError("a true statement is refused")
+    return postings
+
+
+@against(statements.statements_are_whole)
+def a_statement_that_skips_a_line(r):
+    del true_statement(r)[1]
+
+
+@against(statements.statements_are_whole)
+def a_statement_with_a_line_twice(r):
+    (postings := true_statement(r)).append(postings[-1])
+
+
+@against(statements.statements_are_whole)
+def a_statement_with_another_balance(r):
+    true_statement(r)[1][-1] += 1
+
+
+@against(statements.statements_are_whole)
+def a_statement_that_ends_early_in_silence(r):
+    true_statement(r).pop()
+
+
+def with_idle_cores(r):
+    """Full ones excuse a late stream, and the true record may have had some."""
+    for event in r.every("host"):
+        event["idle"] = 1
+
+
 @against(crowd.feed_streams_keep_up)
 def a_stream_that_falls_silent(r):
+    with_idle_cores(r)
     r.drop(lambda event: event["kind"] == "block" and event["node"] == "v3" and event["after"] > 5)
 
 
@@ -123,6 +160,7 @@ def an_archive_with_a_gap(r):
 
 @against(crowd.waiters_are_told)
 def a_stream_that_never_tells(r):
+    with_idle_cores(r)
     r.add("stream_end", how="open", unsettled=[[r.early(), r.true.zero]])
 
 

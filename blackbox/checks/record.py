@@ -57,8 +57,8 @@ class Record:
         self.moments = defaultdict(list)
         for fault in self["fault"]:
             self.moments[fault["node"], fault["action"]].append(fault["at"])
-        self.tags = {event["number"]: event["tag"] for event in self["adopted"]}
-        self.addresses, self.points = {}, {}
+        self.tags = {event["number"]: event["tag"] for event in self["adopted"] + self["allowed"]}
+        self.points = {}
         self.form, self.calls = self["opened"][0]["form"], self["call"]
         self.doubled = {number for event in self["doubled"] for number in event["numbers"]}
 
@@ -113,13 +113,8 @@ class Record:
         moment = self.last(event["node"], "damage", event["at"])
         return next((fault["by"] for fault in self["fault"] if fault["at"] == moment), "no damage")
 
-    def address(self, wallet):
-        if wallet not in self.addresses:
-            self.addresses[wallet] = f.Wallet(wallet).address
-        return self.addresses[wallet]
-
     def first_accounts(self):
-        addresses = map(self.address, range(self.wallets))
+        addresses = map(f.address_of, range(self.wallets))
         return {address: {"address": address, "balance": self.balance, "nonce": 0} for address in addresses}
 
     # From the crowd's short form.
@@ -128,7 +123,7 @@ class Record:
         if isinstance(number, str):
             return bytes.fromhex(number)
         payer, payee, amount, fee, nonce, last = self.transfers[number]
-        transfer = {"chain": self.verifier.id, "from": self.address(payer), "to": self.address(payee)}
+        transfer = {"chain": self.verifier.id, "from": f.address_of(payer), "to": f.address_of(payee)}
         transfer["tag"] = self.tags.get(number, number)
         return bytes.fromhex(
             f.transfer_id(transfer | {"amount": amount, "fee": fee, "nonce": nonce, "last_valid_slot": last})
@@ -215,7 +210,7 @@ class Record:
             for wallet in touched:
                 histories[wallet].append((height, *accounts[wallet]))
                 leaves[wallet] = f.leaf(
-                    f.key_of(self.address(wallet)) + b"".join(f.uint(8, n) for n in accounts[wallet])
+                    f.key_of(f.address_of(wallet)) + b"".join(f.uint(8, n) for n in accounts[wallet])
                 )
             level, touched = [leaves[wallet] for wallet in accounts], set()
             while len(level) > 1:

@@ -102,7 +102,7 @@ def execute(accounts, transfer, slot, fees):
 
 def money_adds_up(record):
     """Executes the feed, and compares each header's state and each balance that a node gave."""
-    sent = {f.transfer_id(transfer) for call in record.calls for transfer in submitted(call)}
+    sent = {f.transfer_id(transfer) for call in record.calls + record["abandoned"] for transfer in submitted(call)}
     for branch in record.branches:
         accounts = record.first_accounts()
         claims = defaultdict(list)

@@ -5,6 +5,7 @@ from functools import cache
 from math import ceil, inf
 
 from checks.record import Record
+from formats import address_of
 from harness.stage import RETURN_S
 
 
@@ -18,7 +19,7 @@ def postings_of(record: Record, wallet: int) -> Iterator[list]:
             payer, payee, amount, fee = record.transfers[number][:4] if isinstance(number, int) else [-1] * 4
             if wallet in (payer, payee):
                 balance += amount * (payee == wallet) - (amount + fee) * (payer == wallet)
-                yield [record.address(wallet), height, index, at, record.id(number).hex(), balance]
+                yield [address_of(wallet), height, index, at, record.id(number).hex(), balance]
 
 
 def statements_are_whole(record: Record) -> Iterator[str]:
@@ -33,7 +34,7 @@ def statements_are_whole(record: Record) -> Iterator[str]:
         for wallet in event["wallets"]:
             true = [it for it in truth(wallet) if period["from"] <= it[1] <= period["to"]]
             true = [it for it in true if period["since"] <= it[3] < period["before"]]
-            said = [it for it in event["postings"] if it[0] == record.address(wallet) and it[1] <= record.top]
+            said = [it for it in event["postings"] if it[0] == address_of(wallet) and it[1] <= record.top]
             about = f"{record.where(event)}: the statement of wallet {wallet} for {event['period']}"
             if said != true[: len(said)]:
                 yield f"{about} has {next(pair for pair in zip(said, [*true, None]) if pair[0] != pair[1])}"

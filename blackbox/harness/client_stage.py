@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from asyncio import sleep
+from typing import Any
 
 from harness.absence import Absence, examine, recall
 from harness.clients import VALIDATORS as ALL
@@ -16,7 +17,7 @@ RECOVERY_S, DRAIN_S = 20, 45
 
 class ClientStage(Stage):
     form = "calls"
-    clients = None
+    clients: Any = None
 
     async def open(self, upstreams=("v0", "v3", "v6"), has_loose_clocks=False, **chain):
         random.seed(self.seed)
@@ -37,6 +38,10 @@ class ClientStage(Stage):
                 await self.clients.close()
         finally:
             await super().close()
+
+    def follow(self, name: str, upstreams: list[str], **settings: object) -> None:
+        self.net.follower(name, upstreams, **settings)
+        self.clients.watch(name)
 
     async def follow_through(self, opener, name, *upstreams, checkpoint=None):
         """Starts and watches a follower that reaches each upstream by a URL that `opener` gives."""

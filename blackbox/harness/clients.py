@@ -52,6 +52,15 @@ class Clients:
         self.orders, self.watchers, self.paid = set(), [], []
 
     async def call(self, node, path, body=None, **labels):
+        try:
+            return await self.exchange(node, path, body, **labels)
+        except asyncio.CancelledError:
+            # What it has sent may be paid all the same.
+            if not labels.get("bad"):
+                self.note("abandoned", path=path, body=body)
+            raise
+
+    async def exchange(self, node, path, body, **labels):
         sent, data = time.time(), body if isinstance(body, str | None) else json.dumps(body)
         url, headers = self.network.nodes[node].url + path, {"content-type": "application/json"}
         if path == STREAM:

@@ -10,6 +10,7 @@ import socket
 import struct
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,7 +26,9 @@ PR_SET_PDEATHSIG = 1
 
 
 def as_child():
-    """A node ends with the check, and gives way to the relay and to the clients."""
+    """A node ends with the check, and gives way to the relay and to the clients.
+
+    It must stay in their session. Linux may share a core equally among sessions, however nice their processes are."""
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     os.nice(5)
 
@@ -229,7 +232,7 @@ class Cluster:
                 node.log_from, node.code = own.tell(), None
                 options = {"stdout": log or own, "stderr": log or own, "env": env, "preexec_fn": as_child}
                 command = [*node.prefix, node.program, "node", "--home", node.home]
-                node.process = subprocess.Popen(command, start_new_session=True, **options)
+                node.process = subprocess.Popen(command, process_group=0, **options)
             for listener in self.listeners:
                 listener(node.name, {"event": "launched"})
 
@@ -241,6 +244,13 @@ class Cluster:
         for node in nodes:
             node.process.wait()
             node.process, node.paused = None, False
+
+    def restart(self, *names: str, harm: Callable[..., None] | None = None) -> None:
+        """Kills these nodes, does any `harm` to them, and starts them at once."""
+        self.kill(*names)
+        if harm:
+            harm(*names)
+        self.start(*names)
 
     async def terminate(self, name):
         """SIGTERM, as systemd sends it. A node that has not ended after 30 s is noted, and killed. Gives its exit status."""
@@ -334,6 +344,10 @@ class Cluster:
         for node in self.each("replace_disk", names, by="nothing" if part == "data" else "no store"):
             shutil.rmtree(node.home / part, ignore_errors=True)
             machine.reboot(node.home)
+
+    def reboot(self, *names: str) -> None:
+        for name in names:
+            machine.reboot(self.nodes[name].home)
 
     def scramble_record(self, *names):
         for node in self.each("scramble_record", names):

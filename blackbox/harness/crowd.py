@@ -50,6 +50,7 @@ class Crowd:
         self.due, self.paid, self.failed, self.rivals = {}, [], [], {}
         self.spare, self.open_orders = list(range(SPARE, HOT)), set()
         self.adopted, self.highest_read = [], 0
+        self.allowed, self.epoch = [], 0
         self.tasks, self.streams, self.errors = set(), {}, []
         self.rate, self.extras, self.targets = 0, 0, None
         self.busy_share, self.most_backlog_s = 0.3, 30
@@ -74,6 +75,7 @@ class Crowd:
         for task in (tasks := list(self.tasks)):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        await asyncio.gather(*map(self.follow, self.cluster.up(self.cluster.nodes)))
         await self.http.close()
         await self.quiet.close()
         self.note_signed()
@@ -125,17 +127,30 @@ class Crowd:
         self.unnoted.append([payer, payee, amount, fee, nonce, last])
         return number
 
-    def adopt(self, transfer):
-        """Numbers a transfer that the SDK has signed with the hot wallet's key. Any other stays unknown."""
-        id, addresses = bytes.fromhex(f.transfer_id(transfer)), [wallet.address for wallet in self.wallets]
-        if id not in self.numbers and transfer["from"] == addresses[HOT] and transfer["to"] in addresses:
-            self.numbers[id] = len(self.ids)
-            self.note("adopted", number=len(self.ids), tag=transfer.get("tag"))
+    def allow(self, payer: int | str, payee: int | str, amount: int | None) -> None:
+        """A command is about to make one such transfer. An account is a wallet's number, or an escrow's address."""
+        self.allowed.append((payer, payee, amount))
+
+    def adopt(self, id: bytes, transfer: dict) -> None:
+        """Numbers a transfer that was allowed, or that was signed with the hot wallet's key. Any other stays unknown."""
+        for payer, payee, amount in self.allowed:
+            is_between = (f.address_of(payer), f.address_of(payee)) == (transfer["from"], transfer["to"])
+            if is_between and amount in (None, int(transfer["amount"])):
+                self.allowed.remove((payer, payee, amount))
+                self.number("allowed", id, transfer, payer, payee)
+                return
+        addresses = [wallet.address for wallet in self.wallets]
+        if transfer["from"] == addresses[HOT] and transfer["to"] in addresses:
             self.adopted.append(transfer)
-            self.texts.append(None)
-            self.ids.append(id)
-            numbers = (int(transfer[key]) for key in ("amount", "fee", "nonce", "last_valid_slot"))
-            self.unnoted.append([HOT, addresses.index(transfer["to"]), *numbers])
+            self.number("adopted", id, transfer, HOT, addresses.index(transfer["to"]))
+
+    def number(self, kind: str, id: bytes, transfer: dict, payer: int | str, payee: int | str) -> None:
+        self.numbers[id] = len(self.ids)
+        self.note(kind, number=len(self.ids), tag=transfer.get("tag"))
+        self.texts.append(None)
+        self.ids.append(id)
+        numbers = (int(transfer[key]) for key in ("amount", "fee", "nonce", "last_valid_slot"))
+        self.unnoted.append([payer, payee, *numbers])
 
     def note_signed(self):
         if self.unnoted:
@@ -389,6 +404,17 @@ class Crowd:
         amounts = [int(answer["account"][key]) for key in ("balance", "nonce")]
         self.note("balance", node=node, sent=sent, wallet=wallet, height=height, amounts=amounts, **extra)
 
+    async def follow(self, node: str) -> None:
+        """Records the handovers that are new. The checks verify them, and then each proof in its own epoch."""
+        while True:
+            after = self.epoch
+            if not (page := (await self.call(node, f"/v1/handovers?after={after}", timeout=5))[1].get("handovers")):
+                return
+            # Another node may have given some of them meanwhile.
+            for handover in page[self.epoch - after :]:
+                self.note("handover", value=handover)
+                self.epoch += 1
+
     async def poll(self, node):
         keys = "phase", "detail", "height", "finalized", "final_slot", "history_start", "culprits", "pending", "round"
         for turn in range(1 << 60):
@@ -397,6 +423,8 @@ class Crowd:
             if status == 200:
                 self.status[node] = answer | {"sent": sent}
                 self.note("status", node=node, sent=sent, path=path, **{key: answer[key] for key in keys})
+                if answer.get("epoch", 0) > self.epoch:
+                    self.spawn(self.follow(node))
                 if answer["culprits"] and turn % 8 == 0:
                     status, evidence = await self.call(node, "/v1/evidence")
                     if status == 200:
@@ -412,9 +440,10 @@ class Crowd:
         if body not in self.bodies:
             self.bodies.add(body)
             listed = json.loads(b"[" + transfers[:-2])
-            for transfer in (each for each in listed if each["from"] == self.wallets[HOT].address):
-                self.adopt(transfer)
             ids = [bytes.fromhex(f.transfer_id(each)) for each in listed]
+            for id, transfer in zip(ids, listed):
+                if id not in self.numbers:
+                    self.adopt(id, transfer)
             self.note("body", key=body, numbers=[self.numbers.get(id, id.hex()) for id in ids])
         proofs = {name: self.proof(block[name]) for name in ("finality", "justification")}
         self.note("block", node=node, after=after, opened=opened, body=body, **proofs)

@@ -7,7 +7,7 @@ from collections import defaultdict
 import machine
 
 PAGE = 4096
-ENTRY = struct.Struct("4q")
+ENTRY, CONTROL = struct.Struct("4q"), struct.Struct("3i")
 WRITTEN, SYNCED, FAILED = range(3)
 
 
@@ -21,13 +21,13 @@ class PageCache:
         self.net, self.name, self.home = net, name, net.nodes[name].home
         library = net.library("page_cache")
         self.log, self.control = self.home / "cache-log", self.home / "cache-control"
-        self.control.write_bytes(bytes(8))
+        self.control.write_bytes(bytes(CONTROL.size))
         net.nodes[name].extra = {"LD_PRELOAD": library, "CACHE_LOG": self.log, "CACHE_CONTROL": self.control}
 
-    def set(self, sync_ms=0, error=0):
+    def set(self, sync_ms=0, error=0, least_bytes=0):
         self.net.note("fault", action="slow_disk" if sync_ms else "quick_disk", node=self.name, delay_ms=sync_ms)
         with open(self.control, "r+b") as file:
-            file.write(struct.pack("2i", sync_ms, error))
+            file.write(CONTROL.pack(sync_ms, error, least_bytes))
 
     def unwritten(self):
         """By file and page, what each write replaced that is not on the disk."""
@@ -45,10 +45,10 @@ class PageCache:
                 offset, old = offset + room, old[room:]
         return failed, dirty
 
-    def reboot(self, is_lost):
+    def reboot(self, is_lost, part="data"):
         """The node is down. It loses the pages whose sync failed, and those of the unsynced that `is_lost` picks."""
         (failed, dirty), count = self.unwritten(), 0
-        for path in (path for path in (self.home / "data").rglob("*") if path.is_file()):
+        for path in (path for path in (self.home / part).rglob("*") if path.is_file()):
             inode, size = path.stat().st_ino, path.stat().st_size
             pages = [*failed[inode].values(), *(page for page in dirty[inode].values() if is_lost())]
             count += len(pages)

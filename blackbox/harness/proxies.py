@@ -27,18 +27,25 @@ async def proxy(host, upstream, forbidden):
 
 
 def asks_only_before(request, round):
-    """Whether a follower asks only for headers before this round. No document gives this layout, which is Borsh."""
-    _, found, rest = request.partition(b"\6\0")
-    if not found or len(rest) < 9 or len(rest) != 5 + 4 * int.from_bytes(rest[1:5], "little"):
+    """Whether a follower asks only for headers before this round.
+
+    No document gives this layout. It is `Request::Pieces` with `Source::Headers` and its two flags, in Borsh."""
+    count, rounds = int.from_bytes(request[4:8], "little"), request[8:]
+    if not request.startswith(b"\6\0") or not rounds or len(rounds) != 4 * count:
         return False
-    return all(asked < round for (asked,) in struct.iter_unpack("<I", rest[5:]))
+    return all(asked < round for (asked,) in struct.iter_unpack("<I", rounds))
 
 
 class Censor:
     """A URL that leads to an upstream, but drops each request for the headers before `round`."""
 
     def __init__(self, round):
-        self.round = round
+        self.round, self.dropped = round, 0
+
+    def forbids(self, data: bytes) -> bool:
+        is_forbidden = asks_only_before(data.rpartition(b"\r\n\r\n")[2], self.round)
+        self.dropped += is_forbidden
+        return is_forbidden
 
     async def open(self, host, upstream):
-        return await proxy(host, upstream, lambda data: asks_only_before(data.rpartition(b"\r\n\r\n")[2], self.round))
+        return await proxy(host, upstream, self.forbids)

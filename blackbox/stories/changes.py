@@ -38,8 +38,7 @@ async def change(s, **parameters):
     entered = asyncio.create_task(s.event(lambda _, event: event["event"] == "entered" and is_made(event)))
     await approve(s, last, parameters)
     await entered
-    net.kill(*s.all)
-    net.start(*s.all)
+    net.restart(*s.all)
     s.expect(await s.recover("a change") and await until(all_have_it, RETURN_S), f"not all go on with {parameters}")
 
 
@@ -65,29 +64,18 @@ async def reach_epoch(s: CrowdStage, epoch: int) -> None:
     await s.reach(lambda: s.crowd.status["v0"].get("epoch") == epoch, RETURN_S, "the change is made")
 
 
-async def note_handovers(s):
-    """The checks verify them, and then each proof in its own epoch."""
-    after = 0
-    while page := (await s.get(s.all[0], f"/v1/handovers?after={after}"))["handovers"]:
-        for handover in page:
-            s.note("handover", value=handover)
-        after += len(page)
-
-
 @story(cores=2)
 async def changes(s):
     """A chain changes its beats twice under load, and all its validators are killed at each handover."""
     await s.open(rate=300, size=4, slot_ms=2000, blocks=4)
     await there_and_back(s)
     await s.drain()
-    await note_handovers(s)
 
 
 @story(cores=2)
 async def undone_change(s: CrowdStage) -> None:
     """The fees rise, and fall again while a validator is down that had approved the rise. Payments go by each in turn."""
     await s.open(rate=0, size=4, slot_ms=1000, extras=0, followers=False)
-    s.waive("ledger_adds_up", why="the command line signs transfers too")
     *others, absent = s.all
     for epoch, names, fee in (1, s.all, 500), (2, others, 1):
         deadline = int(time.time()) + 10
@@ -97,26 +85,25 @@ async def undone_change(s: CrowdStage) -> None:
         await reach_epoch(s, epoch)
         s.expect(time.time() >= deadline, "a change was made before its time")
         await s.recover("a change", promised=False)
+        s.crowd.allow(700, 701, fee)
         sent = await s.net.ask("v0", "send", "--from", "dev:700", "--to", "dev:701", "--amount", fee, "--fee", fee)
         s.expect(sent.returncode == 0, f"the least fee is refused: {sent.stderr}")
     s.net.start(absent)
     await s.recover("a restart", least=10)
     s.expect(not (said := await s.get(absent, "/v1/upgrades"))["changes"], f"a void approval is back: {said}")
-    await note_handovers(s)
 
 
 @story(cores=2, needs=("earlier", "sdk"))
 async def upgrade_and_change(s):
     """A chain that an earlier release founded and filled goes on under this one, and votes itself 20 beats and 8 MB."""
     await upgrade(s, then=there_and_back)
-    await note_handovers(s)
 
 
-@story(cores=2, needs=("earlier",))
+@story(cores=2, needs=("with_epochs",))
 async def upgrade_with_epochs(s):
     """The same for a chain of rules 5, which that release has taken through handovers. In the end it gives epochs up."""
     net, present = s.net, s.net.program
-    net.program, net.genesis_options = release("earlier"), ("--epoch-slots", 12)
+    net.program, net.genesis_options = release("with_epochs"), ("--epoch-slots", 12)
     await s.open(rate=300, size=4, slot_ms=2000)
     await s.reach(lambda: s.crowd.status["v0"].get("epoch", 0) >= 2, 120, "two epochs have closed")
     net.kill(*net.nodes)
@@ -126,7 +113,6 @@ async def upgrade_with_epochs(s):
     await there_and_back(s)
     await change(s, epoch_slots=0)
     await s.drain()
-    await note_handovers(s)
 
 
 @story(cores=2, needs=("reader",))
@@ -154,4 +140,3 @@ async def new_rules(s):
     net.start(*outdated)
     s.expect(await s.recover("the later release"), "they do not go on with it")
     await s.drain()
-    await note_handovers(s)

@@ -5,6 +5,7 @@ import random
 import time
 from asyncio import sleep
 
+from formats import SLOT_BYTES
 from harness import accuser, probes
 from harness.absence import entrust
 from harness.client_stage import RECOVERY_S
@@ -17,7 +18,13 @@ EVIDENCE_S = 40
 HANG_S = 600
 
 
-@story(cores=0.5, has_crowd=False)
+async def four_against_three(s, seconds, healed_delay=None):
+    s.net.split(ALL[:4], ALL[4:])
+    await s.stall(seconds)
+    s.net.heal(healed_delay)
+
+
+@story(cores=1.5, has_crowd=False)
 async def crashes(s):
     """Kills and pauses, with and without a quorum left; twenty quick kills; all killed at once, twice."""
     await s.open()
@@ -52,19 +59,16 @@ async def crashes(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=2, has_crowd=False)
 async def disks(s):
     """Empty and old disks, a lost store in a stall, and such nodes coming back before any other."""
     await s.open()
-    s.net.follower("loner", ["v0"])
-    s.clients.watch("loner")
+    s.follow("loner", ["v0"])
     await s.calm(16)
     s.net.back_up(*ALL, "follower", "loner")
     await sleep(12)
     for harm, names in (s.net.wipe, ["v0", "v1", "follower"]), (s.net.restore, ["v2", "v3", "follower"]):
-        s.net.kill(*names)
-        harm(*names)
-        s.net.start(*names)
+        s.net.restart(*names, harm=harm)
         await s.recover(f"{harm.__name__} of two on a live chain")
     s.net.kill("v5", "v6")
     await s.recover("a quorum that needs those four", ALL[:5])
@@ -92,7 +96,7 @@ async def disks(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def backups(s):
     """What the operators' guide warns against, short of its one open case: here a peer always has the lost blocks."""
     await s.open()
@@ -121,16 +125,14 @@ async def backups(s):
     s.net.wipe(*ALL[3:], part="data/store")
     s.net.start(*ALL[3:])
     await s.recover("four lost stores at once")
-    s.net.kill("v0", "v1")
-    s.net.scramble_record("v0", "v1")
-    s.net.start("v0", "v1")
+    s.net.restart("v0", "v1", harm=s.net.scramble_record)
     await s.recover("two damaged signing records")
     s.net.kill("v5", "v6")
     await s.recover("a quorum that needs those two", [*ALL[:5], "follower"])
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def partitions(s):
     """Cuts, one-way cuts, delays of up to 1.8 s, loss, repeats and reordering."""
     await s.open()
@@ -138,9 +140,7 @@ async def partitions(s):
     s.net.split(ALL[:2], ALL[2:])
     await s.recover("two cut off", ALL[2:])
     s.net.heal()
-    s.net.split(ALL[:4], ALL[4:])
-    await s.stall(20)
-    s.net.heal()
+    await four_against_three(s, 20)
     await s.recover("four against three")
     s.net.mute(ALL[:3], ALL[3:])
     s.net.mute(ALL[3:4], ALL)
@@ -160,7 +160,7 @@ async def partitions(s):
     await s.drain()
 
 
-@story(cores=2, has_crowd=False)
+@story(cores=2.5, has_crowd=False)
 async def pruned(s):
     """Short slots, so that bodies are pruned and an empty disk needs a snapshot."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -171,8 +171,7 @@ async def pruned(s):
     s.net.wipe("v0")
     s.net.restore("v1")
     s.net.start("v0", "v1")
-    s.net.follower("latecomer", ["v4", "v5"])
-    s.clients.watch("latecomer")
+    s.follow("latecomer", ["v4", "v5"])
     await s.recover("disks older than any body", [*ALL, "latecomer"])
     s.net.kill(*s.net.nodes)
     s.net.start(*ALL[:5], "follower", "latecomer")
@@ -182,7 +181,7 @@ async def pruned(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def returns(s):
     """Nodes are sent transfers from the moment they are back, while their state would give wrong answers."""
     await s.open()
@@ -211,7 +210,7 @@ async def returns(s):
     await s.drain()
 
 
-@story(cores=2, has_crowd=False)
+@story(cores=2.5, has_crowd=False)
 async def snapshots(s):
     """Short slots again. Nodes come back by a snapshot, are sent transfers meanwhile, and then serve others."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -221,12 +220,10 @@ async def snapshots(s):
     s.bring_back(absences)
     await s.recover("two that are too far behind for blocks")
     await s.examine("v0", "v1")
-    s.net.follower("heir", ["v0", "v1"])
-    s.clients.watch("heir")
+    s.follow("heir", ["v0", "v1"])
     # Its only source of old bodies is down for the first slot.
     s.net.kill("follower")
-    s.net.follower("historian", ["v0", "follower"], archive=True)
-    s.clients.watch("historian")
+    s.follow("historian", ["v0", "follower"], archive=True)
     await sleep(0.5)
     s.net.start("follower")
     await s.recover("new followers of those two", ["heir", "historian"])
@@ -239,15 +236,14 @@ async def snapshots(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def fork(s):
     """Three keys of seven run on both sides of a partition, and are gone before it heals."""
     await s.open(upstreams=("v3", "v4"))
     await s.calm(20)
     twins = await s.double_three_keys()
     await sleep(50)
-    s.net.kill("v3", "v5")
-    s.net.start("v3", "v5")
+    s.net.restart("v3", "v5")
     await sleep(30)
     s.load.cancel()
     s.net.kill(*ALL[:3], *twins)
@@ -263,7 +259,7 @@ async def fork(s):
     s.note("convicted", after="restarts and an empty disk", nodes=honest)
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def rules(s):
     """Every forbidden fee, key and spelling is sent to nodes that are killed, wiped and cut off."""
     await s.open()
@@ -274,15 +270,13 @@ async def rules(s):
     await sleep(8)
     s.net.start("v0", "v1")
     await s.recover("a restart and an empty disk")
-    s.net.split(ALL[:4], ALL[4:])
-    await s.stall(12)
-    s.net.heal()
+    await four_against_three(s, 12)
     await s.recover("four against three")
     await probes.verify_misspelt(s.clients)
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def relapse(s):
     """A record that was shown to be old stays lost when nobody is left to show it, and heals on a live chain."""
     await s.open()
@@ -308,7 +302,7 @@ async def relapse(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def clocks(s):
     """Clocks jump. When four are fast they are a majority and agree, but no quorum, so the chain must not run ahead."""
     await s.open(has_loose_clocks=True)
@@ -324,15 +318,14 @@ async def clocks(s):
     await sleep(16)
     s.net.set_clock(600, *ALL[:4])
     await sleep(20)
-    s.net.kill("v0")
-    s.net.start("v0")
+    s.net.restart("v0")
     await sleep(20)
     s.net.set_clock(0, *ALL[:4])
     await s.recover("four fast clocks, one of them restarted, were set right")
     await s.drain()
 
 
-@story(cores=2, has_crowd=False)
+@story(cores=2.5, has_crowd=False)
 async def archives(s):
     """Short slots. The only upstream with old bodies is away for a minute, while others take snapshots and are chased."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -348,8 +341,7 @@ async def archives(s):
     s.net.kill("v0", "chronicle", "skipper")
     await sleep(110)
     s.net.kill("library")
-    s.net.follower("historian", ["v2", "library"], archive=True)
-    s.clients.watch("historian")
+    s.follow("historian", ["v2", "library"], archive=True)
     s.net.start("v0", "chronicle", "skipper")
     await sleep(60)
     s.net.start("library")
@@ -359,7 +351,7 @@ async def archives(s):
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=2, has_crowd=False)
 async def halt(s):
     """Followers with an upstream on each side of a fork halt. They cannot tell it, so both branches go on growing."""
     await s.open(upstreams=("v3", "v4"))
@@ -369,28 +361,25 @@ async def halt(s):
     await sleep(30)
     await s.follow_through(gag, "latecomer", "v4", "v6")
     await sleep(20)
-    s.net.kill("straddler")
-    s.net.start("straddler")
+    s.net.restart("straddler")
     await sleep(20)
     s.note("convicted", after="following both branches", nodes=["straddler", "latecomer"])
     for name in "straddler", "latecomer":
         s.note("tempted", node=name)
-    s.net.follower("heir", ["straddler"])
-    s.clients.watch("heir")
+    s.follow("heir", ["straddler"])
     s.net.heal()
     await sleep(EVIDENCE_S)
     s.note("convicted", after="a heal with the doubled keys still up", nodes=[*ALL[3:], "follower", "heir"])
     s.load.cancel()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=2, has_crowd=False)
 async def private(s):
     """Five keys finalize a branch that only an exchange's follower sees, and vanish. It then meets one honest validator."""
     await s.open()
     await s.calm(16)
     twins = await s.double_keys(5, ["exchange"])
-    s.net.follower("exchange", [twins[0]])
-    s.clients.watch("exchange")
+    s.follow("exchange", [twins[0]])
     await s.recover("a private branch began", [*ALL, *twins, "exchange"])
     s.net.kill(*twins, "exchange")
     await s.recover("its validators vanished")
@@ -402,7 +391,7 @@ async def private(s):
     s.load.cancel()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=2, has_crowd=False)
 async def handed(s):
     """Only a reader of the feed sees the private branch. It tells one validator, which is cut off and then killed."""
     await s.open()
@@ -418,8 +407,7 @@ async def handed(s):
     s.note("unsuspecting")
     s.net.split(["v5"], ALL)
     await s.clients.call("v5", accuser.ROUTE, true, handed=True)
-    s.net.kill("v5")
-    s.net.start("v5")
+    s.net.restart("v5")
     await sleep(8)
     s.note("convicted", after="it was handed in, and a kill", nodes=["v5"])
     s.net.heal()
@@ -428,7 +416,7 @@ async def handed(s):
     s.load.cancel()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def lone(s):
     """Three validators' keys offend, each alone. That is a third of them, but no fork, so the chain goes on."""
     await s.open()
@@ -443,14 +431,13 @@ async def lone(s):
         await s.clients.call(node, accuser.ROUTE, file)
     await s.recover("three lone offences")
     s.note("offended", numbers=[0, 1, 2], after="they were handed in", nodes=ALL)
-    s.net.kill(*s.net.nodes)
-    s.net.start(*s.net.nodes)
+    s.net.restart(*s.net.nodes)
     await s.recover("all killed at once")
     s.note("offended", numbers=[0, 1, 2], after="all were killed", nodes=ALL)
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def fees(s):
     """Pending transfers are hurried and cancelled by a tenth more fee, amid kills, a stall and delays."""
     await s.open()
@@ -461,15 +448,13 @@ async def fees(s):
     await sleep(8)
     s.net.start("v0", "v1")
     await s.recover("two restarts")
-    s.net.split(ALL[:4], ALL[4:])
-    await s.stall(12)
-    s.net.heal((0.2, 0.4))
+    await four_against_three(s, 12, (0.2, 0.4))
     await s.recover("four against three, healed to delays of 0.2 to 0.4 s")
     s.net.heal()
     await s.drain()
 
 
-@story(cores=2, has_crowd=False)
+@story(cores=2.5, has_crowd=False)
 async def bodies(s):
     """Short slots. The one validator that prunes nothing is away until only a snapshot can bring it back."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -508,8 +493,7 @@ async def single(s):
     await s.stall(12)
     s.net.start("v4")
     await s.recover("a restart that just makes a quorum", ALL[:5])
-    s.net.kill(*s.net.nodes)
-    s.net.start(*s.net.nodes)
+    s.net.restart(*s.net.nodes)
     await s.recover("all killed at once")
     await s.drain()
 
@@ -517,6 +501,7 @@ async def single(s):
 @story(cores=2, has_crowd=False)
 async def full(s):
     """Over two slots' worth of transfers pile up in a stall, and fill the blocks that follow."""
+    s.net.genesis_options = "--slot-bytes", SLOT_BYTES
     await s.open()
     await s.calm(16)
     s.net.kill(*ALL[4:])
@@ -529,7 +514,7 @@ async def full(s):
     await s.drain()
 
 
-@story(cores=2, has_crowd=False)
+@story(cores=2.5, has_crowd=False)
 async def checkpoints(s):
     """Short slots. A follower and an empty validator start from a checkpoint, and are killed with their holes open."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -546,6 +531,7 @@ async def checkpoints(s):
         s.note("recover", after="a follower asked in vain", nodes=[*ALL, "follower"], within=left)
         await asyncio.wait([arrival], timeout=0.5)
     await arrival
+    s.require(censor.dropped, "no request for headers was withheld")
     await s.recover("the first snapshot after a checkpoint, with all before it withheld", ["truster"], left)
     await s.examine("truster")
     s.net.kill("v0")
@@ -579,13 +565,12 @@ async def checkpoints(s):
     s.net.kill("v4")
     await s.stall(4)
     await s.expect_status(4, "v0", "v1")
-    s.net.kill(*s.net.nodes)
-    s.net.start(*s.net.nodes)
+    s.net.restart(*s.net.nodes)
     await s.recover("all killed at once", [*ALL, "truster"])
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=2, has_crowd=False)
 async def astray(s):
     """A checkpoint of a private branch is given to a follower that cannot tell anyone, and then to an empty validator."""
     await s.open()
@@ -611,7 +596,7 @@ async def astray(s):
     s.load.cancel()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def moves(s):
     """A validator moves while a peer is down, and is then needed. A second copy of another announces a new address."""
     await s.open()
@@ -637,14 +622,13 @@ async def moves(s):
         await s.recover(after, ALL[:5])
         await s.expect_moves(moved, *ALL[2:5])
         await s.expect_status(0, "v0", "v1")
-        s.net.kill(copy)
-        s.net.start(copy)
+        s.net.restart(copy)
     s.net.kill(copy)
     s.net.start("v5", "v6")
     await s.drain()
 
 
-@story(cores=0.5, has_crowd=False)
+@story(cores=1.5, has_crowd=False)
 async def short(s):
     """For CI. Each step waits for the chain and not for the clock, so a slow machine only takes longer."""
     everyone = [*ALL, "follower"]

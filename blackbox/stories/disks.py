@@ -4,14 +4,13 @@ import errno
 from asyncio import sleep
 from itertools import count
 
-from harness.page_cache import PageCache
+from harness.page_cache import PAGE, PageCache
 from harness.stage import story, until
 
 
 async def watched(s, *names):
     caches = {name: PageCache(s.net, name) for name in names}
-    s.net.kill(*names)
-    s.net.start(*names)
+    s.net.restart(*names)
     await s.recover("a restart")
     return caches
 
@@ -101,11 +100,12 @@ async def torn_write(s):
     caches = await watched(s, *s.all)
     await s.recover("full blocks", blocks=4)
     for cache in caches.values():
-        cache.set(sync_ms=60_000)
+        # Most writes hold only a certificate, and have no third page.
+        cache.set(sync_ms=60_000, least_bytes=3 * PAGE)
     await sleep(3)
     s.net.kill(*s.all)
-    lost = [cache.reboot(only_the_third()) for cache in caches.values()]
-    s.require(any(lost), "no write was torn")
+    lost = [cache.reboot(only_the_third(), "data/store/log") for cache in caches.values()]
+    s.require(sum(lost) >= s.net.quorum, f"only {sum(lost)} writes were torn")
     s.net.start(*s.all)
     if await s.recover("a power cut that tears each one's last write"):
         await s.drain()

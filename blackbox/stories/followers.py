@@ -23,8 +23,7 @@ async def silent_name(s, restarts=False):
     for turn in range(15):
         began = time.time()
         if restarts and turn == 3:
-            s.net.kill("v1", "v2")
-            s.net.start("v1", "v2")
+            s.net.restart("v1", "v2")
         status, answer = await s.crowd.call("follower", "/v1/blocks/1", timeout=5)
         s.expect(status == 200, f"a read of a block gave {status} {answer.get('code')}")
         lag = s.height() - s.crowd.status["follower"]["height"]
@@ -61,7 +60,7 @@ async def ready_with_a_slow_clock(s):
     s.expect(not await is_ready(), "/ready is a 200, and nothing has been final for 20 slots")
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def upstream_gains_old_blocks(s):
     """A new follower's only upstream is cut off, and two blocks later so is another validator. Then those two find each
     other, and the upstream gains the two blocks. That is no sign of the chain."""

@@ -107,9 +107,7 @@ async def kept_history(s):
         return await sleep(2, True) and await s.metric(name, "tessel_lacking_blocks") == 0
 
     for name in s.rng.sample(s.all, len(s.all)):
-        s.net.kill(name)
-        s.net.wipe(name)
-        s.net.start(name)
+        s.net.restart(name, harm=s.net.wipe)
         s.expect(await s.recover(f"{name} has lost its disk"), f"{name} does not vote again")
         s.expect(await until(lambda name=name: is_whole(name), RETURN_S), f"{name} does not fetch its eras again")
     await s.drain()
@@ -136,9 +134,7 @@ async def long_absence(s):
         is_long_ago = s.grown(10 * window)
         for wiped in turns:
             await s.reach(s.grown(2 * window), 60, "the others have had time to prune")
-            s.net.kill(*wiped)
-            s.net.wipe(*wiped)
-            s.net.start(*wiped)
+            s.net.restart(*wiped, harm=s.net.wipe)
             await s.recover(f"{wiped} lost their disks")
         await s.reach(is_long_ago, 120, "the archive has missed ten windows")
     # The follower goes first, so that it cannot have its blocks from the other archive.

@@ -85,7 +85,7 @@ async def lying_upstream(s):
         await s.drain()
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def cut_off_upstream(s):
     """A follower returns with an empty disk. One upstream is cut off from the chain, and the other is paused for 30 s."""
     await s.open(rate=50, extras=1, followers=False)
@@ -105,7 +105,7 @@ async def cut_off_upstream(s):
     await s.drain()
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def upstream_in_the_past(s):
     """All that a follower's one upstream hears is 30 s old. The follower returns with no disk, and a clock as far behind."""
     await s.open(rate=20, size=4, extras=0, followers=False)
@@ -115,7 +115,6 @@ async def upstream_in_the_past(s):
     await s.recover("a follower")
     s.net.kill("follower")
     s.net.wipe("follower")
-    s.net.mute(["v3"], well)
     s.net.link(well, ["v3"], (30, 30))
     await s.recover("one hears everything late", well, least=36)
     s.note("excused_nothing", node="follower")

@@ -4,14 +4,13 @@ import asyncio
 import time
 from asyncio import sleep
 
-import machine
 from harness.nemesis import FINALIZE_VOTES, KEEPS, REPEATED_KEEPS, Nemesis
 from harness.stage import story
 
 SLOW = (1.9, 1.9)
 
 
-@story(cores=1)
+@story(cores=1.5)
 async def plain(s):
     """A little of everything. Its record is the one that is forged, to show that each check can fail."""
     await s.open(rate=100, extras=10)
@@ -64,8 +63,7 @@ async def pile_up(s):
     await s.recover("the peak", least=8)
     s.net.pause(*s.all[4:])
     await sleep(60)
-    s.net.kill("v2", "v4")
-    s.net.start("v2", "v4")
+    s.net.restart("v2", "v4")
     s.net.resume(*s.all)
     await s.recover("a stall at the peak", least=20)
     await s.drain(120)
@@ -124,14 +122,19 @@ async def slow_links(s):
     await s.drain()
 
 
+async def slow_and_needed(s, rate=30, extras=0, least=15, blocks=1):
+    """Opens a chain on links of 1.9 s with a third down, and returns the rest."""
+    await s.open(rate=rate, extras=extras, followers=False)
+    s.net.heal(SLOW)
+    s.net.kill(*s.all[s.net.quorum :])
+    await s.recover("a third down on slow links", least=least, blocks=blocks)
+    return set(s.net.up(s.all))
+
+
 @story(cores=0.5)
 async def slow_restarts(s, reboots=False):
     """Links of 1.9 s with a third down. One, three or all of the rest restart, just as one has proposed or voted."""
-    await s.open(rate=50, extras=0.5, followers=False)
-    s.net.heal(SLOW)
-    needed = s.all[: s.net.quorum]
-    s.net.kill(*s.all[s.net.quorum :])
-    await s.recover("a third down on slow links", least=25)
+    needed = sorted(await slow_and_needed(s, rate=50, extras=0.5, least=25, blocks=3))
     for _ in range(14):
         moment, count = s.rng.choice(["proposed", "sent"]), s.rng.choice([1, 1, 3, len(needed)])
         late, away, others = (
@@ -145,8 +148,7 @@ async def slow_restarts(s, reboots=False):
         await sleep(late)
         s.net.kill(*names)
         await sleep(away)
-        for name in names if reboots else ():
-            machine.reboot(s.net.nodes[name].home)
+        s.net.reboot(*names * reboots)
         s.net.start(*names)
         if not await s.recover(f"{names} restart {late:.1f} s after {node} has {moment}, for {away:.1f} s", blocks=1):
             break
@@ -161,7 +163,7 @@ async def slow_restarts_rebooted(s):
     await slow_restarts(s, reboots=True)
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def clocks_ahead(s):
     """The clocks of a quorum, and then all, are a day ahead for five seconds. The second time, three restart meanwhile."""
     await s.open(rate=50, extras=1, followers=False)
@@ -172,8 +174,7 @@ async def clocks_ahead(s):
     for fast, restarted in (s.all[: s.net.quorum], []), (s.all, s.all[:3]):
         s.net.set_clock(86_400, *fast)
         await sleep(2)
-        s.net.kill(*restarted)
-        s.net.start(*restarted)
+        s.net.restart(*restarted)
         await sleep(3)
         s.net.set_clock(0, *fast)
         await s.recover(f"{len(fast)} clocks were a day ahead, and {len(restarted)} restarted", least=22)
@@ -185,8 +186,8 @@ async def boot_with_clocks(s, names, offset_s, outage_s=0):
     await sleep(outage_s)
     s.net.loosen_clocks(*names)
     s.net.set_clock(offset_s, *names)
+    s.net.reboot(*names)
     for node in map(s.net.nodes.get, names):
-        machine.reboot(node.home)
         # This note names its boot, which cannot be changed here.
         (node.home / "data/clock").unlink(missing_ok=True)
     s.net.start(*s.all)
@@ -220,14 +221,6 @@ async def clocks_behind(s):
     s.net.start("follower")
     await s.recover("three slow clocks are put right, and a follower starts")
     await s.drain()
-
-
-async def slow_and_needed(s):
-    await s.open(rate=30, extras=0, followers=False)
-    s.net.heal(SLOW)
-    s.net.kill(*s.all[s.net.quorum :])
-    await s.recover("a third down on slow links", least=15, blocks=1)
-    return set(s.net.up(s.all))
 
 
 async def before_a_vote(s, choose):
@@ -282,8 +275,7 @@ async def resumed_leader(s):
         victim, round, vote = await before_a_vote(s, next_leader)
         s.net.link([victim], collectors(round), (1, 1))
         await vote
-        s.net.kill(victim)
-        s.net.start(victim)
+        s.net.restart(victim)
         await s.recover(f"{victim}, which leads round {round + 1}, restarts", least=12, blocks=2)
         s.net.heal(SLOW)
 
@@ -433,7 +425,7 @@ async def old_disk(s, form="no_reboot"):
         await s.recover("the witness is back", least=6)
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def old_disks(s, form="no_reboot"):
     """Three of seven come back with disks that are ten seconds old, before the two that know better."""
     await s.open(rate=50, followers=False)
@@ -453,7 +445,7 @@ async def old_disks(s, form="no_reboot"):
     await s.recover("the last two", most=21, promised=False)
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def slow_witnesses(s, delay=1.9, late_s=0, reboots=False):
     """Three of seven come back as exact images beside two that were down. The two that know better are on slow links."""
     await s.open(rate=50, extras=0, followers=False)
@@ -468,8 +460,7 @@ async def slow_witnesses(s, delay=1.9, late_s=0, reboots=False):
         s.net.link(*ends, (delay, delay))
     await sleep(3 + s.rng.random())
     s.net.restore(*old)
-    for name in away + wise * reboots:
-        machine.reboot(s.net.nodes[name].home)
+    s.net.reboot(*away, *wise * reboots)
     s.net.start(*old, *away)
     await sleep(late_s)
     s.net.start(*wise)
@@ -477,13 +468,13 @@ async def slow_witnesses(s, delay=1.9, late_s=0, reboots=False):
     await s.audit(confirmed_by)
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def slow_witnesses_rebooted(s):
     """The same, and those two reboot with the rest."""
     await slow_witnesses(s, reboots=True)
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def late_witnesses(s):
     """The same on quick links, and those two start three seconds after the rest."""
     await slow_witnesses(s, delay=0.01, late_s=3, reboots=True)
@@ -501,19 +492,19 @@ async def old_disk_imaged(s):
     await old_disk(s, "image")
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def old_disks_copied(s):
     """As `old_disks`, after a reboot, into new files."""
     await old_disks(s, "files")
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def old_disks_imaged(s):
     """As `old_disks`, after a reboot, as an exact image."""
     await old_disks(s, "image")
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def lost_stores(s):
     """Five of seven lose their stores and keep their records, while the other two are paused."""
     await s.open(rate=100)
@@ -533,13 +524,11 @@ async def empty_disks(s):
     """Three of seven come back empty at once. All seven are then up, honest and connected."""
     await s.open(rate=50, extras=1)
     await s.recover("a light load", least=6)
-    s.net.kill(*s.all[:3])
-    s.net.wipe(*s.all[:3])
-    s.net.start(*s.all[:3])
+    s.net.restart(*s.all[:3], harm=s.net.wipe)
     await s.recover("three empty disks")
 
 
-@story(cores=0.5)
+@story(cores=1)
 async def stale_upstream(s):
     """One of a follower's two upstreams is cut off from the other validators. The follower comes back with an old disk."""
     await s.open(rate=50, extras=1)
@@ -548,9 +537,7 @@ async def stale_upstream(s):
     s.net.back_up("follower")
     await sleep(12)
     for _ in range(16):
-        s.net.kill("follower")
-        s.net.restore("follower")
-        s.net.start("follower")
+        s.net.restart("follower", harm=s.net.restore)
         await sleep(1.5)
     s.net.heal()
     await s.drain()

@@ -10,7 +10,7 @@ from pathlib import Path
 import formats as f
 from harness.crowd_stage import CrowdStage
 from harness.stage import RETURN_S, story, until
-from stories.changes import approve, note_handovers
+from stories.changes import approve
 from stories.exchanges import Payer, bounce, urls
 
 
@@ -98,4 +98,3 @@ async def pruned_queue(s: CrowdStage) -> None:
     await s.drain()
     for payer in payers:
         await payer.kill()
-    await note_handovers(s)

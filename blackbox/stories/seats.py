@@ -3,8 +3,9 @@
 import json
 from types import SimpleNamespace
 
+import formats as f
 from harness.accuser import Offender, forged_fork
-from harness.crowd import HOT, Crowd
+from harness.crowd import HOT
 from harness.crowd_stage import CrowdStage
 from harness.stage import RETURN_S, story, until
 from proofs import Invalid, Verifier
@@ -18,7 +19,8 @@ async def open_chain(s: CrowdStage, size: int, seats: int) -> None:
     s.net.is_relayed = False
     s.net.genesis_options = "--epoch-slots", 4, "--deposit", DEPOSIT, "--seats", seats
     await s.open(rate=200, size=size, slot_ms=1000, followers=False)
-    s.waive("ledger_adds_up", why="the command line signs transfers too")
+    for owner in range(OWNERS):
+        s.crowd.allow(HOT, FIRST_OWNER + owner, 2 * DEPOSIT)
     rows = (f"{owner},dev:{FIRST_OWNER + owner},{2 * DEPOSIT}\n" for owner in range(OWNERS))
     (s.net.folder / "owners.csv").write_text("".join(rows))
     await s.net.ask("v0", "pay", "owners.csv", "--from", f"dev:{HOT}")
@@ -29,7 +31,19 @@ def add(s: CrowdStage, name: str) -> None:
     s.crowd.watch(name)
 
 
+def escrow_of(s: CrowdStage, owner: int) -> str:
+    return f.escrow(s.crowd.chain, f.address_of(FIRST_OWNER + owner))
+
+
+def allow_fee(s: CrowdStage, owner: int) -> None:
+    """An order and a burn are each a transfer of nothing from the escrow to itself."""
+    s.crowd.allow(escrow_of(s, owner), escrow_of(s, owner), 0)
+
+
 async def order(s: CrowdStage, verb: str, owner: int, home: str | None = None) -> dict:
+    # The command first gives the escrow what it lacks.
+    s.crowd.allow(FIRST_OWNER + owner, escrow_of(s, owner), None)
+    allow_fee(s, owner)
     key = ("--home", s.net.nodes[home].home) if home else ()
     command = "validator", verb, *key, "--owner", f"dev:{FIRST_OWNER + owner}", "--json"
     ended = await s.net.ask(s.all[-1], *command)
@@ -61,6 +75,7 @@ async def expect_members(s: CrowdStage, names: list[str], seconds: float = RETUR
 
 async def pay(s: CrowdStage, name: str, receipt: str) -> None:
     wallet = f"dev:{FIRST_OWNER}"
+    s.crowd.allow(FIRST_OWNER, FIRST_OWNER, len(receipt))
     await s.net.ask(name, "send", "--from", wallet, "--to", wallet, "--amount", len(receipt), "--receipt", receipt)
 
 
@@ -75,11 +90,6 @@ async def finish(s: CrowdStage, name: str, *receipts: str) -> None:
             Verifier(s.net.genesis).saved(json.loads((s.net.folder / receipt).read_text()))
         except (Invalid, OSError) as error:
             s.expect(False, f"{receipt}: {error}")
-    # The record must have the handovers of every proof in it, so its clients end first.
-    await s.crowd.close()
-    s.crowd = Crowd(s.net, s.note, s.rng)
-    for handover in (await followed(s, name))[1]:
-        s.note("handover", value=handover)
 
 
 @story(cores=4)
@@ -97,12 +107,12 @@ async def every_founder_replaced(s: CrowdStage) -> None:
     s.expect(not any(status["culprits"] for status in s.crowd.status.values()), "an honest validator is accused")
     s.waive("nobody_is_accused", why="the founders' keys become guilty")
     s.net.kill(*s.all)
-    await s.crowd.call(
-        "n0", "/v1/evidence", json.dumps(forged_fork(SimpleNamespace(network=s.net, chain=s.crowd.chain)))
-    )
+    fork = forged_fork(SimpleNamespace(network=s.net, chain=s.crowd.chain))
+    for culprit in fork["charges"][0]["culprits"]:
+        allow_fee(s, culprit)
+    await s.crowd.call("n0", "/v1/evidence", json.dumps(fork))
     s.expect(await s.recover("the founders' end"), "the newcomers do not go on")
-    s.net.kill(*heirs)
-    s.net.start(*heirs)
+    s.net.restart(*heirs)
     s.expect(await s.recover("a restart of all"), "the newcomers do not start again")
     await pay(s, "n6", "last.json")
     await finish(s, "n0", "first.json", "last.json")
@@ -120,6 +130,7 @@ async def keys_gone_wrong(s: CrowdStage) -> None:
     await expect_members(s, ["n0", *s.all[1:]])
 
     escrow = (await order(s, "claim", 1, "v1"))["escrow"]
+    s.crowd.allow(FIRST_OWNER + 1, escrow, DEPOSIT)
     await s.net.ask("v2", "send", "--from", f"dev:{FIRST_OWNER + 1}", "--to", escrow, "--amount", DEPOSIT)
 
     async def held() -> int:
@@ -128,6 +139,7 @@ async def keys_gone_wrong(s: CrowdStage) -> None:
     s.require(await held() >= DEPOSIT, "no deposit was paid")
     votes = ({"kind": "finalize", "target": {"round": 4, "hash": byte * 32}} for byte in ("11", "22"))
     offence = Offender(SimpleNamespace(network=s.net, chain=s.crowd.chain), "v1").votes(*votes)
+    allow_fee(s, 1)
     await s.crowd.call("v2", "/v1/evidence", json.dumps(offence))
     await expect_members(s, ["n0", *s.all[2:]])
     s.expect(await held() == 0, "the deposit is not burned")

@@ -16,7 +16,7 @@ from harness.cluster import as_child
 from harness.crowd import HOT, SPARE
 from harness.crowd_stage import CrowdStage
 from harness.stage import RETURN_S, story, until
-from stories.changes import approve, note_handovers, reach_epoch
+from stories.changes import approve, reach_epoch
 from stories.commands import one_validator, save
 
 WATCHED = [0, 7, HOT]
@@ -196,7 +196,6 @@ async def payrolls(s: CrowdStage) -> None:
     await watches
     for wallet in WATCHED:
         s.expect(await ask_history(s, "archive", wallet), "the archive gives no statement")
-    await note_handovers(s)
 
 
 @story(cores=2)

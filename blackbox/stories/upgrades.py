@@ -34,7 +34,7 @@ async def new_wire(s):
             await restart(s, name, program)
             await s.await_vote(name)
         releases = [each["release"] for each in (await s.get("v0", "/v1/validators"))["validators"]]
-        s.expect(len(set(releases)) == 1, f"v0 sees the releases {releases}")
+        s.expect(releases[0] and all(each == releases[0] for each in releases), f"v0 sees the releases {releases}")
     await s.drain()
     await s.expect_every_slot("v4", first)
 
@@ -151,7 +151,7 @@ async def upgrade_stalled(s):
     await upgrade(s, "stalled")
 
 
-@story(cores=0.5, needs=("earlier",))
+@story(cores=1, needs=("earlier",))
 async def upgrade_halted(s):
     """A chain forks under an earlier release. With this one its nodes stay halted, and it can be founded anew."""
     net, present = s.net, s.net.program

@@ -17,4 +17,4 @@ The exception in schemathesis is for new routes only. It would not notice one of
 
 `rows_are_paid_once_through_kills_at_any_moment` failed once, on a busy machine. Its first command had ended before the kill, so its second file held only rows 1,500 to 2,999, whose tags all have three digits.
 Without a header `pay` refuses such a file, as it should, since `1,500` could be one amount ([B331](../B331-a-stray-comma-in-a-payroll.md)). 939c4fe3 refuses those rows too, and takes them under a header.
-The test's files now have the header. Its rows, seed, kills and checks are the same. This change has had no second reading yet.
+The test's files now have the header. Its rows, seed, kills and checks are the same. A second reader compared the two versions, and found only the header added.

@@ -31,3 +31,22 @@ Another reader found the first new `any_bit` too loose, since any file might sen
 `archives_lose_nothing` is weaker only as the table says. `failed_read` now draws its later reads, and the store's `a_read_that_fails_at_a_start_costs_none_of_the_writes` stands beside it.
 
 Every other command of the old CI is a step of the new one. **The large models are a real loss to each change,** since they run only when someone starts `cargo xtask slow`. Run `cargo xtask spec --large` after any change to the rules.
+
+## After run 15
+
+[275](../275-why-the-clients-were-late.md) and [276](../276-stories-that-missed-their-faults.md) give the causes. No limit, wait, rate or seed has changed. These changes have had no second reading yet.
+
+| Old | New | Why it is as strict |
+|---|---|---|
+| Most stories of seven validators had half a core, and those with short slots two | One to two cores, and two and a half | **Their nodes have more processor time, and `disks` fails on one core.** Their clients now send the whole load. `backlog` and `starved`, which test full processors, keep their cores |
+| Each node had a session of its own | A story and its nodes share one | Nodes now give way to the clients, as they were meant to |
+| `checkpoints` withheld no header | It withholds them, and fails if it has dropped none | It is stricter |
+| `full` had the default slot, now of 8 MB | It names the 2 MB for which its flood was sized | A block must still fill 99% of its room. No story now requires a full block of the default size |
+| `torn_write` held up any sync, and needed one torn write in any file | It holds up a write of three pages or more, and needs a quorum's logs torn | It is stricter |
+| In `upstream_in_the_past` nobody heard the upstream | Its peers hear it | All that it hears is still 30 s old, and it must still go through old blocks |
+| `ledger_adds_up` was left out of two stories of seats, and of `undone_change` | It applies | It is stricter |
+| Some stories recorded the handovers at their end | Every crowd records them as they come | Each is still verified |
+| Three forgeries of silent streams kept the record's idle time | They make the cores idle | The true record is judged as before |
+| No statement was forged | Four are | It is stricter |
+| A call that was open at a story's end was not recorded | Its transfers count as signed | The clients did sign them |
+| `new_wire` broke down on the peers' releases | They must be known, and equal | That is what it meant to require |

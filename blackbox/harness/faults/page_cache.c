@@ -15,11 +15,13 @@
 
 typedef struct { int64_t kind, inode, offset, length; } Entry;
 // These apply to the store alone. With an error, its next sync of a file fails.
-typedef struct { int32_t sync_ms, error; } Control;
+// A sync is slow only if its thread has written `least_bytes` since its last.
+typedef struct { int32_t sync_ms, error, least_bytes; } Control;
 enum { WRITTEN, SYNCED, FAILED };
 
 static volatile Control *control;
 static int log_file = -1;
+static __thread int64_t unsynced_bytes;
 
 __attribute__((constructor)) static void attach(void) {
     int file = open(getenv("CACHE_CONTROL"), O_RDWR | O_CLOEXEC);
@@ -41,6 +43,7 @@ static void note(Entry entry, void *bytes) {
 static void before_write(int file, off64_t offset, size_t length) {
     struct stat about;
     if (!is_under("/data/", file, &about) || fcntl(file, F_GETFL) & O_DSYNC) return;
+    unsynced_bytes += length;
     if (offset < 0) offset = fcntl(file, F_GETFL) & O_APPEND ? about.st_size : lseek(file, 0, SEEK_CUR);
     char link[40], *old = calloc(1, length + 1);
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
@@ -64,10 +67,12 @@ static int sync_by(long call, int file) {
     struct stat about;
     int error = 0;
     if (is_under("/data/store/", file, &about)) {
-        for (int waited = 0; waited < control->sync_ms; waited += 5) usleep(5000);
+        for (int waited = 0; waited < control->sync_ms && unsynced_bytes >= control->least_bytes; waited += 5)
+            usleep(5000);
         error = __sync_lock_test_and_set(&control->error, 0);
     }
     if (is_under("/data/", file, &about)) note((Entry){error ? FAILED : SYNCED, about.st_ino, 0, 0}, 0);
+    unsynced_bytes = 0;
     return error ? (errno = error, -1) : syscall(call, file);
 }
 

@@ -40,6 +40,7 @@ pub fn run(options: &Options) -> Result<()> {
     for (commit, more) in EARLIER {
         let (program, sdk) = (builds.of_commit(commit)?, builds.sdk()?);
         let mut stories = play(&[&STORED_DATA, more].concat());
+        stories.env("TESSEL_WITH_EPOCHS", &program);
         passed
             .push(stories.env("TESSEL_EARLIER", program).env("TESSEL_EARLIER_SDK", sdk).status()?.success());
     }
