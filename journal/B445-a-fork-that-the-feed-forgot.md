@@ -14,6 +14,6 @@ Before a search it asks every node for later handovers, so that retired keys sto
 
 Handing the fork to `FeedReader`, whose search is already for good, would not do. It needs both sides' justify certificates to begin, which come with the blocks, and it cannot resume if the keys prove retired.
 
-**Limit.** A cursor does not record this, so a program that ignores `Diverged` and makes a new feed credits again until it meets the other branch.
+**Limit.** The cursor did not record this until [B510](B510-a-fork-that-the-cursor-forgot.md).
 
 **Tests.** The two `b445` tests in `client/tests/handovers.rs`, both seen to fail without the fix. None covers the second gap, or a feed that resumes once a parting is retired.

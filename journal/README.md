@@ -494,6 +494,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
+| [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |
 | [B455](B455-a-body-that-was-never-fetched.md) | A miscoded part, or a false outline, barred fetching the body | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |

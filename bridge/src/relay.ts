@@ -82,9 +82,10 @@ export async function carry(
   };
   const reviewed = new WeakSet<Proof>();
   let [dueMs, epoch] = [0, 0];
+  const onFork = (cursor: Cursor) => saveProgress(file, { ...progress, cursor });
 
   try {
-    for await (const { block, cursor } of client.blocks(progress.cursor)) {
+    for await (const { block, cursor } of client.blocks(progress.cursor, { onFork })) {
       if (progress.cursor.epoch && progress.cursor.epoch.number > epoch) {
         await follow(bridge, client.chainOf(block.finality.header), log);
         epoch = progress.cursor.epoch.number;

@@ -3,7 +3,7 @@
 import type { Chain } from "./chain.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
-import type { Cursor, FeedBlock, Finalization } from "./formats.js";
+import type { Cursor, Evidence, FeedBlock, Finalization } from "./formats.js";
 import { epochOf, roleOf } from "./header.js";
 import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
@@ -17,6 +17,12 @@ const PAGE_BLOCKS = 100;
 const BLOCKS_TOGETHER = 16;
 /** A cursor this close to the clock has caught up. Far ahead of it, the clock says nothing of the chain's end. */
 const CAUGHT_UP_SLOTS = 3;
+
+/** No block: the cursor stays where it is, and now records a fork. */
+interface ForkStep {
+  block?: undefined;
+  cursor: Cursor;
+}
 
 export class Feed {
   readonly #nodes: Nodes;
@@ -45,16 +51,21 @@ export class Feed {
   }
 
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
-  async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
+  async *follow(cursor: Cursor): AsyncGenerator<FeedStep | ForkStep> {
     const lookout = this.#lookout;
     this.#inherited = (cursor.ahead ?? []).concat(cursor.finalized_by ?? []);
     try {
       if (cursor.epoch) await this.#nodes.reachOrigin(cursor.epoch, this.#signal);
+      if (cursor.forks) cursor = await this.#reopen(cursor);
       for (;;) {
         const serving = this.#pacer.node;
         lookout.check();
         const steps = await this.#page(cursor, lookout.silenceOf(serving));
-        if (this.#inquest) await this.#inquire(this.#inquest);
+        if (this.#inquest) {
+          cursor = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
+          yield { cursor };
+          await this.#inquire(this.#inquest);
+        }
         for (const step of steps) {
           await lookout.clear(step === steps[0] ? serving : undefined);
           this.#signal?.throwIfAborted();
@@ -63,11 +74,26 @@ export class Feed {
         }
       }
     } catch (error) {
-      if (error instanceof Forked) await this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
+      if (!(error instanceof Forked)) throw error;
+      await this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
+      const stopped = withFork(cursor, (error.evidence as Evidence).epoch?.number ?? 0, []);
+      if (stopped !== cursor) yield { cursor: stopped };
       throw error;
     } finally {
       lookout.close();
     }
+  }
+
+  /** Goes on searching for the culprits of the cursor's forks. It returns only if all their signers prove retired. */
+  async #reopen({ forks, ...cursor }: Cursor): Promise<Cursor> {
+    const { epochs } = this.#nodes;
+    await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
+    for (const { epoch, ends } of forks ?? []) {
+      const chain = await this.#nodes.until(this.#signal, (ask) => ask.reach(epoch));
+      if (!chain.isRetiredBy(epochs.latest))
+        await this.#inquire(new Inquest(chain, [...ends], cursor.height, 0));
+    }
+    return cursor;
   }
 
   /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
@@ -221,6 +247,12 @@ export class Feed {
       this.#lookout.check();
     });
   }
+}
+
+function withFork(cursor: Cursor, epoch: number, ends: Finalization[]): Cursor {
+  const forks = cursor.forks ?? [];
+  if (forks.some((fork) => fork.epoch === epoch)) return cursor;
+  return { ...cursor, forks: [...forks, { epoch, ends: [...ends] }] };
 }
 
 async function foresee(blocks: any[], ask: Ask): Promise<void> {

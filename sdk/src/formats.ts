@@ -216,6 +216,8 @@ export const Cursor = struct({
   epoch: optional(EpochId),
   finalized_by: optional(Finalization),
   ahead: optional(list(Finalization)),
+  /** The forks that the feed has verified, and the ends of their branches. It credits nothing until their signers are retired. */
+  forks: optional(list(struct({ epoch: u32, ends: list(Finalization) }))),
 });
 export type Cursor = Json<typeof Cursor>;
 

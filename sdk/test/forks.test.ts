@@ -81,6 +81,42 @@ test("a feed that glimpses an older private branch searches its own", async (t) 
   assert.equal(handed.length, 1);
 });
 
+/** What the loop of the guide saves next. */
+async function nextSaved(urls: string[], cursor: Cursor): Promise<Cursor> {
+  const { to } = pinned("three blocks").blocks[0].transfers[0];
+  for await (const step of new Client(chain, urls, { onTrouble() {} }).deposits(to, cursor, {
+    signal: AbortSignal.timeout(60_000),
+  })) {
+    assert.deepEqual([step.deposits, step.internal, step.cursor.height], [[], [], cursor.height]);
+    return JSON.parse(JSON.stringify(step.cursor));
+  }
+  assert.fail("a feed has no end");
+}
+
+test("B510: a feed that is killed while it searches goes on with that, though the other branch is gone", async (t) => {
+  const [real, handed] = [branch(t, run(12, 7)), [] as unknown[]];
+  const liar = await node(t, { "/v1/feed": { blocks: branch(t, run(11, 1)).slice(10) }, "/": NOT_FOUND });
+  const saved = await nextSaved([liar], cursorAfter(real.slice(0, 10)));
+  await provedFork([await node(t, holder(real, handed))], saved);
+  assert.equal(handed.length, 1);
+});
+
+test("B510: after Forked a new feed credits nothing, though no node shows the evidence again", async (t) => {
+  const halted = await node(t, { "/v1/evidence": pinned("a fork by double vote"), "/": { code: "halted" } });
+  let saved = chain.firstCursor;
+  const onFork = (cursor: Cursor) => void (saved = JSON.parse(JSON.stringify(cursor)));
+  await assert.rejects(new Client(chain, [halted]).blocks(saved, { onFork }).next(), Forked);
+
+  const url = await node(t, {
+    ...holder(pinned("three blocks").blocks, []),
+    "/v1/handovers": { handovers: [] },
+  });
+  const told = new AbortController();
+  const onTrouble = (_: string, trouble: unknown) => told.abort(trouble);
+  await assert.rejects(new Client(chain, [url], { onTrouble }).blocks(saved, told).next(), /FORKED/);
+  await provedFork([url, halted], saved);
+});
+
 test("a block that follows the cursor but leaves the branch that finalized it is a fork", async (t) => {
   const [[first, ours], theirs] = [branch(t, [1, 2]), branch(t, [1, 3])];
   const finality = {

@@ -191,6 +191,17 @@ test("B240: a client that holds one handover makes evidence of another", async (
   assert.ok(error instanceof Forked && verifyEvidence(chain, error.evidence).fork, String(error));
 });
 
+test("B510: a fork that a cursor records is dropped once its signers prove retired", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const { blocks, handovers } = branch(chain, [1, 2, 4], 2, [1, 2, 3]);
+  const client = new Client(chain, [await nodeWith(t, handovers, holding(blocks))]);
+  const feed = client.blocks({ ...chain.firstCursor, forks: [{ epoch: 0, ends: [] }] }, options);
+  const { cursor } = (await feed.next()).value;
+  assert.deepEqual([cursor.height, cursor.forks], [1, undefined]);
+  await feed.return(undefined);
+});
+
 test("retired keys stop no feed that resumes, with evidence, a block or a handover", async (t) => {
   trustSignatures(t);
   const chain = new Chain(first.genesis);

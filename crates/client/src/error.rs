@@ -48,7 +48,7 @@ pub enum Error {
     Forked(Box<Evidence>),
     #[error(
         "two blocks of one height are final, and this node lacks the block that shows who signed both; \
-         stop crediting and paying, and ask again, an archive if need be"
+         stop crediting and paying, save the cursor, and ask again, an archive if need be"
     )]
     Diverged,
     #[error(

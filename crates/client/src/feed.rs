@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, Time};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
 use crate::endpoint::{Lines, success};
@@ -52,7 +52,8 @@ struct Link {
 }
 
 impl Feed {
-    pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
+    pub(crate) fn new(nodes: Vec<Client>, mut cursor: Cursor) -> Self {
+        let partings = Partings::new(std::mem::take(&mut cursor.forks));
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let stall = stall_time(nodes[0].chain());
@@ -64,7 +65,7 @@ impl Feed {
             reader,
             link: None,
             lookout,
-            partings: Partings::default(),
+            partings,
             fork: None,
             stall,
         }
@@ -77,8 +78,10 @@ impl Feed {
     }
 
     /// The last block returned. A feed made from it, at any node, carries on from here.
+    ///
+    /// **Save it after [`Error::Diverged`] and [`Error::Forked`] too.** It then records the fork, and stops such a feed.
     pub fn cursor(&self) -> Cursor {
-        self.reader.cursor().clone()
+        Cursor { forks: self.forks(), ..self.reader.cursor().clone() }
     }
 
     /// Waits for the next block. After an error, the next call turns to another node, with no gap or repeat.
@@ -102,6 +105,7 @@ impl Feed {
         };
         if let Error::Forked(evidence) = &error {
             self.fork = Some(Evidence::clone(evidence));
+            self.partings.note(evidence.epoch_number(), &[]);
             join_all(self.nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.hand_in(evidence)))).await;
         }
         self.failures = self.failures.saturating_add(1);
@@ -163,13 +167,13 @@ impl Feed {
         let found = Box::pin(self.partings.inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
         match found {
             Some(evidence) => Err(Error::Forked(evidence.into())),
-            None if self.has_parted() => Err(Error::Diverged),
-            None => read,
+            None if self.forks().is_empty() => read,
+            None => Err(Error::Diverged),
         }
     }
 
-    fn has_parted(&self) -> bool {
-        self.partings.first(&self.nodes[0].verifier().latest()).is_some()
+    fn forks(&self) -> Vec<SeenFork> {
+        self.partings.live(&self.nodes[0].verifier().latest())
     }
 
     async fn read(&mut self) -> Result<FeedBlock, Error> {
@@ -178,7 +182,7 @@ impl Feed {
             self.lookout.ask_all(self.pacer.serving()).await?;
         }
         if !self.reader.is_searching() {
-            if self.has_parted() {
+            if !self.forks().is_empty() {
                 return Err(Error::Diverged);
             }
             let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
@@ -253,7 +257,13 @@ impl Feed {
         if let Some(block) = block.filter(|_| !self.reader.is_searching()) {
             self.check_epoch(&node.verifier().latest(), &chain, block)?;
         }
-        match self.reader.offer(&chain, block)? {
+        let was_searching = self.reader.is_searching();
+        let verdict = self.reader.offer(&chain, block)?;
+        if let Some(sides) = self.reader.sides().filter(|_| !was_searching) {
+            let ours = self.reader.cursor().epoch.map_or(0, |it| it.number);
+            self.partings.note(ours.min(chain.epoch().number), sides);
+        }
+        match verdict {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
             Verdict::AskAnother => Err(Error::Diverged),
             verdict => Ok(verdict),
@@ -273,7 +283,7 @@ impl Feed {
             return Err(ProofError::BrokenChain.into());
         }
         block.verify(chain, &Cursor::before(chain, header))?;
-        self.partings.note(ours.min(theirs));
+        self.partings.note(ours.min(theirs), &[]);
         // The reader would credit one that follows. Any other may convict by itself.
         if header.parent == cursor.checkpoint { Err(Error::Diverged) } else { Ok(()) }
     }

@@ -3,27 +3,36 @@
 //! Votes under two origins never conflict, and the other branch's later blocks look forged. So the culprits are
 //! sought in the last epoch that both share, where a branch that has left it ends with its closing block.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Handover, Header, Height};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Handover, Header, Height, SeenFork};
 use tokio::time::timeout;
 
 use crate::{Client, FeedReader, HandoverPage, Verdict};
 
-/// The epochs in which a feed has seen two final branches. Only a quorum can add one.
-#[derive(Default)]
-pub(crate) struct Partings(BTreeSet<u32>);
+/// The epochs in which a feed has seen two final branches, and what it holds of those. Only a quorum can add one.
+#[derive(Clone)]
+pub(crate) struct Partings(BTreeMap<u32, Vec<Finalization>>);
 
 impl Partings {
-    pub fn note(&mut self, epoch: u32) {
-        self.0.insert(epoch);
+    pub fn new(forks: Vec<SeenFork>) -> Self {
+        Self(forks.into_iter().map(|SeenFork { epoch, ends }| (epoch, ends)).collect())
     }
 
-    /// The chain in the first of them whose keys are not retired (E13). While there is one, no block is credited.
-    pub fn first(&self, latest: &Chain) -> Option<Chain> {
-        latest.in_epoch(*self.0.iter().find(|&&epoch| !latest.is_retired(epoch))?)
+    /// The first ends of each epoch are kept, so that no node can swell a cursor.
+    pub fn note(&mut self, epoch: u32, ends: &[Finalization]) {
+        let held = self.0.entry(epoch).or_default();
+        if held.is_empty() {
+            held.extend_from_slice(ends);
+        }
+    }
+
+    /// Those whose keys are not retired (E13), earliest first. While there is one, no block is credited.
+    pub fn live(&self, latest: &Chain) -> Vec<SeenFork> {
+        let live = self.0.iter().filter(|&(&epoch, _)| !latest.is_retired(epoch));
+        live.map(|(&epoch, ends)| SeenFork { epoch, ends: ends.clone() }).collect()
     }
 
     /// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.
@@ -34,11 +43,13 @@ impl Partings {
         cursor: &Cursor,
         wait: Duration,
     ) -> Option<Evidence> {
-        self.0.extend(join_all(nodes.iter().map(|node| within(wait, parting(node)))).await.iter().flatten());
-        self.first(&witness.verifier().latest())?;
+        let parted = join_all(nodes.iter().map(|node| within(wait, parting(node)))).await;
+        parted.into_iter().flatten().for_each(|epoch| self.note(epoch, &[]));
+        let first = || self.live(&witness.verifier().latest()).into_iter().next();
+        first()?;
         // Only later handovers can show that those keys are retired.
         join_all(nodes.iter().map(|node| timeout(wait, node.chain_in(u32::MAX)))).await;
-        convict(nodes, witness, &self.first(&witness.verifier().latest())?, cursor, wait).await
+        convict(nodes, witness, first()?, cursor, wait).await
     }
 }
 
@@ -48,21 +59,22 @@ pub(crate) fn is_past_the_close(latest: &Chain, header: &Header) -> bool {
     next.is_some_and(|next| header.height >= next.epoch().height && header.checkpoint() != next.origin())
 }
 
-/// `chain` is in the last epoch that both branches share.
+/// The fork's epoch is the last that both branches share.
 async fn convict(
     nodes: &[Client],
     witness: &Client,
-    chain: &Chain,
+    fork: SeenFork,
     cursor: &Cursor,
     wait: Duration,
 ) -> Option<Evidence> {
-    let (ours, shared) = (cursor.epoch.map_or(0, |epoch| epoch.number), chain.epoch().number);
-    let next = cursor.height + 1;
-    let their_end = within(wait, end_of(witness, chain, next)).await?.finalization();
+    let (ours, shared) = (cursor.epoch.map_or(0, |epoch| epoch.number), fork.epoch);
+    let (chain, next) = (&witness.verifier().latest().in_epoch(shared)?, cursor.height + 1);
+    let shown = within(wait, end_of(witness, chain, next)).await.map(|block| block.finalization());
+    let their_end = shown.or_else(|| fork.ends.last().cloned())?;
     let ends = join_all(nodes.iter().map(|node| within(wait, end_of(node, chain, next)))).await;
     let held = cursor.finalized_by.clone().filter(|_| ours == shared);
-    let mut others =
-        Vec::from_iter(held.into_iter().chain(ends.iter().flatten().map(FeedBlock::finalization)));
+    let mut others = Vec::from_iter(held.into_iter().chain(fork.ends));
+    others.extend(ends.iter().flatten().map(FeedBlock::finalization));
     others.retain(|end| end.target() != their_end.target());
     others.dedup_by_key(|end| end.target());
     for other in others {

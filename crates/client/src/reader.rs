@@ -76,6 +76,11 @@ impl FeedReader {
         self.search.is_some()
     }
 
+    /// A finalization of each branch, once it has.
+    pub(crate) fn sides(&self) -> Option<&[Finalization; 2]> {
+        self.search.as_ref().map(|search| &search.sides)
+    }
+
     /// The height of the block to ask a node for.
     pub fn wanted(&self) -> Height {
         self.search.as_ref().map_or(self.cursor.height + 1, |search| search.wanted)

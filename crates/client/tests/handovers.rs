@@ -102,6 +102,60 @@ async fn b445_nothing_is_credited_after_a_fork_across_a_handover_that_no_node_ca
     }
 }
 
+/// A new client's feed, from the cursor as a database gives it back.
+fn anew(chain: &Arc<Chain>, feed: &Feed, urls: &[String]) -> Feed {
+    let cursor = serde_json::from_value(json!(feed.cursor())).unwrap();
+    Nodes::new(urls, &Verifier::new(Arc::clone(chain))).unwrap().feed(cursor)
+}
+
+#[tokio::test]
+async fn b510_a_new_feed_credits_nothing_from_a_cursor_that_has_seen_a_fork() {
+    let chain = chain();
+    for (our_close, their_close) in [(0, 0), (2, 3), (2, 0)] {
+        let is_pruned = Arc::new(AtomicBool::new(true));
+        let (ours, cursors) = pruned_node(&chain, &[1, 2, 9, 10], our_close, &[], Arc::clone(&is_pruned));
+        let (other, _) = pruned_node(&chain, &[1, 3, 7, 8], their_close, &[], Arc::clone(&is_pruned));
+        let nodes = Nodes::new(&[other, ours.clone()], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let mut feed = nodes.feed(cursors[2].clone());
+        assert!(outcome(&mut feed).await.is_err());
+
+        // The other branch is no longer on show.
+        let mut feed = anew(&chain, &feed, &[ours]);
+        assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged), "{our_close} {their_close}");
+    }
+}
+
+#[tokio::test]
+async fn b510_a_new_feed_proves_the_fork_from_what_the_cursor_holds_of_the_other_branch() {
+    let (chain, is_pruned) = (chain(), Arc::new(AtomicBool::new(true)));
+    let (ours, cursors) = pruned_node(&chain, &[1, 7, 8, 9], 0, &[], Arc::clone(&is_pruned));
+    let (other, _) = pruned_node(&chain, &[1, 2, 3, 4], 0, &[], Arc::clone(&is_pruned));
+    let mut feed = Nodes::new(&[other], &Verifier::new(Arc::clone(&chain))).unwrap().feed(cursors[2].clone());
+    assert!(!matches!(outcome(&mut feed).await, Ok(_) | Err(Error::Forked(_))));
+
+    is_pruned.store(false, Ordering::SeqCst);
+    let end = outcome(&mut anew(&chain, &feed, &[ours])).await;
+    assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{end:?}");
+}
+
+#[tokio::test]
+async fn b510_a_nodes_evidence_stays_in_the_cursor_until_its_signers_prove_retired() {
+    let chain = chain();
+    let (halted, cursors) = node(&chain, &[1], 0, &[1]);
+    let mut feed = Nodes::new(&[halted.clone(), halted], &Verifier::new(Arc::clone(&chain)))
+        .unwrap()
+        .feed(cursors[0].clone());
+    assert!(matches!(outcome(&mut feed).await, Err(Error::Forked(_))));
+
+    let mut feed = anew(&chain, &feed, &[node(&chain, &[1, 2], 0, &[]).0]);
+    assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged));
+
+    let (honest, cursors) = node(&chain, &[1, 2, 4], 2, &[1, 2, 3]);
+    let mut feed = anew(&chain, &feed, &[honest]);
+    outcome(&mut feed).await.unwrap();
+    assert_eq!(feed.cursor(), cursors[1]);
+}
+
 #[tokio::test]
 async fn b445_no_block_is_credited_from_beyond_the_known_close_of_its_epoch() {
     let chain = chain();

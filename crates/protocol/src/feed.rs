@@ -29,6 +29,18 @@ pub struct Cursor {
     /// What made earlier blocks final, if that is later still. It may be on another branch, which a later link will show.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ahead: Vec<Finalization>,
+    /// A feed credits nothing while it holds one of these whose signers are not retired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forks: Vec<SeenFork>,
+}
+
+/// A client has verified that two quorums of this epoch contradict each other.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeenFork {
+    pub epoch: u32,
+    /// What it holds of the branches, with which it can go on searching for the culprits.
+    pub ends: Vec<Finalization>,
 }
 
 /// The two certificates of a directly finalized block. Any branch that passes that block without
@@ -62,7 +74,8 @@ impl Cursor {
     }
 
     fn at(chain: &Chain, height: Height, checkpoint: Checkpoint) -> Self {
-        Self { height, checkpoint, epoch: Self::epoch_of(chain), finalized_by: None, ahead: Vec::new() }
+        let epoch = Self::epoch_of(chain);
+        Self { height, checkpoint, epoch, finalized_by: None, ahead: Vec::new(), forks: Vec::new() }
     }
 
     fn epoch_of(chain: &Chain) -> Option<EpochId> {
@@ -136,7 +149,7 @@ impl FeedBlock {
             }
             _ => (cursor.epoch, Some(self.finalization())),
         };
-        Ok(Cursor { height, checkpoint, epoch, finalized_by, ahead: Vec::new() })
+        Ok(Cursor { height, checkpoint, epoch, finalized_by, ahead: Vec::new(), forks: Vec::new() })
     }
 }
 
