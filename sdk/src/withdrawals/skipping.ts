@@ -6,17 +6,25 @@ import type { Books } from "./books.js";
 import type { Fact, Order } from "./facts.js";
 import { termsOf } from "./marks.js";
 
-/** `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. */
-export function skipping(books: Books, receipt: Receipt, paid: Order | null | undefined): Fact[] {
+/**
+ * `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. `next` is the
+ * first nonce for which neither the books nor the entry's earlier facts account.
+ */
+export function skipping(
+  books: Books,
+  receipt: Receipt,
+  paid: Order | null | undefined,
+  next: bigint = books.firstUnpaid,
+): Fact[] {
   const { transfer } = receipt;
   const [id, nonce, terms] = [transferId(transfer), BigInt(transfer.nonce), termsOf(transfer)];
   // Only those before it tell which batch it is from.
-  ensure(nonce <= books.firstUnpaid, `first skip the transfer with nonce ${books.firstUnpaid}`);
+  ensure(nonce <= next, `first skip the transfer with nonce ${next}`);
   const own = books.factOf(receipt);
   if (own) return [own];
   const moment = books.momentOf(receipt);
   const dated = { receipt, per_slot: moment.per_slot };
-  const isNew = nonce === books.firstUnpaid;
+  const isNew = nonce === next;
   if (books.isMark(transfer)) return isNew ? [{ kind: "marked", transfer, ...moment }] : [];
   const isFree = isNew || books.unclaimed.get(terms)?.has(id);
 
@@ -44,26 +52,59 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   return [...ordered, { kind: "paid", id: paid.id, ...dated }];
 }
 
+/** A transfer of the wallet's, and the order that the caller's books closed with it, if any. */
+export interface Lost {
+  receipt: Receipt;
+  closed: Order | undefined;
+}
+
 /**
- * The same, with the choice made. `closed` is the order that the caller's books closed with this transfer. Without one
- * it counts for an equal order among those that are `asked` for: which of them does not matter, as each is paid once.
+ * The same with the choice made, for as many of these as one entry can take. They are in the order of their nonces.
+ * One that closed no order counts for an equal order among those that are `asked` for: which of them does not matter,
+ * as each is paid once.
+ *
+ * All are judged by the books as they are now. So whatever changes how a later one is judged has an entry to itself:
+ * a mark, and a transfer with the seal's nonce. For the same reason an entry closes no order twice.
  */
-export function reconciling(
-  books: Books,
-  receipt: Receipt,
-  closed: Order | undefined,
-  asked: Set<string>,
-): Fact[] {
-  const { transfer } = receipt;
-  const nonce = BigInt(transfer.nonce);
-  if (nonce < books.firstUnpaid) return [];
-  ensure(
-    nonce === books.firstUnpaid,
-    `the cursor is from after the transfer with nonce ${books.firstUnpaid}`,
-  );
-  if (closed || books.isMark(transfer) || books.factOf(receipt)) return skipping(books, receipt, closed);
-  const fits = (order: Order) => asked.has(order.id) && termsOf(order) === termsOf(transfer);
-  const open = [...books.open.values()].find(({ order }) => fits(order));
-  ensure(open, `transfer ${transferId(transfer)} paid no order that you know of: the key may be stolen`);
-  return skipping(books, receipt, open.order);
+export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fact[] {
+  const [facts, taken] = [[] as Fact[], new Set<string>()];
+  const unpaid = new Map<string, Order[]>();
+  for (const { order } of [...books.open.values()].reverse()) {
+    if (!asked.has(order.id)) continue;
+    const terms = termsOf(order);
+    if (!unpaid.get(terms)?.push(order)) unpaid.set(terms, [order]);
+  }
+  const enter = ({ receipt, closed }: Lost, nonce: bigint): Fact[] => {
+    const { transfer } = receipt;
+    ensure(BigInt(transfer.nonce) === nonce, `the cursor is from after the transfer with nonce ${nonce}`);
+    if (closed || books.isMark(transfer) || books.factOf(receipt))
+      return skipping(books, receipt, closed, nonce);
+    const equal = unpaid.get(termsOf(transfer)) ?? [];
+    while (equal.length > 0 && taken.has(equal.at(-1)!.id)) equal.pop();
+    ensure(
+      equal.length > 0,
+      `transfer ${transferId(transfer)} paid no order that you know of: the key may be stolen`,
+    );
+    return skipping(books, receipt, equal.at(-1), nonce);
+  };
+
+  let nonce = books.firstUnpaid;
+  for (const one of lost.filter(({ receipt }) => BigInt(receipt.transfer.nonce) >= books.firstUnpaid)) {
+    if (books.isMark(one.receipt.transfer) || nonce === books.seal)
+      return facts.length > 0 ? facts : enter(one, nonce);
+    const isEntered = nonce < books.nextNonce && !books.places.has(nonce);
+    if (isEntered) break;
+    try {
+      const more = enter(one, nonce++);
+      const paid = more.at(-1);
+      if (paid?.kind !== "paid" || taken.has(paid.id)) break;
+      taken.add(paid.id);
+      facts.push(...more);
+    } catch (error) {
+      // Those before it are saved first, since `skip` takes only the next nonce.
+      if (facts.length > 0) break;
+      throw error;
+    }
+  }
+  return facts;
 }
