@@ -46,8 +46,10 @@ impl Seating {
 /// The nodes that keep an era in this epoch, and those of the one before. A write may have waited since then.
 pub fn recent_keepers(era: Era, chain: &Chain) -> impl Iterator<Item = Vec<ValidatorId>> {
     let earlier = chain.epoch().number.checked_sub(1).and_then(|number| chain.in_epoch(number));
-    [chain.clone()].into_iter().chain(earlier).map(move |chain| {
-        let holder = |seat| Some(node_of(seat, chain.members().get(seat)?));
-        era.keepers(&chain).into_iter().filter_map(holder).collect()
-    })
+    [chain.clone()].into_iter().chain(earlier).map(move |chain| keepers_in(era, &chain))
+}
+
+pub fn keepers_in(era: Era, chain: &Chain) -> Vec<ValidatorId> {
+    let holder = |seat| Some(node_of(seat, chain.members().get(seat)?));
+    era.keepers(chain).into_iter().filter_map(holder).collect()
 }

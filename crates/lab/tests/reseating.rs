@@ -249,6 +249,38 @@ fn the_checker_notices_seats_and_deposits_that_change_hands_for_no_reason() {
     assert!(innocent.contains("the deposit of honest validator 3 was burned"), "{innocent}");
 }
 
+/// The upstreams of node 7 are all culprits. Those of node 8 include validator 4.
+#[test]
+fn the_checker_owes_a_follower_the_evidence_unless_it_can_hear_no_honest_node() {
+    let twins = json!(["0-3", 5]);
+    let fork = json!({"byzantine": [{"validators": twins, "behaviour": "twins"}], "standby": 2, "expect": {"forked_blocks": 1},
+        "faults": [{"at_s": 1, "do": "partition", "sides": [[4, 7, 8], [6]]},
+            {"at_s": 8, "do": "kill", "validators": twins}, {"at_s": 8, "do": "heal"}]});
+    with_run(&story(7, 8.0, fork), 1, |mut run| {
+        assert_eq!(Vec::from_iter(run.record.evidence.iter().map(|it| it.0.0)), [4, 6, 8]);
+        assert_eq!(run.check().violations, []);
+        run.record.evidence.retain(|it| it.0.0 != 8);
+        assert!(
+            run.check().violations.iter().any(|it| it.detail == "validator 8 has no evidence of the fork")
+        );
+    });
+}
+
+/// Half of the validators lie. After the rotation they are most of the keepers of eras that honest founders would have kept.
+#[test]
+fn the_checker_excuses_a_lost_era_by_the_keepers_on_whose_word_it_was_pruned() {
+    let more = json!({"byzantine": [{"validators": [0, 1], "behaviour": "twins"}], "keep_bodies": 4, "drain_s": 0,
+        "limits": {"era_blocks": 4, "snapshot_interval_blocks": 3},
+        "faults": [{"at_s": 0, "do": "kill", "validators": [3]}, {"at_s": 0, "do": "rotate", "validators": [2]}]});
+    with_run(&story(4, 24.0, more), 1, |mut run| {
+        let is_lost =
+            |run: &Run| run.check().violations.iter().any(|it| it.detail.contains("no honest store holds"));
+        assert!(!is_lost(&run));
+        run.record.entries.retain(|it| !matches!(it.fact, Fact::Pruned { .. }));
+        assert!(is_lost(&run));
+    });
+}
+
 #[test]
 fn random_scenarios_hold_with_changes_of_seat() {
     let funds = Funds::new(WALLETS_WITH_OWNERS).unwrap();

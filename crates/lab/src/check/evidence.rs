@@ -99,8 +99,8 @@ fn check_spread(
 ) {
     let (conditions, settled) = quorums::at_the_end(run);
     let mut judged = false;
-    for side in 0..conditions.sides().max(1) {
-        let members = quorums::members(run, &conditions, side, true);
+    let sides = (0..conditions.sides().max(1)).map(|side| quorums::members(run, &conditions, side, true));
+    for members in sides.flat_map(|side| linked_groups(run, side)) {
         let proved = members.intersection(convincing).filter_map(|who| halts.get(who).copied());
         let told = informed.iter().filter(|(who, _)| members.contains(who)).map(|&(_, at)| at);
         let Some(forked) = proved.chain(told).chain(first_disagreement(run, &members)).min() else {
@@ -128,6 +128,30 @@ fn check_spread(
     }
     if !judged {
         findings.notes.push("the two branches never met for five slots, so no evidence was owed".into());
+    }
+}
+
+/// Splits the nodes of a side by who can hear of whom. All that have a seat count as linked, even on different branches.
+/// One with none is linked only to its upstreams, and to those whose upstream it is.
+fn linked_groups(run: &Run, mut side: BTreeSet<ValidatorId>) -> Vec<BTreeSet<ValidatorId>> {
+    let mut sets = vec![&run.sets.all()[0]; run.scenario.nodes()];
+    for entry in run.honest_entries() {
+        if let Fact::Entered { origin, .. } = entry.fact {
+            sets[entry.validator.index()] = run.sets.under(origin.hash);
+        }
+    }
+    let has_seat = |who: &ValidatorId| sets[who.index()].count(|it| it == *who) > 0;
+    let follows = |a: ValidatorId, b: ValidatorId| run.scenario.upstreams(a).contains(&b);
+    let (mut groups, mut group) = (Vec::new(), BTreeSet::from_iter(side.extract_if(.., has_seat)));
+    loop {
+        let is_linked = |a: &ValidatorId| group.iter().any(|&b| follows(*a, b) || follows(b, *a));
+        let linked = Vec::from_iter(side.extract_if(.., is_linked));
+        if linked.is_empty() {
+            groups.push(std::mem::take(&mut group));
+            let Some(next) = side.pop_first() else { return groups };
+            group.insert(next);
+        }
+        group.extend(linked);
     }
 }
 

@@ -1,5 +1,7 @@
 //! A body is pruned only once its keepers have it, and never by one of them or by an archive.
 
+use std::collections::BTreeMap;
+
 use tessel_protocol::{Chain, Height, ValidatorId};
 use tessel_replica::Era;
 
@@ -11,7 +13,11 @@ use crate::seating::recent_keepers;
 /// A keeper's word is good for eight slots, and the pruning may then wait for a slow disk.
 const STALE_SLOTS: u64 = 16;
 
-pub(super) fn check(run: &Run, epochs: &Epochs, findings: &mut Findings) {
+pub(super) type LastPruned<'a> = BTreeMap<Era, &'a Chain>;
+
+/// Returns, for each era, the epoch in which an honest validator last pruned it.
+pub(super) fn check<'a>(run: &Run, epochs: &'a Epochs, findings: &mut Findings) -> LastPruned<'a> {
+    let mut last_pruned = LastPruned::new();
     let mut chains = vec![epochs.first(); run.scenario.nodes()];
     for Entry { at, validator, fact } in run.honest_entries() {
         let chain = &mut chains[validator.index()];
@@ -38,6 +44,7 @@ pub(super) fn check(run: &Run, epochs: &Epochs, findings: &mut Findings) {
             (2 * confirmed <= all).then(|| format!(" when {confirmed} of their {all} keepers had them"))
         };
         for era in Era::covering(&limits, heights.clone()) {
+            last_pruned.insert(era, *chain);
             if let Some(flaws) = recent_keepers(era, chain).map(flaw).collect::<Option<Vec<String>>>() {
                 findings.violate(Promise::BlocksKept, || {
                     format!("validator {validator} pruned {what}{}", flaws[0])
@@ -45,6 +52,7 @@ pub(super) fn check(run: &Run, epochs: &Epochs, findings: &mut Findings) {
             }
         }
     }
+    last_pruned
 }
 
 /// Whether a validator must never drop the body of this height, being its keeper in every epoch.

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Height, ValidatorId, Vote};
+use tessel_protocol::{Height, ValidatorId, Vote};
 use tessel_replica::{Era, Settings};
 
 use super::{Findings, History, Promise, Run, finality::disk_replaced, keepers};
 use crate::record::{Bodies, Entry, Fact};
+use crate::seating::keepers_in;
 
-pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut Findings) {
-    keepers::check(run, &history.epochs, findings);
+pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
+    let last_pruned = keepers::check(run, &history.epochs, findings);
     let mut entries: BTreeMap<ValidatorId, Vec<&Entry>> = BTreeMap::new();
     run.honest_entries().for_each(|entry| entries.entry(entry.validator).or_default().push(entry));
     let (mut stores, mut lifelong) = (Vec::new(), BTreeSet::new());
@@ -39,7 +40,7 @@ pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut 
     // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
     let is_excused = run.sets.all().iter().any(|set| set.count(|it| !lifelong.contains(&it)) >= set.quorum());
     let losses = [
-        describe(&lost_by_all(run, chain, history, &stores, &lifelong))
+        describe(&lost_by_all(run, &last_pruned, history, &stores, &lifelong))
             .map(|lost| format!("no honest store holds {lost}")),
         never_seen(run, history, &stores)
             .map(|height| format!("no honest store was seen to hold height {height}")),
@@ -81,14 +82,19 @@ fn lost_by_one<'a>(
     bodies: &Bodies,
 ) -> Vec<Height> {
     let (mut had, mut skipped, mut tip) = (BTreeMap::new(), BTreeSet::new(), Height(0));
+    let mut has_reported = false;
     for fact in facts {
         let block = match fact {
+            Fact::Started => {
+                has_reported = false;
+                None
+            }
             Fact::Skipped(height) => {
                 skipped.insert(*height);
                 None
             }
             Fact::Finalized(block) => {
-                tip = tip.max(block.height);
+                (tip, has_reported) = (tip.max(block.height), true);
                 Some(block)
             }
             // After a fork, a node rightly drops what the other side finalized.
@@ -97,6 +103,10 @@ fn lost_by_one<'a>(
         };
         had.extend(block.filter(|it| !skipped.contains(&it.height)).map(|it| (it.height, it.checkpoint)));
     }
+    // A crash can come between a write and its reports. The next start counts its window from the store's tip.
+    if let Some(newest) = bodies.finals.last().filter(|_| !has_reported) {
+        tip = tip.max(newest.end - 1);
+    }
     let owed = had.iter().filter(|&(&height, _)| {
         height >= oldest_kept(run, tip) || keepers::keeps(run, &history.epochs, who, height)
     });
@@ -104,9 +114,10 @@ fn lost_by_one<'a>(
 }
 
 /// The heights whose final block is in none of `stores`. An old one is excused if most of its keepers lied or lost their disks.
+/// Those are the keepers on whose word it was last pruned, and the founders' if no pruning is recorded.
 fn lost_by_all(
     run: &Run,
-    chain: &Chain,
+    last_pruned: &keepers::LastPruned,
     history: &History,
     stores: &[&Bodies],
     lifelong: &BTreeSet<ValidatorId>,
@@ -116,7 +127,8 @@ fn lost_by_all(
     let reported: BTreeMap<_, _> = reported.collect();
     let is_held = |height| stores.iter().any(|bodies| bodies.has(height, reported.get(&height).copied()));
     let is_owed = |height: Height| {
-        let keepers = Era::of(&run.scenario.shared_limits(), height).keepers(chain);
+        let era = Era::of(&run.scenario.shared_limits(), height);
+        let keepers = keepers_in(era, last_pruned.get(&era).unwrap_or(&history.epochs.first()));
         height >= oldest_kept(run, tip)
             || 2 * keepers.iter().filter(|it| lifelong.contains(it)).count() >= keepers.len()
     };

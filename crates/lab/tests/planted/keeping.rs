@@ -79,6 +79,20 @@ fn an_old_block_that_one_of_its_keepers_has_dropped() {
 }
 
 #[test]
+fn a_window_counts_from_unreported_blocks_only_after_a_restart() {
+    let (mut case, _, other) = second_era();
+    let is_hidden = |fact: &Fact| matches!(fact, Fact::Finalized(block) if block.height > Height(4));
+    case.record.entries.retain(|entry| entry.validator != other || !is_hidden(&entry.fact));
+    case.lose(other.0..other.0 + 1, 3);
+    case.breaks(Promise::BlocksKept, "had, and no longer holds, 1 final blocks of heights 3");
+    case.record.entries.push(Entry { at: case.record.end, validator: other, fact: Fact::Started });
+    assert!(case.keeps(Promise::BlocksKept));
+    let tip = case.stores(other.0..other.0 + 1).next().unwrap().finals.last().unwrap().end - 1;
+    case.lose(other.0..other.0 + 1, tip.0 - 1);
+    case.breaks(Promise::BlocksKept, "had, and no longer holds, 1 final blocks");
+}
+
+#[test]
 fn only_the_loss_of_a_quorums_disks_excuses_that() {
     let wiped = |validators| {
         let mut case = Case::good();
