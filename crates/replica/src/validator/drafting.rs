@@ -53,6 +53,10 @@ impl Drafting {
 }
 
 impl Validator {
+    pub fn last_cut(&self) -> Round {
+        self.drafting.cut
+    }
+
     fn may_spread(&self) -> bool {
         self.rules.may_sign() && self.rules.is_steady() && !self.speed.is_slow()
     }
