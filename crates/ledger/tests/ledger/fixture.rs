@@ -81,9 +81,13 @@ impl Node {
 
     /// On a chain of 20 beats and 8 MB in a slot.
     pub fn quick(wallets: u32) -> Self {
+        Self::quick_among(16, wallets)
+    }
+
+    pub fn quick_among(validators: u16, wallets: u32) -> Self {
         let parameters =
             Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
-        Self::under(parameters, 16, wallets, RICH_BALANCE, PoolLimits::default())
+        Self::under(parameters, validators, wallets, RICH_BALANCE, PoolLimits::default())
     }
 
     fn under(

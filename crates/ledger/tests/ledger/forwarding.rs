@@ -333,3 +333,35 @@ fn a_wallet_that_has_changed_its_node_is_renewed_whole_within_its_credit_or_once
         assert!(sent_for(&mut node, 3) >= 750, "with {paid_before} paid before");
     }
 }
+
+#[test]
+fn a_wallets_spares_are_sent_before_its_later_transfers() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    node.submit(1, 0).unwrap();
+    offered(&mut node, 1, 0, Time(u64::MAX));
+    node.submit(1, 1).unwrap();
+    let sent = offered(&mut node, 2, 1, Time(u64::MAX));
+    assert!(sent.iter().map(|it| (it.signed.transfer.nonce, it.is_spare)).eq([(0, true), (1, false)]));
+}
+
+/// Blocks of 1 MB come five to a slot, which leaves over a third of it empty. This node has its share of each.
+#[test]
+fn b520_a_leader_is_sent_under_three_blocks_of_a_backlog_while_blocks_are_large() {
+    let (mut node, mut leader) = (Node::quick_among(1_200, 3), Node::quick_among(1_200, 3));
+    let mut sent = Vec::new();
+    for (round, paid) in (1..=18).zip(0..) {
+        (0..15).for_each(|nonce| node.submit(1, 15 * paid + nonce).unwrap());
+        sent.push(offered(&mut node, round, 1, Time(u64::MAX)).len());
+        let (own, others) = if round <= 8 { (11, 13_000) } else { (0, 0) };
+        (0..own).for_each(|nonce| leader.submit(1, own * paid + nonce).unwrap());
+        (0..others).for_each(|nonce| leader.submit(2, others * paid + nonce).unwrap());
+        let block = leader.build(MAX_BODY_BYTES);
+        for it in [&mut node, &mut leader] {
+            it.pool.settle(Slot(round / 5), &block);
+            it.state = block.state.clone();
+        }
+        assert!(!node.pool.is_crowded());
+    }
+    assert!(sent[7..15].iter().all(|count| (11..=33).contains(count)), "{sent:?}");
+    assert_eq!(sent.last(), Some(&node.pool.len()), "blocks have room again");
+}
