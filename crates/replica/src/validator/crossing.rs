@@ -31,6 +31,8 @@ impl Validator {
         cx.trace(|| Some(Detail::NextEpoch { clock, highest, is_carried: self.signer.marks().is_some() }));
         (self.questions, self.askers) = (Questions::new(cx), Default::default());
         (self.has_rejoined, self.has_started_over) = (false, false);
+        // The rounds after the closing block are counted again.
+        self.drafting = Default::default();
         Ok(())
     }
 
