@@ -68,7 +68,8 @@ LinksAreSlow(s)  == Hop(s) > SlowHop
 IsLean(s)        == Hop(s) <= Scaled(200)
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
-IsOverdue(s) == s.now > Max(Max(s.entered, s.listened_at), When(s, TimeOf(0))) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
+RoundBegan(s) == Max(s.entered, When(s, TimeOf(BeatsPerSlot)))
+IsOverdue(s) == s.now > Max(RoundBegan(s), s.listened_at) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
 Struck(s)    == IF s.floor = None \/ s.round <= s.floor.proposal THEN s.strikes
                 ELSE Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
 
@@ -76,7 +77,7 @@ Struck(s)    == IF s.floor = None \/ s.round <= s.floor.proposal THEN s.strikes
 (* is late for its own timers makes any link look slow.                     *)
 IsLagging(s) == s.now >= s.finalized_at[2] + 2 * LongBeat * BeatLength + GraceInterval
 IsSteady(s)  == s.finalities = 2 /\ ~IsLagging(s)
-IsHeldUp(s)  == s.now >= s.entered + LongBeat * BeatLength + SlotLength
+IsHeldUp(s)  == s.now >= RoundBegan(s) + LongBeat * BeatLength + SlotLength
 Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
 IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 
