@@ -2,7 +2,7 @@
 //!
 //! A vote takes its collector's round trip to a quorum, which is three times as long from some places as from others.
 //! Each leader times that, and says it in its call. Nobody can check the claim, but everyone sees whether it is kept:
-//! upon a repeat, or two blocks that were slower than claimed, a validator sends to all four drawn collectors.
+//! upon a repeat, or two blocks that were slower than claimed, a validator sends to all the drawn collectors.
 //! It then still sends to the hubs, so validators need not agree on when to do that. The one that is always drawn keeps hubs
 //! from showing a certificate to a few, who would then see no reason for doubt.
 
@@ -19,7 +19,7 @@ pub const HUBS: usize = 2;
 pub const CLAIMED_ROUNDS: u32 = 25;
 /// A claim counts only once everyone has had time to hear it.
 const HEARD_ROUNDS: u32 = 2;
-/// Four drawn collectors are all colluders in one round of 81, so hubs can hold votes up no more often than those.
+/// The next four leaders are all colluders in one round of 81, so hubs can hold votes up no more often than those.
 const DOUBTED_ROUNDS: u32 = 96;
 /// One slow block in so many rounds may be its leader's fault.
 const FORGIVEN_ROUNDS: u32 = 32;
@@ -44,7 +44,7 @@ impl Consensus {
     pub(crate) fn collectors(&self, round: Round) -> BTreeSet<ValidatorId> {
         let hubs = self.hubs(round).into_iter().map(|(_, hub)| hub);
         if self.relies_on_hubs(round) {
-            // The last of the drawn, since the first is busy with its block.
+            // The last of the drawn, since the first two are busy with their blocks.
             hubs.chain([self.roster.leader(round + COLLECTORS)]).collect()
         } else {
             hubs.chain(self.roster.collectors(round)).collect()

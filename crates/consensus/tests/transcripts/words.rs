@@ -31,15 +31,15 @@ impl Stage {
             }
             Action::Remind(round) => format!("repeat header {round}"),
             Action::Vote { vote, to, again } => {
-                format!("{} {}, to {}", verb(again), name(vote), self.list(to, vote.target().round + 1))
+                format!("{} {}, to {}", verb(again), name(vote), self.list(to, vote.target().round))
             }
             Action::Skip { round, to, again } => {
                 let verb = if *again { "repeat skip" } else { "skip" };
-                format!("{verb} {round}, to {}", self.list(to, *round + 1))
+                format!("{verb} {round}, to {}", self.list(to, *round))
             }
             Action::Keep { round, to, again } => {
                 let verb = if *again { "repeat keep" } else { "keep" };
-                format!("{verb} {round}, to {}", self.list(to, *round + 1))
+                format!("{verb} {round}, to {}", self.list(to, *round))
             }
             Action::Announce(Signal::Held(it)) => {
                 format!("announce held {}, by {}", it.round, it.signers.count())
@@ -70,7 +70,7 @@ impl Stage {
             },
             Action::Enter { round, to, again } => {
                 let verb = if *again { "repeat enter" } else { "enter" };
-                format!("{verb} {round}, to {}", self.list(to, *round))
+                format!("{verb} {round}, to {}", self.list(to, *round - 1))
             }
             Action::Announce(Signal::Admitted(it)) => {
                 format!("announce admitted {}, by {}", it.round, it.signers.count())
