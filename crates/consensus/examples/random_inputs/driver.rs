@@ -10,7 +10,7 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 25] = [
+const MOVES: [(Move, u32); 26] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
@@ -32,6 +32,7 @@ const MOVES: [(Move, u32); 25] = [
     (Driver::stray_signal, 6),
     (Driver::held, 6),
     (Driver::admitted, 5),
+    (Driver::urged, 3),
     (Driver::pongs, 5),
     (Driver::answers, 8),
     (Driver::go_on, 3),

@@ -4,7 +4,9 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessel_consensus::{Input, Signal, Standing};
 use tessel_protocol::fixture::{finalize, justify};
-use tessel_protocol::{EntryCertificate, KeepCertificate, Round, Share, Signature, Signers, ValidatorId};
+use tessel_protocol::{
+    EntryCertificate, KeepCertificate, Round, Share, Signature, Signers, SkipCertificate, ValidatorId,
+};
 
 use crate::driver::Driver;
 
@@ -131,6 +133,13 @@ impl Driver {
         let round = self.near(self.rules.round(), &[1, 1, 9]);
         let (from, signers, signature) = self.proof();
         self.signal(from, Signal::Admitted(EntryCertificate { round, signers, signature }.into()));
+    }
+
+    /// Skip votes, usually for the present round.
+    pub fn urged(&mut self) {
+        let round = self.near(self.rules.round(), &[1, 1, 9]);
+        let (from, signers, signature) = self.proof();
+        self.signal(from, Signal::Urge(SkipCertificate { round, signers, signature }.into()));
     }
 
     pub fn pongs(&mut self) {

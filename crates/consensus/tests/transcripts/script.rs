@@ -2,7 +2,7 @@
 
 use tessel_consensus::{Input, LONGEST_RUN, Proposed, Signal, Standing};
 use tessel_protocol::fixture::{self, checkpoint, finalize, justify};
-use tessel_protocol::{Parameters, Round, Rules, Share, Time, ValidatorId};
+use tessel_protocol::{Parameters, Round, Rules, Share, Signature, SkipCertificate, Time, ValidatorId};
 
 use crate::node::{FIRST, Node};
 use crate::stage::{Stage, ZERO};
@@ -172,6 +172,13 @@ impl Stage {
             ["held", round, "by", signers] => self.show_held(Round(number(round)), number(signers) as usize),
             ["admitted", round, "by", signers] => {
                 self.show_admitted(Round(number(round)), number(signers) as usize)
+            }
+            ["urged", "to", "skip", round, "by", count] => {
+                let signers =
+                    self.chain.members().set_of(self.chain.validators().take(number(count) as usize));
+                let votes =
+                    SkipCertificate { round: Round(number(round)), signers, signature: Signature([0; 96]) };
+                self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Urge(votes.into()) });
             }
             ["validators", first, "to", last, "hurry"] => {
                 for from in (number(first)..=number(last)).map(|it| ValidatorId(it as u16)) {

@@ -44,6 +44,9 @@ impl Stage {
             Action::Announce(Signal::Held(it)) => {
                 format!("announce held {}, by {}", it.round, it.signers.count())
             }
+            Action::Tell { to, signal: Signal::Urge(it) } => {
+                format!("urge {} to skip {}, as {} have", to.len(), it.round, it.signers.count())
+            }
             Action::Announce(Signal::Hurry) => "ask for all votes".into(),
             Action::Answer(_, Signal::Held(it)) => format!("answer held {}", it.round),
             Action::Distrust(validator) => format!("distrust {validator}"),

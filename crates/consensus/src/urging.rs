@@ -1,0 +1,63 @@
+//! L16: upon nearly a quorum having voted to skip the round, do so too. A collector shows their votes to the rest.
+//!
+//! While a third abstain, a skip needs every other vote. Without this a bad round would last as long as the longest
+//! of 800 deadlines, and one validator that is far away or busy would double it for all.
+//! It takes three eighths of the honest votes to come so near. Half make a quorum with the colluders anyway.
+//! This is only for quick links. On slow ones the last to give up may be right, and there is no time for another round.
+
+use tessel_protocol::{Round, SkipCertificate, Statement, ValidatorId};
+
+use crate::{Action, Consensus, Signal};
+
+/// The votes that may be lacking are one for every so many validators. Among fewer, a single early vote would weigh too much.
+const VALIDATORS_FOR_A_LAGGARD: usize = 12;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urge {
+    #[default]
+    None,
+    /// Another has shown it the votes, and perhaps nobody else.
+    Shown,
+    Counted,
+}
+
+impl Consensus {
+    fn nearly_a_quorum(&self) -> usize {
+        self.chain.quorum() - self.chain.size() / VALIDATORS_FOR_A_LAGGARD
+    }
+
+    /// A vote to skip this round has been counted.
+    pub(crate) fn urge(&mut self, round: Round) {
+        if round != self.present.round || self.present.urge == Urge::Counted || !self.is_lean() {
+            return;
+        }
+        let (least, is_collector) =
+            (self.nearly_a_quorum(), self.roster.collectors(round).contains(&self.me));
+        let Some(tally) = self.collector.skip_votes(round) else { return };
+        let mut liars = Vec::new();
+        let signed = |signers, signature| {
+            Some(SkipCertificate { round, signers, signature }).filter(|it| it.has_votes(&self.chain, least))
+        };
+        let votes = tally.certify(&self.chain, Statement::Skip(round), least, signed, &mut liars);
+        liars.into_iter().for_each(|liar| self.act(Action::Distrust(liar)));
+        let Some(votes) = votes else { return };
+        if is_collector {
+            let to = self.others(self.chain.validators().filter(|&it| !votes.signers.contains(it)));
+            self.act(Action::Tell { to, signal: Signal::Urge(votes.into()) });
+        }
+        self.present.urge = Urge::Counted;
+        self.poll_at_once();
+    }
+
+    pub(crate) fn on_urge(&mut self, from: ValidatorId, votes: &SkipCertificate) {
+        if votes.round != self.present.round || self.present.is_skipping() || self.is_hurried() {
+            return;
+        }
+        if votes.has_votes(&self.chain, self.nearly_a_quorum()) {
+            self.present.urge = Urge::Shown;
+            self.poll_at_once();
+        } else {
+            self.act(Action::Distrust(from));
+        }
+    }
+}
