@@ -211,6 +211,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [165](165-among-1200-with-parts.md) | What do parts and lean deadlines do among 1,200? | Five runs on slow hosts | Shorter rounds, and no better p99. `sabotage` broke promise 5 |
 | [166](166-the-final-rules-among-1200.md) | What do the final rules give among 1,200? | Eight runs | Half the wait of bc055182, and every target missed |
 | [167](167-forty-thousand-scenarios.md) | Do fresh random scenarios pass? | 39,816 of them | 100 failed, most of them with changes of seat |
+| [283](283-three-hundred-on-crowded-hosts.md) | What do crowded hosts show, among 300 and among 1,200? | Runs before and after each change | See its tables |
+| [284](284-runs-of-bad-leaders.md) | Why does a run of bad leaders cost more than its own rounds? | Its leaders were all the collectors of the round before. Let that round's leader collect, and urge the last skip votes | A fifth off the worst tails, simulated. Not 8 s |
 | [250](250-the-blocks-that-no-store-held.md) | Why did random scenarios lose blocks and evidence? | Eleven seeds, traced | Two bugs in the node, and three in the checker |
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |

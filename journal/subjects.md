@@ -36,6 +36,8 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 - [Among 1,200, with bodies in parts](165-among-1200-with-parts.md) (165)
 - [The final rules among 1,200](166-the-final-rules-among-1200.md) (166)
 - [Forty thousand fresh scenarios](167-forty-thousand-scenarios.md) (167), and [the blocks that no store held](250-the-blocks-that-no-store-held.md) (250)
+- [Three hundred on crowded hosts](283-three-hundred-on-crowded-hosts.md) (283)
+- [Runs of bad leaders](284-runs-of-bad-leaders.md) (284)
 
 Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [B54](B54-late-with-nobody-byzantine.md),
 [B55](B55-one-restart-on-slow-links.md), [B56](B56-over-three-slots.md), [B61](B61-colluders-on-slow-links.md),

@@ -24,3 +24,8 @@ makes more. We put that down to [B275](../B275-thousands-of-blocks-behind.md), w
 
 **A second reader of those two,** from the diffs, without running them. `known_b54` keeps its size, its limit and its assertion, and still shows the bug, though no longer after `chaos`.
 `bare` is the test that it was. But it was pinned after it failed at the new default, and so nothing runs this story at twenty beats. A second scenario with twenty beats and fivefold limits would close that gap.
+
+## A fifth collector
+
+[A round's own leader now collects too](../284-runs-of-bad-leaders.md). So the simulator's meter counts a vote as a broadcast beyond 11 recipients, not 10.
+The two checks of `Timed` with one collector leave the leader out, and so check what they did.
