@@ -1,8 +1,10 @@
 //! Giving up on a disk of old blocks that hangs.
 //!
-//! A read cannot be cancelled, so each has a thread of its own. While one that was given up is still under way, no other
+//! A read cannot be cancelled, so another thread makes it. While one that was given up is still under way, no other
 //! begins. So the threads that serve peers and clients wait once, and few others are ever stuck.
 
+use std::cell::Cell;
+use std::io;
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 
@@ -15,6 +17,20 @@ use crate::{Store, StoreError};
 /// Each read that was given up, for as long as its thread lives.
 #[derive(Default)]
 pub(crate) struct Overdue(Mutex<Vec<Weak<()>>>);
+
+type Read = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// The thread that reads for this one. It is kept, since on a busy host a new one waits milliseconds for a core.
+    static READER: Cell<Option<mpsc::Sender<Read>>> = const { Cell::new(None) };
+}
+
+/// The thread ends once the sender is dropped, and its last read has returned.
+fn start_reader() -> io::Result<mpsc::Sender<Read>> {
+    let (sender, reads) = mpsc::channel::<Read>();
+    thread::Builder::new().name("eras".into()).spawn(move || reads.into_iter().for_each(|read| read()))?;
+    Ok(sender)
+}
 
 impl Store {
     /// Fails while the disk of old blocks hangs.
@@ -36,17 +52,21 @@ impl Store {
         self.check_eras()?;
         let (store, (sender, result), life) = (self.detached(), mpsc::channel(), Arc::new(()));
         let under_way = Arc::downgrade(&life);
-        thread::Builder::new().name("eras".into()).spawn(move || {
+        let reader = READER.take().map_or_else(start_reader, Ok)?;
+        let job = move || {
             let read = store.file_of(&place).and_then(read);
             // First, since the caller may go on to close the store and open it again.
             drop((store, life));
             sender.send(read).ok();
-        })?;
-        timed(|| result.recv_timeout(longest)).unwrap_or_else(|_| {
+        };
+        reader.send(Box::new(job)).ok();
+        let Ok(read) = timed(|| result.recv_timeout(longest)) else {
             self.shared.overdue.0.lock().push(under_way);
             tracing::warn!("{}", self.hung());
-            Err(self.hung())
-        })
+            return Err(self.hung());
+        };
+        READER.set(Some(reader));
+        read
     }
 
     fn hung(&self) -> StoreError {

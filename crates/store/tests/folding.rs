@@ -463,6 +463,26 @@ fn a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block() {
 }
 
 #[test]
+fn b512_one_thread_makes_all_of_a_callers_reads_of_old_bodies() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let options = Options { longest_read: Some(std::time::Duration::from_secs(600)), ..Options::SMALL };
+    let (blocks, store) = (Vec::from_iter(world.blocks(2).take(21)), open(&world, &disk, options));
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let readers = Arc::new(Mutex::new(Vec::new()));
+    let noted = Arc::clone(&readers);
+    disk.set_hook(move |call, path| {
+        let is_of_an_era = matches!(call, Call::Read(_)) && path.starts_with("store/eras");
+        noted.lock().unwrap().extend(is_of_an_era.then(|| thread::current().id()));
+        Ok(())
+    });
+    for block in &blocks[..8] {
+        assert_eq!(store.body(&block.header.checkpoint()).unwrap().as_ref(), Some(&block.body));
+    }
+    let readers = readers.lock().unwrap();
+    assert_eq!(*readers, [readers[0]; 8]);
+}
+
+#[test]
 fn known_b252_a_node_that_heals_still_lacks_the_headers_of_a_deleted_pack() {
     let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
     anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..9_000));
