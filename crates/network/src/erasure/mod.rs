@@ -1,9 +1,14 @@
 //! Reed-Solomon coding, for the shards of a block.
 
+mod engine;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::ReedSolomonEncoder;
+use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+
+use self::engine::SmallCodes;
 
 /// A way to cut `bytes` bytes into `total` pieces, of which any `needed` restore them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,7 +67,8 @@ impl Code {
         let pieces = || pieces.iter().map(|(&index, piece)| (usize::from(index), piece));
         pieces().filter(|(index, _)| *index < self.needed).for_each(|(index, piece)| place(index, piece));
         if pieces().nth(self.needed - 1)?.0 >= self.needed {
-            let mut decoder = ReedSolomonDecoder::new(self.needed, self.total - self.needed, size).ok()?;
+            let (parity, engine) = (self.total - self.needed, SmallCodes::default());
+            let mut decoder = DefaultRateDecoder::new(self.needed, parity, size, engine, None).ok()?;
             for (index, piece) in pieces() {
                 match index.checked_sub(self.needed) {
                     None => decoder.add_original_shard(index, piece).ok()?,
@@ -73,5 +79,26 @@ impl Code {
         }
         data.truncate(self.bytes);
         Some(data.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index::sample};
+
+    use super::*;
+
+    #[test]
+    fn the_last_pieces_or_any_others_restore_codes_of_every_size_and_either_rate() {
+        let mut rng = StdRng::seed_from_u64(0);
+        for (needed, total) in (2..700).flat_map(|it| [(it, it + it / 2), (it, 2 * it), (it, 2 * it + 37)]) {
+            let code = Code { bytes: 2 * needed, needed, total, unit: 2 };
+            let data: Vec<u8> = (0..code.bytes).map(|_| rng.random()).collect();
+            let all = code.encode(&data);
+            for held in [Vec::from_iter(total - needed..total), sample(&mut rng, total, needed).into_vec()] {
+                let pieces = held.into_iter().map(|index| (index as u16, all[index].clone())).collect();
+                assert_eq!(code.decode(&pieces).as_deref(), Some(&data[..]), "{needed} of {total}");
+            }
+        }
     }
 }
