@@ -28,6 +28,8 @@ pub(super) struct States {
     recent: Kept,
     /// Apart from the standstills, so that no request can displace one of those.
     begun: Kept,
+    /// When each of those was last asked for.
+    asked: BTreeMap<Height, Time>,
 }
 
 impl States {
@@ -46,20 +48,35 @@ impl States {
         for kept in [&mut self.standstills, &mut self.begun] {
             kept.retain(|_, (_, at)| cx.now.distance_to(*at) < KEPT_SLOTS * slot);
         }
+        self.asked.retain(|height, _| self.begun.contains_key(height));
         if self.standstills.len() > MOST_STANDSTILLS {
             self.standstills.pop_first();
         }
     }
 
     /// A peer has asked for pages of the state at this height.
-    pub fn lend(&mut self, blocks: &Blocks, height: Height) -> Option<State> {
-        if let Some(recent) = self.recent.get(&height).filter(|_| self.begun.len() < MOST_BEGUN) {
-            self.begun.insert(height, recent.clone());
+    pub fn lend(&mut self, cx: &Context, blocks: &Blocks, height: Height) -> Option<State> {
+        if self.begun.contains_key(&height) || self.begin(cx, height) {
+            self.asked.insert(height, cx.now);
         }
         let root = blocks.root();
         let present = blocks.state_at(root.checkpoint).filter(|_| height == root.height());
         let kept =
             [&self.standstills, &self.begun, &self.recent].into_iter().find_map(|kept| kept.get(&height));
         present.or(kept.map(|(state, _)| state)).cloned()
+    }
+
+    /// Keeps a recent state for longer, if there is a place for it. One that nobody asks for any more gives its place up.
+    fn begin(&mut self, cx: &Context, height: Height) -> bool {
+        let Some(recent) = self.recent.get(&height) else { return false };
+        if self.begun.len() == MOST_BEGUN {
+            let is_idle = |at: Time| cx.now.distance_to(at) >= cx.chain.slot_duration() / RECENT_PART;
+            let idlest = self.asked.iter().min_by_key(|&(_, at)| at).filter(|&(_, &at)| is_idle(at));
+            let Some((&idlest, _)) = idlest else { return false };
+            self.begun.remove(&idlest);
+            self.asked.remove(&idlest);
+        }
+        self.begun.insert(height, recent.clone());
+        true
     }
 }

@@ -436,16 +436,40 @@ fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_
         bench.sync();
         bench.at(round / 10, 300 * u64::from(round % 10));
         states.review(&bench.cx, &bench.blocks);
-        in_time.push(states.lend(&bench.blocks, Height(round - 1)).is_some());
+        (1..round - 1).for_each(|height| drop(states.lend(&bench.cx, &bench.blocks, Height(height))));
+        in_time.push(states.lend(&bench.cx, &bench.blocks, Height(round - 1)).is_some());
         tip = Some(header);
     }
     assert_eq!(in_time, [&[false][..], &[true; 8], &[false]].concat());
     let mut kept_in = |slot| {
         bench.at(slot, 0);
         states.review(&bench.cx, &bench.blocks);
-        Vec::from_iter((0..=10).filter(|&height| states.lend(&bench.blocks, Height(height)).is_some()))
+        Vec::from_iter(
+            (0..=10).filter(|&height| states.lend(&bench.cx, &bench.blocks, Height(height)).is_some()),
+        )
     };
     assert_eq!([kept_in(3), kept_in(5)], [vec![1, 2, 3, 4, 5, 6, 7, 8, 10], vec![10]]);
+}
+
+#[test]
+fn a_state_that_nobody_asks_for_any_more_gives_its_place_to_a_later_one() {
+    let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
+    for round in 1..=12 {
+        let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
+        bench.finalize(&header);
+        bench.sync();
+        bench.at(0, 300 * u64::from(round));
+        states.review(&bench.cx, &bench.blocks);
+        // One peer goes on with the first state, and the others are soon done with theirs.
+        for height in [1, round] {
+            assert!(states.lend(&bench.cx, &bench.blocks, Height(height)).is_some());
+        }
+        tip = Some(header);
+    }
+    bench.at(3, 0);
+    states.review(&bench.cx, &bench.blocks);
+    let kept = (1..=12).filter(|&height| states.lend(&bench.cx, &bench.blocks, Height(height)).is_some());
+    assert_eq!(Vec::from_iter(kept), [1, 6, 7, 8, 9, 10, 11, 12]);
 }
 
 /// B188. With so many bodies, executing them took longer than all the rest.
