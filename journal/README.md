@@ -247,6 +247,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [212](212-the-worst-attack-on-lean-timers.md) | What is the worst that a third can do under lean timers? | Send a full block ahead of its header, and show its certificate late | Yes. It costs far more once hops are long |
 | [215](215-whose-transfers-are-the-tail.md) | Whose transfers are the tail among 1,200? | A few busy nodes', of which a block often holds only a few datagrams' worth | The cause is not proved |
 | [220](220-where-a-round-goes.md) | Where do a round and its processor time go among 1,200? | Three quarters of a round cross the network, and workers take two fifths of the time | Nothing was changed |
+| [270](270-what-a-lost-region-costs.md) | Why does a lost region cost half a second? | Three votes must reach Asia, and shards add little | Nothing was changed |
+| [271](271-small-savings-on-a-blocks-path.md) | What is left on a block's path, and what do ten million accounts cost? | Little, and about 30 ms | A part is rebuilt in half the time |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
 | [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
 
@@ -451,6 +453,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B188](B188-a-ration-spent-on-repeats.md) | A node that caught up spent its peers' rations on its own repeats | Fixed |
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
 | [B190](B190-slow-returns-among-1200.md) | Validators that return among 1,200 vote only after 20 to 47 s | Open |
+| [B530](B530-no-place-for-a-ninth-state.md) | Those who returned last found no peer that would keep their state | Fixed |
 | [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Open |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |

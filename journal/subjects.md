@@ -115,7 +115,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 - [A key that runs twice, and a thin link](70-doubled-keys-and-thin-links.md) (70)
 - [Who relays a body, and how fast](137-dealing-shards.md) (137)
 - [A body in parts](170-a-body-in-parts.md) (170)
-- [Where a round goes](220-where-a-round-goes.md) (220)
+- [Where a round goes](220-where-a-round-goes.md) (220), [what a lost region costs](270-what-a-lost-region-costs.md) (270) and [small savings](271-small-savings-on-a-blocks-path.md) (271)
 - [The cost of a datagram](138-the-cost-of-a-datagram.md) (138)
 - [A leaner code, and voters who relay](139-a-leaner-code.md) (139)
 - [What larger slots let a leader or a peer cost](140-what-larger-slots-let-a-peer-cost.md) (140)
@@ -183,7 +183,7 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind.md), [B57](B57-a-snapshot-thrown-away.md),
 [B58](B58-twenty-minutes-behind.md), [B63](B63-a-crowded-return.md), [B89](B89-a-stretch-read-backwards.md),
 [B90](B90-a-long-wait-for-the-last-state.md), [B135](B135-a-few-blocks-that-nobody-has.md), [B165](B165-blocks-that-only-a-follower-had.md),
-[B188](B188-a-ration-spent-on-repeats.md), [B190](B190-slow-returns-among-1200.md), [B192](B192-a-search-from-height-one.md),
+[B188](B188-a-ration-spent-on-repeats.md), [B190](B190-slow-returns-among-1200.md), [B530](B530-no-place-for-a-ninth-state.md), [B192](B192-a-search-from-height-one.md),
 [B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md).
 
 ## The store
