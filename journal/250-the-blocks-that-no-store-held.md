@@ -20,3 +20,13 @@ The first guess was that a rotation let old and new keepers each prune on the ot
 | A follower without an honest upstream asks the validators | Not possible. They take no datagram from a key that has had no seat, and the registry has no addresses of APIs |
 
 [The changes to the checks](changed-tests/keepers-and-evidence.md) each have a test with a doctored record, which shows that the check still fails where it should.
+
+## Fresh seeds
+
+Such failures are too rare for a plain search: before the changes, 3,925 seeds from 9300000 failed none of these checks. So afterwards only those that draw twins were run, from 9300000 to about 9328500.
+Of 888, 262 forked. None failed `BlocksKept`, and no honest node that was owed the evidence ended without it.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 9324529 | `Evidence`, by 7 ms | [B492](B490-a-stranger-on-the-other-branch.md), which is open |
+| 9302699, 9315417, 9326261 | `Seats` | In the first, the checker dated a handover by the other branch's of the same number. The others have its words, and were not traced |

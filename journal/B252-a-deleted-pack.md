@@ -6,5 +6,6 @@
 The loss of the first pack stops every start, and any other gives 500 for its blocks. Both name the damage, and neither gives a wrong answer.
 
 **Idea.** Fill any hole downward from the header above it, as behind a checkpoint. It was not tried.
+That alone would not do. A pack also has the places of its bodies, so those must count as lost, and the manifest must forget the pack before a fold can write it again.
 
 **Test.** `known_b252`.
