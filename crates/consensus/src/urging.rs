@@ -5,7 +5,7 @@
 //! It takes three eighths of the honest votes to come so near. Half make a quorum with the colluders anyway.
 //! This is only for quick links. On slow ones the last to give up may be right, and there is no time for another round.
 
-use tessel_protocol::{Round, SkipCertificate, Statement, ValidatorId};
+use tessel_protocol::{Chain, Round, SkipCertificate, Statement, ValidatorId};
 
 use crate::{Action, Consensus, Signal};
 
@@ -21,18 +21,18 @@ pub(crate) enum Urge {
     Counted,
 }
 
-impl Consensus {
-    fn nearly_a_quorum(&self) -> usize {
-        self.chain.quorum() - self.chain.size() / VALIDATORS_FOR_A_LAGGARD
-    }
+pub fn nearly_a_quorum(chain: &Chain) -> usize {
+    chain.quorum() - chain.size() / VALIDATORS_FOR_A_LAGGARD
+}
 
+impl Consensus {
     /// A vote to skip this round has been counted.
     pub(crate) fn urge(&mut self, round: Round) {
         if round != self.present.round || self.present.urge == Urge::Counted || !self.is_lean() {
             return;
         }
         let (least, is_collector) =
-            (self.nearly_a_quorum(), self.roster.collectors(round).contains(&self.me));
+            (nearly_a_quorum(&self.chain), self.roster.collectors(round).contains(&self.me));
         let Some(tally) = self.collector.skip_votes(round) else { return };
         let mut liars = Vec::new();
         let signed = |signers, signature| {
@@ -53,7 +53,7 @@ impl Consensus {
         if votes.round != self.present.round || self.present.is_skipping() || self.is_hurried() {
             return;
         }
-        if votes.has_votes(&self.chain, self.nearly_a_quorum()) {
+        if votes.has_votes(&self.chain, nearly_a_quorum(&self.chain)) {
             self.present.urge = Urge::Shown;
             self.poll_at_once();
         } else {

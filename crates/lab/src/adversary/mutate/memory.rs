@@ -53,7 +53,7 @@ pub struct Memory {
     pub outcomes: VecDeque<Outcome>,
     headers: BTreeMap<Checkpoint, Header>,
     shares: BTreeMap<Vote, BTreeMap<ValidatorId, Share>>,
-    skips: BTreeMap<Round, BTreeMap<ValidatorId, Share>>,
+    pub skips: BTreeMap<Round, BTreeMap<ValidatorId, Share>>,
 }
 
 pub fn note<T>(list: &mut VecDeque<T>, newest: T) {
