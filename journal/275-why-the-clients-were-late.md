@@ -30,5 +30,5 @@ On two cores it used 1.0 on average, and held in both of two runs, with 11.9 s a
 
 Those with seven validators at that pace now get one to two cores, and those with short slots two and a half. This is about one and a half times what the measured ones use. Each story prints what it has used.
 
-To pay for that, a story gives its cores back when it has been played, and its record is checked on one core that no story has. That saves two cores for the 100 s in which `slow_return` is checked.
+To pay for that, a story gives its cores back when it has been played, and its record is checked on one core that no story has. That saves two cores for the 50 s in which `slow_return` is checked.
 Stories start longest first, by `blackbox/seconds.json`. Most of its first figures are estimates, and publishing a run replaces them.

@@ -336,6 +336,7 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [Why the black box's clients were late](275-why-the-clients-were-late.md) (275)
 - [Stories that missed their faults](276-stories-that-missed-their-faults.md) (276)
 - [The slow restarts, vote by vote](277-slow-restarts-vote-by-vote.md) (277)
+- [Catching up on a full core](B540-catching-up-on-a-full-core.md) (B540)
 - [The promises, run by run](109-the-promises-run-by-run.md) (109)
 - [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
 - [Payment requests](208-payment-requests.md) (208)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import resource
 import time
 from asyncio import sleep
 from collections import Counter
@@ -151,10 +152,16 @@ async def api_flood(s):
             if writer:
                 writer.transport.abort()
 
+    # This process may have fewer files than clients, and needs some for its crowd and the traces.
+    files = asyncio.Semaphore(resource.getrlimit(resource.RLIMIT_NOFILE)[0] - 500)
+
     async def client(number):
         while await sleep(s.rng.uniform(0, 5), time.time() < since + 40):
             request = s.rng.choice(bad if s.rng.random() < 0.1 else usual)
-            await ask(f"{s.net.subnet}.{number % 240 + 8}", request, 20, s.rng.uniform(5, 20))
+            async with files:
+                await ask(f"{s.net.subnet}.{number % 240 + 8}", request, 20, s.rng.uniform(5, 20))
+                # Its socket closes in the loop's next turn.
+                await sleep(0)
 
     for request in bad:
         await ask(f"{s.net.subnet}.7", request, 0.5)

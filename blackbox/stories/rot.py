@@ -7,7 +7,7 @@ from asyncio import sleep
 from collections import Counter
 from math import inf
 
-from harness.stage import story, until
+from harness.stage import RETURN_S, story, until
 
 ASKED_BLOCKS = 40
 
@@ -120,7 +120,8 @@ async def any_bit(s, flips=200):
     status = await s.get("follower", "/v1/status")
     heights = range(status["history_start"], status["height"] + 1)
     summaries = [await s.get("follower", f"/v1/blocks/{height}/summary") for height in heights]
-    ids = [each["transfers"][0]["id"] for each in summaries if each["transfers"]]
+    height_of = {each["transfers"][0]["id"]: each["header"]["height"] for each in summaries if each["transfers"]}
+    ids = list(height_of)
     # It is idle. So this is as after a kill, with nothing put away.
     s.net.back_up("follower")
     shutil.move(node.home / "backup", node.home / "running")
@@ -133,12 +134,29 @@ async def any_bit(s, flips=200):
     async def has_evidence():
         return not node.process or await s.get("follower", "/v1/evidence") == evidence
 
+    async def look_up(id):
+        return (await s.crowd.call("follower", f"/v1/transfers/{id}"))[0]
+
+    async def fetches_again(id):
+        """It names the block that it cannot read, and gives its receipt once it has somebody to ask."""
+        words = f"cannot be read, and will be fetched again height={height_of[id]} "
+        has_said_so = await until(lambda: any(words in line for line in node.log()), 2)
+        s.net.start(*s.all)
+
+        async def has_it():
+            return await look_up(id) == 200
+
+        is_mended = await until(has_it, RETURN_S)
+        s.net.kill(*s.all)
+        return has_said_so and is_mended
+
     async def outcome(is_halted, may_go_back):
         await s.first_word("follower", seconds=60)
         if is_halted and not await until(has_evidence, 10):
             return "BAD: has forgotten the fork"
         asked = [] if is_halted else s.rng.sample(ids, min(ASKED_BLOCKS, len(ids)))
-        codes = {(await s.crowd.call("follower", f"/v1/transfers/{id}"))[0] for id in asked}
+        answers = {id: await look_up(id) for id in asked}
+        codes, withheld = set(answers.values()), [id for id in asked if answers[id] != 200]
         (health, _), now = await s.crowd.call("follower", "/health"), await s.get("follower", "/v1/status")
         if not now and await until(lambda: not node.process, 10):
             return (
@@ -158,6 +176,8 @@ async def any_bit(s, flips=200):
             return f"BAD: is {now.get('phase')} at height {now.get('height')}, of {status['height']}"
         if codes <= {200}:
             return "whole, as far as it was read"
+        if [answers[id] for id in withheld] == [503] and await fetches_again(withheld[0]):
+            return "says so, and fetches that block again"
         return (
             "says so, and is unhealthy" if health != 200 and codes <= {200, 500} else f"BAD: gives {codes} for receipts"
         )

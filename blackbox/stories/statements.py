@@ -68,7 +68,7 @@ class Clerk:
             rows = (
                 f"{it},{self.orders[it][0]},{self.orders[it][1]},{it}\n" for it in s.rng.sample(orders, len(orders))
             )
-            (file := s.net.folder / f"payroll-{self.files}.csv").write_text("".join(rows))
+            (file := s.net.folder / f"payroll-{self.files}.csv").write_text("id,to,amount,tag\n" + "".join(rows))
             command = ["pay", file]
         process = await launch(s, shuffled(s), *command, "--from", f"dev:{HOT}", "--journal", "journal")
         await asyncio.wait([ended := asyncio.create_task(process.communicate())], timeout=killed_after)
