@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Checkpoint, Height, Time, ValidatorId};
+use tessel_protocol::{Chain, Checkpoint, Height, Round, Time, ValidatorId};
 
 use super::finality::{disk_replaced, precedes};
 use super::{Findings, Promise, Run, Signatures, quorums};
@@ -79,15 +79,17 @@ impl<'a> Judge<'a> {
         if let Some(pair) = credited.windows(2).find(|pair| !follows(&pair[0].1, &pair[1].1)) {
             return Some(format!("credited height {} out of turn", pair[1].1.height));
         }
-        if let Some((_, block)) =
-            credited.iter().find(|(at, it)| !signatures.could_be_final(it.checkpoint, *at))
+        if let Some((_, block)) = credited
+            .iter()
+            .find(|(at, it)| !signatures.could_be_final(run.sets.places_in(it.epoch), it.checkpoint, *at))
         {
             return Some(format!("credited height {} with no quorum for that", block.height));
         }
         let liars = run.scenario.ids().filter(|&id| !run.is_honest(id)).count();
-        let can_fork = run.are_a_third(|id| !run.is_honest(id));
-        let mut honest = run.scenario.ids().filter(|&id| !can_fork && run.is_honest(id));
-        let other = honest.find(|&node| self.first_conflict(run.reports(node)).is_some())?;
+        let can_fork = run.sets.can_fork(|id| !run.is_honest(id));
+        let safe_reports = |node| run.reports(node).filter(|(_, block)| !can_fork(block.checkpoint.round));
+        let mut honest = run.scenario.ids().filter(|&id| run.is_honest(id));
+        let other = honest.find(|&node| self.first_conflict(safe_reports(node)).is_some())?;
         Some(format!("and validator {other} are on two branches, with only {liars} Byzantine"))
     }
 
@@ -165,7 +167,8 @@ impl<'a> Judge<'a> {
     /// With no fork, it has what an honest node with all the bodies had some time before the end.
     fn lag(&self) -> Option<String> {
         let run = self.run;
-        let can_fork = run.are_a_third(|id| !run.is_honest(id));
+        let last = self.witness.credited.last().map_or(Round(0), |(_, block)| block.checkpoint.round);
+        let can_fork = run.sets.can_fork(|id| !run.is_honest(id))(last + 1);
         let since = run.record.end - run.slots_ms(CATCH_UP_SLOTS);
         let archives =
             self.sources.iter().filter(|&&node| !can_fork && self.settled <= since && self.is_archive(node));

@@ -7,7 +7,7 @@ use tessel_protocol::{Chain, Height, Offence, Time, ValidatorId};
 
 use super::{Findings, Promise, Run, seats};
 use crate::record::{Block, Fact};
-use crate::scenario::{Action, Fault, Group};
+use crate::scenario::{Action, Fault, Group, seats::Wish};
 use crate::wallets::Wallets;
 
 /// The end of a run, in which a validator must have voted to count as rejoined.
@@ -33,10 +33,16 @@ pub(super) fn check(run: &Run, chain: &Chain, wallets: &Wallets, findings: &mut 
         miss(format!("validator {who} never caught up by a snapshot"));
     }
     let late = run.honest_entries().filter(|entry| entry.at + run.slots_ms(LAST_SLOTS) >= run.record.end);
-    let voting: BTreeSet<_> =
-        late.filter(|entry| matches!(entry.fact, Fact::Voted(_))).map(|entry| entry.validator).collect();
+    let voting: BTreeSet<_> = late
+        .filter(|entry| matches!(entry.fact, Fact::Voted(_)))
+        .map(|entry| run.scenario.number_of(entry.validator))
+        .collect();
     let members = run.sets.numbered(u32::MAX).nodes();
-    for who in expect.voting_at_end.iter().filter(|who| members.contains(who) && !voting.contains(who)) {
+    let has_resigned = |who: ValidatorId| {
+        members.iter().all(|&node| run.scenario.number_of(node) != who)
+            && run.scenario.wishes().any(|(_, number, wish)| number == who && wish == Wish::NoSeat)
+    };
+    for who in expect.voting_at_end.iter().filter(|&who| !has_resigned(who) && !voting.contains(&who)) {
         miss(format!("validator {who} did not vote in the last {LAST_SLOTS} slots"));
     }
     if let Some(wanted) = &expect.members_at_end {

@@ -143,10 +143,12 @@ impl<'a> Fates<'a> {
     ) {
         let expiry = chain.start_of(run.last_valid_slot(chain)) - run.slots_ms(1);
         // A third that signed conflicting votes can finalize a branch that only they ever report.
-        let third_offended = run.are_a_third(|node| signatures.offenders().any(|it| it == node));
+        let can_fork = run.sets.can_fork(|node| signatures.offenders().any(|it| it == node));
         for answer in &run.record.answers {
+            let may_be_private =
+                matches!(answer.reply, Reply::Receipt { block, .. } if can_fork(block.round));
             let forked =
-                history.fork.is_some() || history.halted || (third_offended && !run.is_honest(answer.node));
+                history.fork.is_some() || history.halted || (may_be_private && !run.is_honest(answer.node));
             let Some(&(kind, place)) = self.rows.get(answer.row as usize) else { continue };
             let fate = &self.list[place as usize];
             let (promise, wrong) = (Promise::Acknowledgment, |what| {
@@ -157,7 +159,9 @@ impl<'a> Fates<'a> {
                 Reply::Receipt { .. } if fate.row.kind != Kind::Ok => {
                     (promise, "gave a receipt for the unsigned")
                 }
-                Reply::Receipt { block, .. } if !signatures.could_be_final(block, answer.at) => {
+                Reply::Receipt { block, .. }
+                    if !signatures.could_be_final(run.sets.places_before(block.round), block, answer.at) =>
+                {
                     (promise, "named a block that no quorum had finalized, in its receipt for")
                 }
                 Reply::Receipt { block, .. } if !forked && history.contradicts(block) => {

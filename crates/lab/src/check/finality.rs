@@ -19,6 +19,8 @@ pub struct History {
     /// Whether some honest node has said that it stopped because of a fork.
     pub(super) halted: bool,
     reported: BTreeSet<Checkpoint>,
+    /// The earlier epoch of the two blocks of `fork`.
+    forked_by: u32,
 }
 
 impl History {
@@ -37,20 +39,21 @@ impl History {
             }
         }
         let reported = first_reports.keys().map(|&(_, checkpoint)| checkpoint).collect();
-        let (mut blocks, mut fork) = (Vec::<(Block, Time)>::new(), None);
+        let (mut blocks, mut fork, mut forked_by) = (Vec::<(Block, Time)>::new(), None, 0);
         for (block, at) in first_reports.into_values().rev() {
             match blocks.last() {
                 Some((later, _)) if !precedes(&block, later) => {
-                    fork = Some([block.checkpoint, later.checkpoint])
+                    (fork, forked_by) =
+                        (Some([block.checkpoint, later.checkpoint]), block.epoch.min(later.epoch))
                 }
                 _ if block.height == Height(1) && block.parent != chain.origin() => {
-                    fork = Some([chain.origin(), block.checkpoint]);
+                    (fork, forked_by) = (Some([chain.origin(), block.checkpoint]), 0);
                 }
                 _ => blocks.push((block, at)),
             }
         }
         blocks.reverse();
-        Self { blocks, epochs: Epochs::of(chain, run.record), fork, halted, reported }
+        Self { blocks, epochs: Epochs::of(chain, run.record), fork, halted, reported, forked_by }
     }
 
     /// The block with this checkpoint, if it is one of [`Self::blocks`].
@@ -85,8 +88,9 @@ impl History {
         offenders: &BTreeSet<ValidatorId>,
         findings: &mut Findings,
     ) {
-        if let Some([a, b]) = self.fork.filter(|_| !run.are_a_third(|node| offenders.contains(&node))) {
-            let count = offenders.len();
+        let set = run.sets.shared_up_to(self.forked_by);
+        let count = set.count(|node| offenders.contains(&node));
+        if let Some([a, b]) = self.fork.filter(|_| count < set.overlap()) {
             let detail =
                 || format!("{a:?} and {b:?} are both final, yet only {count} signed conflicting votes");
             findings.violate(Promise::Finality, detail);
@@ -95,7 +99,7 @@ impl History {
         for entry in run.honest_entries() {
             let Fact::Finalized(block) = &entry.fact else { continue };
             let (who, round, height) = (entry.validator, block.checkpoint.round, block.height);
-            if !signatures.could_be_final(block.checkpoint, entry.at) {
+            if !signatures.could_be_final(run.sets.places_in(block.epoch), block.checkpoint, entry.at) {
                 let when = run.when(entry.at);
                 let detail = || {
                     format!("validator {who} called round {round} final at {when}, with no quorum for that")

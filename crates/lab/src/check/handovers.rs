@@ -31,7 +31,7 @@ pub(super) fn check(run: &Run, epochs: &Epochs, signatures: &Signatures, finding
             Fact::Started => *epoch = None,
             Fact::Entered { epoch: number, origin } => {
                 *epoch = Tag::of(EpochId { number, origin: origin.hash });
-                if !signatures.could_be_final(origin, at) {
+                if !signatures.could_be_final(run.sets.places_in(number.saturating_sub(1)), origin, at) {
                     violate(
                         Promise::Finality,
                         format!("entered epoch {number}, with no quorum for its origin"),

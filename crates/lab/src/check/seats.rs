@@ -90,7 +90,9 @@ impl Judge<'_> {
             flaws.push(format!("seats node {node}, whose owner had not asked"));
         }
         for &node in old.difference(&new).filter(|&&node| run.is_honest(node)) {
+            // What an owner wished before it brought a node in says nothing against that node.
             let is_asked = wishes()
+                .skip_while(|&(.., wish)| !run.scenario.is_founder(node) && wish != Wish::Seat(node))
                 .any(|(_, number, wish)| number == run.scenario.number_of(node) && wish != Wish::Seat(node));
             let long_ago =
                 self.closed.get(&terms.epoch.saturating_sub(PRESENT_EPOCHS)).copied().unwrap_or_default();

@@ -68,14 +68,19 @@ impl Signatures {
         self.offenders.iter().copied()
     }
 
-    /// S8: whether, by `at`, a certificate of this round or a later one could exist.
-    pub fn could_have_ended(&self, round: Round, at: Time) -> bool {
-        self.quorums.iter().any(|it| it.have_ended(round, at + self.clock_slack_ms))
+    /// S8: whether, by `at`, a certificate of this round or a later one could exist, from a set at one of these `places`.
+    pub fn could_have_ended(&self, mut places: impl Iterator<Item = usize>, round: Round, at: Time) -> bool {
+        places.any(|it| self.quorums[it].have_ended(round, at + self.clock_slack_ms))
     }
 
-    /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later round.
-    pub fn could_be_final(&self, block: Checkpoint, at: Time) -> bool {
-        self.quorums.iter().any(|it| it.have_finalized(block, at + self.clock_slack_ms))
+    /// S4: whether, by `at`, a quorum of such a set had voted to finalize this block or one of a later round.
+    pub fn could_be_final(
+        &self,
+        mut places: impl Iterator<Item = usize>,
+        block: Checkpoint,
+        at: Time,
+    ) -> bool {
+        places.any(|it| self.quorums[it].have_finalized(block, at + self.clock_slack_ms))
     }
 }
 

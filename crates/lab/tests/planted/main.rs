@@ -7,6 +7,7 @@ mod keeping;
 mod losses;
 mod pruning;
 mod rounds;
+mod sets;
 mod validity;
 
 use std::sync::{Arc, LazyLock};
