@@ -1,5 +1,6 @@
 //! The promises while validators join, leave, change their keys and are ejected (E9 to E13).
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -325,6 +326,52 @@ fn expect_failure(bug: &str, seed: u64, words: &str, look: impl FnOnce(Run)) {
         "{bug} is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
     look(run);
+}
+
+/// A validator returns some ten rounds before a handover, which then lets it lead turns that it had declined.
+#[test]
+fn known_b325_a_leader_that_has_just_returned_races_its_deputy() {
+    let has_race = |seed: u64| {
+        let faults = json!([{"at_s": 1, "do": "kill", "validators": [seed % 5]},
+            {"at_s": 8.0 + seed as f64 / 20.0, "do": "restart", "validators": [seed % 5]}]);
+        let more = json!({"slot_ms": 4_000, "network": "world", "drain_s": 0, "faults": faults});
+        with_run(&story(5, 16.0, more), seed, |Run { record, .. }| {
+            let (mut epochs, mut proposers) = (BTreeMap::new(), BTreeMap::new());
+            record.entries.iter().any(|&Entry { validator, ref fact, .. }| match fact {
+                Fact::Entered { epoch, .. } => {
+                    epochs.insert(validator, *epoch);
+                    false
+                }
+                Fact::Proposed(block) => {
+                    let turn = (epochs.get(&validator).copied(), block.round);
+                    *proposers.entry(turn).or_insert(validator) != validator
+                }
+                _ => false,
+            })
+        })
+    };
+    assert!(
+        (0..100).into_par_iter().any(has_race),
+        "B325 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
+#[test]
+fn known_b503_a_needed_validator_that_is_forty_epochs_behind_returns_late() {
+    let faults = json!([{"at_s": 0, "do": "kill", "validators": [3]}, {"at_s": 320, "do": "kill", "validators": [2]},
+        {"at_s": 320, "do": "restart", "validators": [3]}]);
+    let more = json!({"slot_ms": 4_000, "network": "world", "load": null, "drain_s": 0, "faults": faults});
+    let violations = with_run(&story(4, 400.0, more), 1, |run| run.check().violations);
+    assert!(violations.iter().all(|it| it.detail.contains("finality resumed only")), "{violations:?}");
+    assert!(
+        !violations.is_empty(),
+        "B503 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
+#[test]
+fn known_b504_a_validator_announces_a_certificate_that_it_was_not_to_count() {
+    expect_failure("B504", 9_501_386, "it told everyone of a certificate", |_| ());
 }
 
 #[test]

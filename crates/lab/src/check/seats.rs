@@ -10,7 +10,7 @@ use tessel_protocol::{Chain, Handover, Time, ValidatorId, escrow};
 use super::quorums::{Epoch, epochs};
 use super::{Findings, Promise, Run};
 use crate::record::Fact;
-use crate::scenario::seats::{DEPOSIT, Wish};
+use crate::scenario::seats::{DEPOSIT, Wish, node_of};
 use crate::wallets::Wallets;
 
 const LEAST_MEMBERS: usize = 4;
@@ -96,7 +96,8 @@ impl Judge<'_> {
                 .any(|(_, number, wish)| number == run.scenario.number_of(node) && wish != Wish::Seat(node));
             let long_ago =
                 self.closed.get(&terms.epoch.saturating_sub(PRESENT_EPOCHS)).copied().unwrap_or_default();
-            if !is_asked && self.was_well(node, long_ago.min(at - run.slots_ms(PRESENT_SLOTS)), at) {
+            let from = long_ago.min(at - run.slots_ms(PRESENT_SLOTS)).max(self.settled_in(node, terms.epoch));
+            if !is_asked && self.was_well(node, from, at) {
                 flaws.push(format!("removes node {node}, which was honest, present and willing"));
             }
         }
@@ -104,6 +105,17 @@ impl Judge<'_> {
             .into_iter()
             .map(|flaw: String| format!("the handover to epoch {} {flaw}", terms.epoch))
             .collect()
+    }
+
+    /// A slot after the node last took a seat before this epoch. It was part of no quorum until it sat.
+    fn settled_in(&self, node: ValidatorId, epoch: u32) -> Time {
+        let seats_it =
+            |it: &&Handover| it.terms.seated.iter().any(|it| node_of(it.number, &it.validator) == node);
+        let seating =
+            self.run.record.handovers().into_iter().filter(|it| it.terms.epoch < epoch).rfind(seats_it);
+        seating
+            .and_then(|it| self.closed.get(&it.terms.epoch))
+            .map_or(Time(0), |&at| at + self.run.slots_ms(1))
     }
 
     /// Whether a node was part of a timely quorum all that time.
