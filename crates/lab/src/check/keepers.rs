@@ -8,7 +8,7 @@ use tessel_replica::Era;
 use super::{Findings, Promise, Run, finality::disks_replaced};
 use crate::epochs::Epochs;
 use crate::record::{Entry, Fact};
-use crate::seating::recent_keepers;
+use crate::seating::{keepers_in, recent_keepers};
 
 /// A keeper's word is good for eight slots, and the pruning may then wait for a slow disk.
 const STALE_SLOTS: u64 = 16;
@@ -55,9 +55,12 @@ pub(super) fn check<'a>(run: &Run, epochs: &'a Epochs, findings: &mut Findings) 
     last_pruned
 }
 
-/// Whether a validator must never drop the body of this height, being its keeper in every epoch.
-pub(super) fn keeps(run: &Run, epochs: &Epochs, validator: ValidatorId, height: Height) -> bool {
+/// Whether a validator must never drop the body of this height, being its keeper in every epoch from `since` on.
+pub(super) fn keeps(run: &Run, epochs: &Epochs, validator: ValidatorId, height: Height, since: u32) -> bool {
     let era = Era::of(&run.scenario.shared_limits(), height);
-    let is_keeper = |chain: &Chain| chain.members().contains(validator) && era.is_kept_by(chain, validator);
-    run.scenario.is_archive(validator) || epochs.chains().all(is_keeper)
+    let is_keeper = |chain: &Chain| keepers_in(era, chain).contains(&validator);
+    // A power cut may have taken the record of the last handovers.
+    let since = epochs.chains().map(|chain| chain.epoch().number).max().unwrap_or(0).min(since);
+    run.scenario.is_archive(validator)
+        || epochs.chains().filter(|it| it.epoch().number >= since).all(is_keeper)
 }

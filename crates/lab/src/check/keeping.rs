@@ -38,21 +38,30 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
         lifelong.extend((replaced < run.record.start).then_some(who));
     }
     // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
-    let is_excused = run.sets.all().iter().any(|set| set.count(|it| !lifelong.contains(&it)) >= set.quorum());
-    let losses = [
-        describe(&lost_by_all(run, &last_pruned, history, &stores, &lifelong))
-            .map(|lost| format!("no honest store holds {lost}")),
-        never_seen(run, history, &stores)
-            .map(|height| format!("no honest store was seen to hold height {height}")),
-    ];
-    for loss in losses.into_iter().flatten() {
-        if is_excused {
-            findings
-                .notes
-                .push(format!("{loss}, but a quorum was Byzantine, lost its disks or left no record"));
-        } else {
-            findings.violate(Promise::BlocksKept, || loss);
-        }
+    let is_excused = |height: &Height| {
+        // If nobody reported the block, its epoch lies between those of its neighbours.
+        let before =
+            history.blocks.iter().rfind(|(it, _)| it.height <= *height).map_or(0, |(it, _)| it.epoch);
+        let after =
+            history.blocks.iter().find(|(it, _)| it.height >= *height).map_or(before, |(it, _)| it.epoch);
+        let mut sets = (before..=after).flat_map(|it| run.sets.places_in(it)).map(|it| &run.sets.all()[it]);
+        sets.any(|set| set.count(|it| !lifelong.contains(&it)) >= set.quorum())
+    };
+    let mut tell = |loss: String, is_excused: bool| match is_excused {
+        true => findings
+            .notes
+            .push(format!("{loss}, but a quorum was Byzantine, lost its disks or left no record")),
+        false => findings.violate(Promise::BlocksKept, || loss),
+    };
+    let (excused, owed): (Vec<_>, Vec<_>) =
+        lost_by_all(run, &last_pruned, history, &stores, &lifelong).into_iter().partition(is_excused);
+    for (lost, is_excused) in [(excused, true), (owed, false)] {
+        describe(&lost)
+            .into_iter()
+            .for_each(|lost| tell(format!("no honest store holds {lost}"), is_excused));
+    }
+    if let Some(height) = never_seen(run, history, &stores) {
+        tell(format!("no honest store was seen to hold height {height}"), is_excused(&height));
     }
 }
 
@@ -60,10 +69,14 @@ fn held(entry: &Entry) -> Option<&Bodies> {
     if let Fact::Holds(bodies) = &entry.fact { Some(bodies) } else { None }
 }
 
+/// How many of the last bodies every node keeps, unless that is all.
+fn window(run: &Run) -> Option<u32> {
+    run.scenario.keep_bodies.or(Settings::default().keep_bodies)
+}
+
 /// The lowest height that a node must keep once it has reported `tip`.
 fn oldest_kept(run: &Run, tip: Height) -> Height {
-    let keep = run.scenario.keep_bodies.or(Settings::default().keep_bodies);
-    keep.map_or(Height(1), |keep| (tip + 1 - keep).max(Height(1)))
+    window(run).map_or(Height(1), |keep| (tip + 1 - keep).max(Height(1)))
 }
 
 /// A node that lost what it had synced would fetch it again, and its store would then show nothing.
@@ -82,7 +95,7 @@ fn lost_by_one<'a>(
     bodies: &Bodies,
 ) -> Vec<Height> {
     let (mut had, mut skipped, mut tip) = (BTreeMap::new(), BTreeSet::new(), Height(0));
-    let mut has_reported = false;
+    let (mut has_reported, mut epochs) = (false, BTreeMap::new());
     for fact in facts {
         let block = match fact {
             Fact::Started => {
@@ -95,6 +108,7 @@ fn lost_by_one<'a>(
             }
             Fact::Finalized(block) => {
                 (tip, has_reported) = (tip.max(block.height), true);
+                epochs.insert(block.height, block.epoch);
                 Some(block)
             }
             // After a fork, a node rightly drops what the other side finalized.
@@ -108,7 +122,10 @@ fn lost_by_one<'a>(
         tip = tip.max(newest.end - 1);
     }
     let owed = had.iter().filter(|&(&height, _)| {
-        height >= oldest_kept(run, tip) || keepers::keeps(run, &history.epochs, who, height)
+        // It could prune the body in no epoch before that in which the body left its window.
+        let left =
+            epochs.range(..=height + window(run).unwrap_or(0)).next_back().map_or(0, |(_, &epoch)| epoch);
+        height >= oldest_kept(run, tip) || keepers::keeps(run, &history.epochs, who, height, left)
     });
     owed.filter(|&(&height, &block)| !bodies.has(height, Some(block))).map(|(&height, _)| height).collect()
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Handover, Time, ValidatorId, escrow};
+use tessel_protocol::{Chain, Handover, Hash, Time, ValidatorId, escrow};
 
 use super::quorums::{Epoch, epochs};
 use super::{Findings, Promise, Run};
@@ -52,20 +52,24 @@ pub(super) fn burned(run: &Run, chain: &Chain, wallets: &Wallets) -> BTreeSet<Va
     paid.filter(|it| 2 * it.fee > DEPOSIT).filter_map(|it| escrows.get(&it.from.0).copied()).collect()
 }
 
-/// When each epoch was first closed, by the number of the next.
-fn closing_times(run: &Run) -> BTreeMap<u32, Time> {
+/// When each epoch was first closed, by the number and the origin of the next. After a fork a number is not enough.
+fn closing_times(run: &Run) -> BTreeMap<(u32, Hash), Time> {
     let mut times = BTreeMap::new();
     for entry in &run.record.entries {
         if let Fact::Closed(handover) = &entry.fact {
-            times.entry(handover.terms.epoch).and_modify(|at| *at = entry.at.min(*at)).or_insert(entry.at);
+            times.entry(key(handover)).and_modify(|at| *at = entry.at.min(*at)).or_insert(entry.at);
         }
     }
     times
 }
 
+fn key(handover: &Handover) -> (u32, Hash) {
+    (handover.terms.epoch, handover.begins().origin)
+}
+
 struct Judge<'a> {
     run: &'a Run<'a, 'a>,
-    closed: BTreeMap<u32, Time>,
+    closed: BTreeMap<(u32, Hash), Time>,
     stretches: Vec<Epoch>,
 }
 
@@ -74,7 +78,7 @@ impl Judge<'_> {
         let (run, terms, mut flaws) = (self.run, &handover.terms, Vec::new());
         let [old, new] =
             [terms.previous_origin, handover.begins().origin].map(|it| run.sets.under(it).nodes());
-        let at = self.closed.get(&terms.epoch).copied().unwrap_or(run.record.end);
+        let at = self.closed.get(&key(handover)).copied().unwrap_or(run.record.end);
         let wishes = || run.scenario.wishes().filter(|(fault, ..)| run.record.start + fault.at_ms() <= at);
         if terms.left.len().max(terms.seated.len()) > old.len().div_ceil(100) {
             flaws.push("changes over one seat in a hundred".into());
@@ -94,8 +98,8 @@ impl Judge<'_> {
             let is_asked = wishes()
                 .skip_while(|&(.., wish)| !run.scenario.is_founder(node) && wish != Wish::Seat(node))
                 .any(|(_, number, wish)| number == run.scenario.number_of(node) && wish != Wish::Seat(node));
-            let long_ago =
-                self.closed.get(&terms.epoch.saturating_sub(PRESENT_EPOCHS)).copied().unwrap_or_default();
+            let closings = self.closed.iter().filter(|((epoch, _), _)| epoch + PRESENT_EPOCHS == terms.epoch);
+            let long_ago = closings.map(|(_, &at)| at).min().unwrap_or_default();
             let from = long_ago.min(at - run.slots_ms(PRESENT_SLOTS)).max(self.settled_in(node, terms.epoch));
             if !is_asked && self.was_well(node, from, at) {
                 flaws.push(format!("removes node {node}, which was honest, present and willing"));
@@ -113,9 +117,7 @@ impl Judge<'_> {
             |it: &&Handover| it.terms.seated.iter().any(|it| node_of(it.number, &it.validator) == node);
         let seating =
             self.run.record.handovers().into_iter().filter(|it| it.terms.epoch < epoch).rfind(seats_it);
-        seating
-            .and_then(|it| self.closed.get(&it.terms.epoch))
-            .map_or(Time(0), |&at| at + self.run.slots_ms(1))
+        seating.and_then(|it| self.closed.get(&key(it))).map_or(Time(0), |&at| at + self.run.slots_ms(1))
     }
 
     /// Whether a node was part of a timely quorum all that time.
@@ -132,8 +134,7 @@ impl Judge<'_> {
         else {
             return flaws;
         };
-        let (members, at) =
-            (run.sets.under(last.terms.previous_origin).nodes(), self.closed.get(&last.terms.epoch));
+        let (members, at) = (run.sets.under(last.terms.previous_origin).nodes(), self.closed.get(&key(last)));
         let Some(&at) =
             at.filter(|_| members.len() > LEAST_MEMBERS && run.scenario.changes().next().is_none())
         else {

@@ -1,5 +1,7 @@
 //! Where the validators change, what one set can do excuses nothing in another's epochs.
 
+use std::ops::Range;
+
 use serde_json::json;
 use tessel_lab::check::Promise;
 use tessel_lab::record::{Entry, Fact};
@@ -56,6 +58,36 @@ fn a_later_byzantine_quorum_excuses_no_founder_that_resumes_too_low_or_runs_ahea
     }
     case.breaks(Promise::HonestSigning, "and had signed up to");
     case.breaks(Promise::HonestSigning, "before any quorum had ended round");
+}
+
+fn lose(case: &mut Case, height: Height, is_meant: impl Fn(ValidatorId) -> bool) {
+    for entry in case.record.entries.iter_mut().filter(|entry| is_meant(entry.validator)) {
+        if let Fact::Holds(bodies) = &mut entry.fact {
+            let around =
+                |run: &Range<Height>| [run.start..run.end.min(height), run.start.max(height + 1)..run.end];
+            bodies.finals = bodies.finals.iter().flat_map(around).filter(|run| !run.is_empty()).collect();
+        }
+    }
+}
+
+#[test]
+fn a_later_byzantine_quorum_excuses_no_loss_of_the_founders_blocks() {
+    let mut case = taken_over();
+    lose(&mut case, Height(5), |_| true);
+    case.breaks(Promise::BlocksKept, "no honest store holds 1 final");
+}
+
+#[test]
+fn a_newcomer_must_keep_the_bodies_of_its_own_time() {
+    let mut case = Case::simulate(
+        json!({"validators": 4, "duration_s": 16, "slot_ms": 1_000, "epoch_slots": 2, "keep_bodies": 4,
+            "faults": [{"at_s": 0, "do": "rotate", "validators": [0]}]}),
+        vec![],
+    );
+    let seated = case.at(12);
+    let height = case.reports().find(|(at, node, _)| **at > seated && node.0 == 4).unwrap().2.height;
+    lose(&mut case, height, |node| node.0 == 4);
+    case.breaks(Promise::BlocksKept, "validator 4 had, and no longer holds");
 }
 
 /// Validator 0's owner claims its seat, changes its key, and leaves.
