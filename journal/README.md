@@ -498,6 +498,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
 | [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
 | [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
+| [B500](B500-a-storm-of-polls.md) | A node polled without bound while its handover waited for the disk | Fixed |
+| [B501](B501-three-slots-for-peers-who-left.md) | A needed member waited three slots for peers who had all left | Fixed |
+| [B502](B502-a-newcomers-first-block.md) | A newcomer missed its epoch's first block | Fixed |
+| [B503](B503-many-epochs-behind.md) | A needed validator that is many epochs behind returns late | Open |
+| [B504](B504-an-announcement-out-of-turn.md) | A validator announces a certificate that it was not to count | Open |
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
 | [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |

@@ -94,6 +94,7 @@ Bugs: [B28](B28-ready-with-a-slow-clock.md), [B40](B40-clocks-a-day-ahead.md), [
 - [What seats still need](148-what-seats-still-need.md) (148)
 - [Deposits as transfers, and a registry beside the state](190-deposits-as-transfers.md) (190)
 - [Taking and leaving a seat](191-taking-and-leaving-a-seat.md) (191)
+- Late at a handover: [B500](B500-a-storm-of-polls.md), [B501](B501-three-slots-for-peers-who-left.md), [B502](B502-a-newcomers-first-block.md), [B503](B503-many-epochs-behind.md) and [B504](B504-an-announcement-out-of-turn.md)
 - [Retired keys](192-retired-keys.md) (192), [B390](B390-a-second-past.md), [B490](B490-a-stranger-on-the-other-branch.md) and [B391](B391-a-body-lost-to-a-trailing-block.md)
 - [A thousand random changes of seat](193-random-changes-of-seat.md) (193) and [B392](B392-a-disk-from-before-the-seat.md)
 - [Testing seats](195-testing-seats.md) (195), [replay across handovers](196-replay-across-handovers.md) (196), [an owner's commands](197-an-owners-commands.md) (197) and [B400](B400-rival-orders-among-followers.md)

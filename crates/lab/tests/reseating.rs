@@ -357,11 +357,11 @@ fn known_b325_a_leader_that_has_just_returned_races_its_deputy() {
 }
 
 #[test]
-fn known_b503_a_needed_validator_that_is_forty_epochs_behind_returns_late() {
-    let faults = json!([{"at_s": 0, "do": "kill", "validators": [3]}, {"at_s": 320, "do": "kill", "validators": [2]},
-        {"at_s": 320, "do": "restart", "validators": [3]}]);
+fn known_b503_a_needed_validator_that_is_eighty_epochs_behind_returns_late() {
+    let faults = json!([{"at_s": 0, "do": "kill", "validators": [3]}, {"at_s": 640, "do": "kill", "validators": [2]},
+        {"at_s": 640, "do": "restart", "validators": [3]}]);
     let more = json!({"slot_ms": 4_000, "network": "world", "load": null, "drain_s": 0, "faults": faults});
-    let violations = with_run(&story(4, 400.0, more), 1, |run| run.check().violations);
+    let violations = with_run(&story(4, 680.0, more), 1, |run| run.check().violations);
     assert!(violations.iter().all(|it| it.detail.contains("finality resumed only")), "{violations:?}");
     assert!(
         !violations.is_empty(),
