@@ -38,3 +38,5 @@ These changes answer the first three rows. **They have had no second reader.** `
 | Closing times went by the epoch's number, so after a fork one branch was judged by the other's time. Seed 9302699 raised a false alarm | They go by the origin |
 | Only the last handover is checked for an offender that keeps its seat | Left |
 | Nothing checks that an absent member goes, that the queue is served in order, or that those who answered stay a quorum | Left. Only `members_at_end` covers some of it |
+
+`known_b392` now expects the words "nothing was finalized". Its seed still stalls for 20.8 s, which the checker now reports as a gap.

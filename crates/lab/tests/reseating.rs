@@ -376,7 +376,7 @@ fn known_b504_a_validator_announces_a_certificate_that_it_was_not_to_count() {
 
 #[test]
 fn known_b392_a_chain_waits_for_a_needed_validator_with_a_disk_from_before_its_seat() {
-    expect_failure("B392", 810, "finality had not resumed", |_| ());
+    expect_failure("B392", 810, "nothing was finalized", |_| ());
 }
 
 #[test]
