@@ -1,20 +1,36 @@
 # 167. Forty thousand fresh scenarios
 
-2027-01-09, at ae0ab061. **Open.** `tessel-lab explore --seeds 1 --first-seed SEED --out OUT` replays a seed, with `--seats` where the table says so.
+2027-01-09, at ae0ab061. `tessel-lab explore --seeds 1 --first-seed SEED --out OUT` replays a seed at that commit. Those from 9200000 on need `--seats`.
 
 Of 20,160 plain scenarios, 7 failed a check, and 26 more were held up for over five slots beside Byzantine validators. Of 19,656 with changes of seat, 93 failed and 22 were held up.
-None broke a check of agreement or of receipts. **But with seats, three lost a few final blocks from every honest store, and in five an honest validator ended with no evidence of a fork.**
+None broke a check of agreement or of receipts. Six more batches of 84 gave no verdict, and are not counted.
 
-| Draw | Check | Seeds |
-|---|---|---|
-| Plain | `Recovery` | 9118751, 9119697 |
-| Plain | `Resources` | 9102206, 9107054, 9108058, 9112254, 9117492 |
-| `--seats` | `BlocksKept` | 9204507, 9213810, 9214077, 9215867 |
-| `--seats` | `Evidence` | 9202621, 9203383, 9205729, 9209347, 9211629, 9219679 |
-| `--seats` | `Expectation` | 9216024 |
-| `--seats` | `Recovery` | 9200013, 9200245, 9200262, 9200730, 9202042, 9204719, 9205950, 9206520, 9207383, 9207565, 9208374, 9209785, 9209820, 9209857, 9210130, 9211347, 9211525, 9211875, 9212015, 9212600, 9212985, 9214225, 9214379, 9215050, 9216320, 9216381, 9217061, 9218270, 9219025, 9219283, 9219415, 9220077 |
-| `--seats` | `Resources` | 9200404, 9201105, 9201441, 9202316, 9202930, 9204042, 9204212, 9204416, 9204464, 9204567, 9205010, 9205323, 9205681, 9207682, 9208086, 9208935, 9209063, 9209901, 9210096, 9210222, 9210405, 9211108, 9211172, 9211360, 9211439, 9211623, 9211837, 9212510, 9212732, 9212871, 9213224, 9213884, 9213982, 9214112, 9214139, 9214777, 9215633, 9215755, 9215861, 9216258, 9217074, 9217234, 9217575, 9217846, 9218063, 9218168, 9218384, 9218436, 9218656, 9219666 |
+| Check | Seeds | For example | Cause | Now |
+|---|---|---|---|---|
+| No verdict | 3 | 9209981 | [B500](B500-a-storm-of-polls.md): a node polled without bound | Fixed |
+| No verdict | 3 | 9208312 | The lab panicked when a full inbox turned an owner's transfer away. Only this seed was replayed | Fixed |
+| `BlocksKept`, `Evidence`, `Expectation` | 11 | 9202621 | [250](250-the-blocks-that-no-store-held.md): two bugs in the node, three in the checker, and shrunk limits | The bugs are fixed |
+| `Recovery` | 10 | 9200245 | [B501](B501-three-slots-for-peers-who-left.md): a member waited for peers who had left | Fixed |
+| `Recovery` | 12 | 9216320 | [B392](B392-a-disk-from-before-the-seat.md): a needed disk from before its seat | Open |
+| `Recovery` | 5 | 9118751 | [B446](B446-a-slow-simulated-feed.md): the lab's slow feed | Open |
+| `Recovery` | 4 | 9220077 | [B503](B503-many-epochs-behind.md): a needed validator many epochs behind | Open |
+| `Recovery` | 3 | 9204719, 9217061, 9219283 | Not settled. The first is a needed restart on links of 1.7 s | The other two hold, perhaps only by timing |
+| `Resources` | 26 | 9202930 | [B325](B325-a-returning-leader-and-its-deputy.md): a leader races its deputy | Open |
+| `Resources` | 18 | 9200404 | [B502](B502-a-newcomers-first-block.md): a newcomer missed its first block | Fixed |
+| `Resources` | 6 | 9102206 | Colluders delay a message by 0.5 to 0.6 s, as in [B60](B60-honest-peers-in-debt.md) | Open |
+| `Resources` | 4 | 9211172 | [B504](B504-an-announcement-out-of-turn.md): an announcement out of turn | Open |
+| `Resources` | 1 | 9211439 | B501's second fault: a member forgave a liar | Fixed |
 
-Each of those three losses came in a fork by over a third of the keys. [250](250-the-blocks-that-no-store-held.md) traces the failures of `BlocksKept`, `Evidence` and `Expectation`.
-Six batches of 84 seeds with `--seats` gave no verdict, and are not counted. In those from 9208232, 9211256 and 9217640 the lab panicked, where it looked up the ticket of a seat's own transfer among the workload's.
-Those from 9209912, 9210416 and 9217724 printed nothing within their 200 s.
+The seeds of B392, B446 and B60 were sorted by their scenarios and the checker's words, and were not traced.
+
+## Afterwards
+
+Any fix shifts the timing of a seed, so only fresh ones measure it. All of these have seats, and ran before the day's changes to collecting and skipping.
+
+| Build | Seeds | Failed | By their words |
+|---|---|---|---|
+| With B500 to B502 fixed | 1,500 from 9500000 | 6 | B325 twice, B60, B446 and B504. In 9500407 a member with shrunk limits fetched one body in a round trip |
+| With 250's fixes too, and [the stricter checker](changed-tests/checker-and-adversaries.md#made-strict) | 1,000 from 9400000 and 9402000 | 6 | B325 and B446 twice each, B60 and B504 |
+
+So 12 of 2,500 failed, which is 0.48%, against 0.47% before. The fixed causes were two fifths of the failures, so about 7 were expected. **This sample shows no gain in the rate,** and is too small to rule one out.
+None of the 12 has the marks of a fixed cause.
