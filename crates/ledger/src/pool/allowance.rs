@@ -13,12 +13,8 @@ const LEAST_ALLOWED_TRANSFERS: [usize; 2] = [64, 16];
 const SAMPLED_TRANSFERS: usize = MAX_BODY_BYTES / compact::MIN_BYTES * 3 / 2;
 /// So many rounds can begin before a block is final, with none of them lost.
 const OPEN_ROUNDS: u32 = 2;
-/// The chain is *busy* if so many of its last eight final blocks had two thirds of what a usual block can hold.
-///
-/// Large blocks make long rounds, so a chain can be at its limit and still leave too much of each slot to count as crowded.
-const LARGE_BLOCKS: u32 = 2;
 
-/// It is the largest of an equal share, `part`, `earned` and `burst`, and less on a busy chain.
+/// It is the largest of an equal share, `part`, `earned` and `burst`.
 pub(super) struct Allowance {
     slot: Duration,
     slot_transfers: usize,
@@ -36,8 +32,6 @@ pub(super) struct Allowance {
     /// That costs clients nothing, so it must not add up or linger while nothing is final. A stall is one long round,
     /// which counts a slot at a time, or a run of lost rounds, each of which halves it.
     burst: usize,
-    /// A bit for each of the last final blocks, which is set if it was large.
-    large: u8,
     /// Since the last final block.
     rounds: u32,
     round: Tally,
@@ -59,8 +53,8 @@ impl Allowance {
         let [quiet, busy] =
             LEAST_ALLOWED_TRANSFERS.map(|least| least.max(2 * block_transfers / chain.size()));
         let (slot, shares) = (chain.slot_duration(), [quiet.max(slot_transfers / chain.size()), busy]);
-        let (part, earned, burst, large, rounds, round) = Default::default();
-        Self { slot, slot_transfers, block_transfers, shares, part, earned, burst, large, rounds, round }
+        let (part, earned, burst, rounds, round) = Default::default();
+        Self { slot, slot_transfers, block_transfers, shares, part, earned, burst, rounds, round }
     }
 
     /// A later slot has a final block. A few empty ones do not undo a good record.
@@ -86,7 +80,6 @@ impl Allowance {
     /// A final block paid `all` transfers, of which so many were this node's `own`.
     pub fn paid(&mut self, own: usize, all: usize) {
         (self.earned, self.rounds) = (self.earned.max(2 * own), 0);
-        self.large = self.large << 1 | u8::from(all >= self.block_transfers * 2 / 3);
         let sampled = SAMPLED_TRANSFERS.min(self.slot_transfers);
         self.part = self.part - self.part * all.min(sampled) / sampled + own;
     }
@@ -98,25 +91,13 @@ impl Allowance {
 
     /// While blocks are crowded, what clients send says nothing of what will be paid, and no block can clear the backlog.
     pub fn whole(&self, is_crowded: bool) -> usize {
-        let most = self.unearned(is_crowded).max(self.earned).max(if is_crowded { 0 } else { self.part });
-        self.of_a_busy_block().map_or(most, |share| most.min(self.burst.max(share + share / 4)))
+        self.unearned(is_crowded).max(self.earned).max(if is_crowded { 0 } else { self.part })
     }
 
     /// So many that earlier leaders have in hand do not count: about what two blocks take. Without a limit, each leader
     /// would be sent an allowance more than the one before, and soon the whole backlog.
     pub fn in_hand(&self, is_crowded: bool) -> usize {
-        let most = self.earned.max(self.unearned(is_crowded) * if is_crowded { 1 } else { 2 });
-        self.of_a_busy_block().map_or(most, |share| most.min(self.burst.max(share)))
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.large.count_ones() >= LARGE_BLOCKS
-    }
-
-    /// On a busy chain, about what one block takes from this node. A leader that is sent many times that reads too little
-    /// of each wallet's run, and is late with its block.
-    fn of_a_busy_block(&self) -> Option<usize> {
-        self.is_busy().then(|| self.shares[1].max(self.earned) / 2)
+        self.earned.max(self.unearned(is_crowded) * if is_crowded { 1 } else { 2 })
     }
 
     fn unearned(&self, is_crowded: bool) -> usize {
