@@ -30,7 +30,7 @@ Any fix shifts the timing of a seed, so only fresh ones measure it. All of these
 | Build | Seeds | Failed | By their words |
 |---|---|---|---|
 | With B500 to B502 fixed | 1,500 from 9500000 | 6 | B325 twice, B60, B446 and B504. In 9500407 a member with shrunk limits fetched one body in a round trip |
-| With 250's fixes too, and [the stricter checker](changed-tests/checker-and-adversaries.md#made-strict) | 1,000 from 9400000 and 9402000 | 6 | B325 and B446 twice each, B60 and B504 |
+| With 250's fixes too, and [the stricter checker](changed-tests/checker-and-adversaries.md#made-strict) | 1,060 from 9400000 and 9402000 | 6 | B325 and B446 twice each, B60 and B504 |
 
-So 12 of 2,500 failed, which is 0.48%, against 0.47% before. The fixed causes were two fifths of the failures, so about 7 were expected. **This sample shows no gain in the rate,** and is too small to rule one out.
+So 12 of 2,560 failed, which is 0.47%, as before. The fixed causes were two fifths of the failures, so about 7 were expected. **This sample shows no gain in the rate,** and is too small to rule one out.
 None of the 12 has the marks of a fixed cause.
