@@ -35,7 +35,7 @@ Every other command of the old CI is a step of the new one. **The large models a
 ## After run 15
 
 [275](../275-why-the-clients-were-late.md) and [276](../276-stories-that-missed-their-faults.md) give the causes. No deadline, rate or seed has changed, **but the stories' cores were raised, for `disks` after it had failed** ([B540](../B540-catching-up-on-a-full-core.md)).
-A second reader objected to that, noted that `full` covers less, and found ten other rows as strict. The last three have had no second reading yet.
+A second reader objected to that, noted that `full` covers less, and found ten other rows as strict.
 
 | Old | New | Why it is as strict |
 |---|---|---|
@@ -54,3 +54,6 @@ A second reader objected to that, noted that `full` covers less, and found ten o
 | The files of `payrolls` had no header, so `tessel pay` rightly refused some | They have one | The orders, kills and checks are the same, and more files are paid |
 | `any_bit` failed when a node with nobody to ask answered 503 for a rotten block's receipt, in about one flip of 130 | One block may get 503 if the log names it. The validator is then started, and the receipt must come | That is what storage.md says of a damaged body. **It accepts an outcome that failed before,** and now requires the repair |
 | `api_flood` broke down when its 20,480 clients took all of its 20,000 files | Clients wait while under 500 files are left | **With that limit the flood has up to 500 fewer connections at once.** The node has 1,024 files |
+
+**The same reader on the last three rows,** from the diff, without playing them. `payrolls` is as strict. The old `any_bit` was wrong, since a node cannot fetch a body from nobody, and the new one allows only one such block and requires its repair.
+`api_flood` is up to 2.5% lighter at its peak on such a host, and still has 19 times the connections that the node has files for.

@@ -18,7 +18,7 @@ A second reading, of the differences alone. While the validators do not change, 
 
 ## Made strict
 
-These changes answer the first three rows. **They have had no second reader.** `tests/planted/sets.rs` has a doctored record for each, but for those of `fates`, `exchanges` and `handovers`.
+These changes answer the first three rows. `tests/planted/sets.rs` has a doctored record for each, but for those of `fates`, `exchanges` and `handovers`.
 
 | Check | Now |
 |---|---|
@@ -40,3 +40,7 @@ These changes answer the first three rows. **They have had no second reader.** `
 | Nothing checks that an absent member goes, that the queue is served in order, or that those who answered stay a quorum | Left. Only `members_at_end` covers some of it |
 
 `known_b392` now expects the words "nothing was finalized". Its seed still stalls for 20.8 s, which the checker now reports as a gap.
+
+**A second reader of both tables,** who wrote none of it, went by the diffs and did not run the doctored records. Each new check excuses only what the old one did, with two exceptions, and both are right.
+`voting_at_end` takes a vote from either node of one owner, and a handover after a fork is timed by its own branch.
+`known_b392` keeps its seed, and expects the stall in other words.

@@ -29,3 +29,7 @@ makes more. We put that down to [B275](../B275-thousands-of-blocks-behind.md), w
 
 [A round's own leader now collects too](../284-runs-of-bad-leaders.md). So the simulator's meter counts a vote as a broadcast beyond 11 recipients, not 10.
 The two checks of `Timed` with one collector leave the leader out, and so check what they did.
+
+**A second reader,** from the diff, found both as strict. Eleven is exactly two hubs, five drawn collectors and four helpers.
+But L16 does nothing among fewer than twelve validators, so `Timed` never reaches it, and only about one random scenario in 18 is large enough.
+`mutate` now sends `Urge` with its invented skip votes, and a new test runs it among thirteen. Each seed keeps its plan and its throws, though the added messages can move its delays.
