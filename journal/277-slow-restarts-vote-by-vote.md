@@ -31,3 +31,7 @@ This is [B79](B79-a-quick-reboot-on-slow-links.md).
 | 22.2 | It is final, five hops later |
 
 A hurried validator that voted to skip as soon as only its own vote was lacking would save about 4.4 s here. Both savings are read from the traces, and were not tried for this entry.
+
+## Afterwards
+
+With the voting rules of dbc54feb, which skip such a round sooner, both stories held in one run each, on busy cores. The longest waits were 17.9 s and 19.7 s, so little is to spare.

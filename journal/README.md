@@ -511,5 +511,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
 | [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed, but for a node that is many epochs behind (B492) |
-| [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed |
 | [B540](B540-catching-up-on-a-full-core.md) | Empty validators on a full core take over five slots to catch up | Open |

@@ -45,6 +45,10 @@ class PageCache:
                 offset, old = offset + room, old[room:]
         return failed, dirty
 
+    def unsynced_pages(self, part: str) -> int:
+        _, dirty = self.unwritten()
+        return sum(len(dirty[path.stat().st_ino]) for path in (self.home / part).iterdir())
+
     def reboot(self, is_lost, part="data"):
         """The node is down. It loses the pages whose sync failed, and those of the unsynced that `is_lost` picks."""
         (failed, dirty), count = self.unwritten(), 0

@@ -7,6 +7,8 @@ from itertools import count
 from harness.page_cache import PAGE, PageCache
 from harness.stage import story, until
 
+LOG = "data/store/log"
+
 
 async def watched(s, *names):
     caches = {name: PageCache(s.net, name) for name in names}
@@ -99,12 +101,22 @@ async def torn_write(s):
     await s.open(rate=1000, size=4, extras=0, followers=False)
     caches = await watched(s, *s.all)
     await s.recover("full blocks", blocks=4)
-    for cache in caches.values():
-        # Most writes hold only a certificate, and have no third page.
-        cache.set(sync_ms=60_000, least_bytes=3 * PAGE)
-    await sleep(3)
+
+    async def holds_up_a_quorum():
+        """Two that are held up stop the chain, and the rest may then get no such write. So those two are let go again."""
+        for cache in caches.values():
+            # Most writes hold only a certificate, and have no third page.
+            cache.set(sync_ms=60_000, least_bytes=3 * PAGE)
+        await sleep(3)
+        if sum(cache.unsynced_pages(LOG) >= 3 for cache in caches.values()) >= s.net.quorum:
+            return True
+        for cache in caches.values():
+            cache.set()
+        return False
+
+    await s.reach(holds_up_a_quorum, 30, "a quorum is in the middle of a sync")
     s.net.kill(*s.all)
-    lost = [cache.reboot(only_the_third(), "data/store/log") for cache in caches.values()]
+    lost = [cache.reboot(only_the_third(), LOG) for cache in caches.values()]
     s.require(sum(lost) >= s.net.quorum, f"only {sum(lost)} writes were torn")
     s.net.start(*s.all)
     if await s.recover("a power cut that tears each one's last write"):
