@@ -439,7 +439,7 @@ At ae0ab061, once, on a release build. Someone who wrote none of the code read t
 | `any_cut` | A paid transfer was `not_found` | New: [B475](B475-not-found-after-a-failed-read.md) |
 | `slow_restarts`, `slow_restarts_rebooted` | Nothing final for 21.1 s, and twice for over 20 s | They look like [B162](B162-a-finalize-vote-barred-by-a-skip.md) and [B79](B79-a-quick-reboot-on-slow-links.md). The votes were not traced |
 | `unfinalized` | 54,975 transfers had no receipt after 121 s | Not traced. The chain was making empty blocks by then, which fits [B267](B267-a-backlog-after-a-long-stretch.md). It ran beside CI, and held in run 14 |
-| `pruned_queue` | Two orders stayed open after a restore | Not traced. It ran beside CI, on cores that were 3% idle |
+| `pruned_queue` | Two orders stayed open after a restore | Later reproduced as [B511](B511-reconciling-one-by-one.md). It ran beside CI, on cores that were 3% idle |
 | `disks` | Late, and at last the chain stopped | Its core had no idle time, and the nodes themselves took 47 s to recover from one fault. So an empty validator had not rejoined when the story emptied two more, which is B62 |
 | `crashes`, `handed`, `private`, `astray`, `snapshots` | Late blocks or answers, and `private` saw no fork | [The clients were late](243-the-clients-were-late.md), by 2 to 24 s. By the traces of the first four, every recovery took 13.2 s at most |
 | `halt` | A restarted follower showed no evidence in time | It had halted as it started. The clients, up to 12 s late, first asked it 1.7 s after the deadline |

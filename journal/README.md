@@ -249,6 +249,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [220](220-where-a-round-goes.md) | Where do a round and its processor time go among 1,200? | Three quarters of a round cross the network, and workers take two fifths of the time | Nothing was changed |
 | [270](270-what-a-lost-region-costs.md) | Why does a lost region cost half a second? | Three votes must reach Asia, and shards add little | Nothing was changed |
 | [271](271-small-savings-on-a-blocks-path.md) | What is left on a block's path, and what do ten million accounts cost? | Little, and about 30 ms | A part is rebuilt in half the time |
+| [260](260-a-payment-companys-tasks-timed.md) | Do payrolls and statements meet their targets on new inputs? | Timed on three busy cores | The command line does, and the SDK misses four |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
 | [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
 
@@ -506,6 +507,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
 | [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |
+| [B511](B511-reconciling-one-by-one.md) | `reconcile` looked up and saved each lost transfer by itself | Fixed |
+| [B512](B512-a-thread-for-each-read.md) | Each read of an old body started a thread | Fixed |
 | [B455](B455-a-body-that-was-never-fetched.md) | A miscoded part, or a false outline, barred fetching the body | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |

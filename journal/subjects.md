@@ -267,7 +267,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 
 Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
-[B91](B91-a-feed-leaves-a-checked-proof.md), [B510](B510-a-fork-that-the-cursor-forgot.md), [B92](B92-two-stretches-in-one-page.md), [B94](B94-a-silent-name-in-the-sdk.md),
+[B91](B91-a-feed-leaves-a-checked-proof.md), [B510](B510-a-fork-that-the-cursor-forgot.md), [B511](B511-reconciling-one-by-one.md), [B512](B512-a-thread-for-each-read.md), [260](260-a-payment-companys-tasks-timed.md), [B92](B92-two-stretches-in-one-page.md), [B94](B94-a-silent-name-in-the-sdk.md),
 [B98](B98-a-feed-behind-its-clock.md), [B110](B110-equal-orders-through-two-losses.md), [B111](B111-recover-cut-short.md),
 [B112](B112-an-order-below-the-first-nonce.md), [B113](B113-seals-in-vain.md), [B125](B125-a-late-receipt-silenced-the-alarm.md),
 [B133](B133-asking-again-ran-out-of-memory.md), [B144](B144-one-signal-slowed-the-queue.md), [B148](B148-a-backup-of-a-lost-history.md),
