@@ -10,4 +10,8 @@ and spent all its time reading them. It sends its oldest transfers first, so it 
 **Left.** A batch repeats the proof in each receipt, which was 2 of the 2.6 GB that the client read. On a busy machine it had 104,000 of 128,500 receipts after 98 s, and was getting 2,000 a second when we had to end the play.
 **So the story has not been seen to pass.** The shipped clients ask for short proofs, and fetch the headers once.
 
+**Played again with run 15's seed,** on full cores, it left 63,232 unsettled after 122 s, though all was well with the chain after 7.4 s. Batches repeated 1.85 GB of proofs, of up to 138 kB each.
+At the record's end 28,934 had no receipt. Of those 13,852 were final, and the client had heard nothing of most others for over two minutes, so their pools had been lost since.
+Leaving the descendants out of a large batch by default would mend it, but gives a client that cannot complete a proof a receipt that does not verify. We have not made that change.
+
 **Test.** The transcript `l03_resting`, and `blackbox/run unfinalized-878700`.
