@@ -247,6 +247,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [212](212-the-worst-attack-on-lean-timers.md) | What is the worst that a third can do under lean timers? | Send a full block ahead of its header, and show its certificate late | Yes. It costs far more once hops are long |
 | [215](215-whose-transfers-are-the-tail.md) | Whose transfers are the tail among 1,200? | A few busy nodes', of which a block often holds only a few datagrams' worth | The cause is not proved |
 | [220](220-where-a-round-goes.md) | Where do a round and its processor time go among 1,200? | Three quarters of a round cross the network, and workers take two fifths of the time | Nothing was changed |
+| [265](265-a-swamped-leader.md) | Why does a backlog make blocks short? | The leader's core thread is full, and the busiest peers' datagrams wait | The collapse is not mended |
 | [270](270-what-a-lost-region-costs.md) | Why does a lost region cost half a second? | Three votes must reach Asia, and shards add little | Nothing was changed |
 | [271](271-small-savings-on-a-blocks-path.md) | What is left on a block's path, and what do ten million accounts cost? | Little, and about 30 ms | A part is rebuilt in half the time |
 | [260](260-a-payment-companys-tasks-timed.md) | Do payrolls and statements meet their targets on new inputs? | Timed on three busy cores | The command line does, and the SDK misses four |
@@ -506,6 +507,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B504](B504-an-announcement-out-of-turn.md) | A validator announces a certificate that it was not to count | Open |
 | [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
+| [B520](B520-overload-that-is-not-crowded.md) | An overloaded chain does not count as crowded, so each leader is sent the whole backlog | Open |
 | [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |
 | [B511](B511-reconciling-one-by-one.md) | `reconcile` looked up and saved each lost transfer by itself | Fixed |
 | [B512](B512-a-thread-for-each-read.md) | Each read of an old body started a thread | Fixed |
