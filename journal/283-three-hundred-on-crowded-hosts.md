@@ -6,3 +6,4 @@
 
 1. Under `sabotage` every honest vote is needed. Which validator is last in each round, at which step, and why? Who asks for a hurry?
 2. Do the tail at 10,000 a second, the slow returners and the collapse at 20,000 show at this size? If so, does each change mend them?
+3. Then, on 240 hosts: what do the final rules give among 1,200, and does the seed that broke promise 5 under `sabotage` now keep it?
