@@ -6,15 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import {
-  type Client,
-  type Cursor,
-  Forked,
-  type Header,
-  abridged,
-  checkpointOf,
-  transferId,
-} from "tessel-sdk";
+import { type Client, Forked, type Header, abridged, checkpointOf, transferId } from "tessel-sdk";
 
 import { MAX_DESCENDANTS } from "../src/bridge.js";
 import { freezeArguments } from "../src/calldata.js";
@@ -55,16 +47,23 @@ test("a relayer with no file starts at the genesis, and saves each block's curso
   const [file, transfers] = [join(folder, "progress.json"), scene.deposits()];
   const { finality } = forge.receipt(transfers);
   const cursor = { height: 1, checkpoint: checkpointOf(finality.header) };
-  const blocks = t.mock.fn((_: Cursor) => [{ block: { finality, transfers }, cursor }]);
+  const blocks = t.mock.fn((..._: Parameters<Client["blocks"]>) => [
+    { block: { finality, transfers }, cursor },
+  ]);
   const client = { chain: forge.chain, blocks } as unknown as Client;
   await carry(scene.bridge, client, { file, leastAmount: 1n, vouchers: credulous, log: () => {} });
-  assert.deepEqual(blocks.mock.calls[0]?.arguments, [forge.chain.firstCursor]);
+  const [first, { onFork, ...others } = {}] = blocks.mock.calls[0]?.arguments ?? [];
+  assert.deepEqual([first, others], [forge.chain.firstCursor, {}]);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 25n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), {
     bridge: scene.bridge.address,
     cursor,
     waiting: [],
   });
+
+  // At a fork the feed has a cursor to save, and no block.
+  await onFork?.(forge.chain.firstCursor);
+  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).cursor, forge.chain.firstCursor);
 });
 
 test("B121: a tag that the EVM node does not know is given up only once that node is past the deposit", async (t) => {

@@ -25,3 +25,8 @@ By reading: as strict about what users are promised. The old tests asked for a f
 A true deposit is minted in the same setting, so a bridge that mints nothing would fail. The deleted tests are of logs and transactions, which a watcher no longer has.
 
 The limit on the watcher's heap is not replaced. The watcher reads nodes through the SDK's `Nodes`, so the SDK's tests of that bound are now its only cover.
+
+## A cursor that records a fork
+
+"A relayer with no file starts at the genesis" required the cursor to be the feed's only argument. Since [B510](../B510-a-fork-that-the-cursor-forgot.md) the relayer also gives `onFork`.
+The test allows that option and no other, and now requires it to save its cursor. This has had no second reader yet.
