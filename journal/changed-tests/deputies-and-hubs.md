@@ -33,3 +33,10 @@ The two checks of `Timed` with one collector leave the leader out, and so check 
 **A second reader,** from the diff, found both as strict. Eleven is exactly two hubs, five drawn collectors and four helpers.
 But L16 does nothing among fewer than twelve validators, so `Timed` never reaches it, and only about one random scenario in 18 is large enough.
 `mutate` now sends `Urge` with its invented skip votes, and a new test runs it among thirteen. Each seed keeps its plan and its throws, though the added messages can move its delays.
+
+The full run then failed three more tests. These changes have had no second reader yet.
+
+| Test | Was | Is | Why |
+|---|---|---|---|
+| `on_quick_links_no_vote_goes_to_everyone`, and `votes_go_to_everyone_on_slow_links_only_while_those_last_and_there_is_a_quorum` | A vote is wide beyond 10 recipients, of 24 | Beyond 11 | They had their own copy of the meter's count |
+| `known_b59_slow_leaders_leave_accepted_transfers_unpaid` | Seed 2 | Seed 15 | Seed 2 no longer shows the bug. Of seeds 1 to 16, 4 and 15 do |

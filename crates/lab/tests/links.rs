@@ -207,7 +207,8 @@ fn wide_votes(changes: Value) -> Vec<u64> {
             Message::Signal { signal: Signal::Skip { round, .. }, .. } => Some(round),
             _ => return,
         };
-        if scenario.is_honest(by) && to.len() > 10 {
+        // Two hubs, five drawn collectors and four helpers.
+        if scenario.is_honest(by) && to.len() > 11 {
             wide.push((at, by, skipped));
         }
     });
