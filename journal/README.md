@@ -517,3 +517,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
 | [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed, but for a node that is many epochs behind (B492) |
 | [B540](B540-catching-up-on-a-full-core.md) | Empty validators on a full core take over five slots to catch up | Open |
+| [B550](B550-an-allowance-spent-on-peers.md) | A former leader spent its allowance on its peers' transfers, so a busy wallet's backlog drained slowly | Fixed |

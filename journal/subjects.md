@@ -143,7 +143,7 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 - [Why does a busy wallet miss five blocks?](175-busy-wallets-on-lossy-links.md) (175)
 - [How much of a backlog is a leader sent?](176-how-much-of-a-backlog-a-leader-is-sent.md) (176)
 - [Whose transfers are the tail among 1,200?](215-whose-transfers-are-the-tail.md) (215)
-- [Why does a backlog make blocks short?](265-a-swamped-leader.md) (265), and [B520](B520-overload-that-is-not-crowded.md)
+- [Why does a backlog make blocks short?](265-a-swamped-leader.md) (265), [B520](B520-overload-that-is-not-crowded.md) and [B550](B550-an-allowance-spent-on-peers.md)
 
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),

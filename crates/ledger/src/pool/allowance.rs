@@ -100,6 +100,12 @@ impl Allowance {
         self.earned.max(self.unearned(is_crowded) * if is_crowded { 1 } else { 2 })
     }
 
+    /// So many may be peers' transfers. A former leader holds every node's, which would leave no room for those that
+    /// only it can send.
+    pub fn of_peers(&self, is_crowded: bool) -> usize {
+        self.whole(is_crowded) / 2
+    }
+
     fn unearned(&self, is_crowded: bool) -> usize {
         self.shares[usize::from(is_crowded)].max(if is_crowded { 0 } else { self.burst })
     }

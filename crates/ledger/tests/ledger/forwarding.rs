@@ -364,3 +364,15 @@ fn known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large()
     }
     assert!(sent[7] > 3 * 11, "B520 seems to be mended: {sent:?}");
 }
+
+/// This node led a round that was lost, and so holds a busy wallet's whole run. No other node has its last nonce.
+#[test]
+fn b550_a_former_leader_sends_its_own_clients_transfer_however_many_of_its_peers_come_before() {
+    let mut node = Node::quick_among(1_200, 3);
+    (0..500).for_each(|nonce| node.admit(node.transfer(1, 0, 1, nonce), Origin::Peer(SECOND)).unwrap());
+    node.submit(1, 500).unwrap();
+    let sent = next_slot(&mut node);
+    let nonces = Vec::from_iter(sent.iter().flat_map(|it| it.offers.transfers()).map(|it| it.transfer.nonce));
+    assert_eq!((nonces.first(), nonces.last()), (Some(&0), Some(&500)));
+    assert!(nonces.len() < 100, "{}", nonces.len());
+}
