@@ -28,6 +28,8 @@ So we traced all 201 honest ones of [300 on crowded hosts](283-three-hundred-on-
 The fifth collector shortens the tail where a seed has such a run, for 4% more deliveries under attack. A steady chain uses hubs, and pays nothing. It also lets a bad leader hide its own certificate when the next four are honest, which is one such round in five.
 L16 takes a tenth off the median if someone lags, and gains nothing otherwise. All rows have the first 32 s mended, which was a tenth of the deliveries among 300.
 
+On [real hosts](283-three-hundred-on-crowded-hosts.md), with the other changes too, 300 waited as long as before where they had cores to spare, and half as long where they had not. No gain is shown among 1,200.
+
 ## What failed
 
 We tried L16 on all links, and with the twelfth rounded up so that it applied among a few too. With two of seven crashed after shifting partitions, 11 of 1,600 simulated recoveries had been late. The fifth collector made that 7, and L16 made it 2.

@@ -7,6 +7,7 @@
 | bc055182, seed 112, 60 hosts of 8 cores | 29 s | 24 s | 174 expired | 2.84 million |
 | f29c02b9, seed 803, 240 slow hosts of 4 cores | 57 s | 21.7 s | 78,138 unanswered and 1,701 refused, of 360,000 | 1.86 million |
 | ae0ab061, seed 905, the worst of [three](166-the-final-rules-among-1200.md) | 9.9 s | 22.3 s | None | 1.97 million |
+| 0a196678, the same seed, on [slower hosts](283-three-hundred-on-crowded-hosts.md#among-1200) | 40 s | Under 20 s | 45,457 unanswered and 839 refused, of 360,000 | 1.32 million |
 
 **The second run's trace.** The traced validator had 13 strikes before the load began, from the rounds that every new chain skips and from one that waited for the chain's start and counted as overdue. Its hop was 525 to 750 ms throughout, on quick links.
 Colluders led about half of the rounds, so the strikes never came off. So [lean deadlines](163-lean-deadlines.md) never applied, and a bad round took five to seven seconds. Honest leaders took the links for slow, and after a skip proposed four transfers.

@@ -12,6 +12,6 @@ At efaa355d, on 240 hosts of 4 cores and at 10,000 a second, a region came back 
 
 **The rest,** among 100 simulated validators, was bodies and pages, and [entry 180](180-returning-by-balances.md) removes both. Among 1,200 on slow hosts, half then voted after 10.2 s and the last after 18.3 s, against a target of 10.
 
-Run 47 had 6.5 and 16.8 s. [B530](B530-no-place-for-a-ninth-state.md) was mended after it.
+Run 47 had 6.5 and 16.8 s. [B530](B530-no-place-for-a-ninth-state.md) was mended after it. [Run 61](283-three-hundred-on-crowded-hosts.md#among-1200), on overloaded hosts, had 10.7 and 28 s.
 
 **Test.** `known_b190` expects over a slot among 31.

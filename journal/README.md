@@ -47,7 +47,8 @@ and [the last verdict on each promise](runs/promises.md).
 [36-healthy.json](runs/reports/36-healthy.json), [36-healthy.svg](runs/reports/36-healthy.svg), [37-first-at-twenty-beats.json](runs/reports/37-first-at-twenty-beats.json),
 [38-region.json](runs/reports/38-region.json), [39-ten-thousand.json](runs/reports/39-ten-thousand.json), [39-ten-thousand.svg](runs/reports/39-ten-thousand.svg),
 [40-region-on-slow-hosts.json](runs/reports/40-region-on-slow-hosts.json), [41-same-hosts-before.json](runs/reports/41-same-hosts-before.json), [42-sabotage.json](runs/reports/42-sabotage.json), [43-seats.json](runs/reports/43-seats.json), [44-same-hosts-after.json](runs/reports/44-same-hosts-after.json),
-[45-sabotage-901.json](runs/reports/45-sabotage-901.json), [46-ten-thousand.json](runs/reports/46-ten-thousand.json), [47-region.json](runs/reports/47-region.json), [48-baseline.json](runs/reports/48-baseline.json), [49-both-loads.json](runs/reports/49-both-loads.json), [50-sabotage-905.json](runs/reports/50-sabotage-905.json), [51-both-loads.json](runs/reports/51-both-loads.json), [52-sabotage-907.json](runs/reports/52-sabotage-907.json).
+[45-sabotage-901.json](runs/reports/45-sabotage-901.json), [46-ten-thousand.json](runs/reports/46-ten-thousand.json), [47-region.json](runs/reports/47-region.json), [48-baseline.json](runs/reports/48-baseline.json), [49-both-loads.json](runs/reports/49-both-loads.json), [50-sabotage-905.json](runs/reports/50-sabotage-905.json), [51-both-loads.json](runs/reports/51-both-loads.json), [52-sabotage-907.json](runs/reports/52-sabotage-907.json),
+[53-300-sabotage-before.json](runs/reports/53-300-sabotage-before.json), [54-300-region-before.json](runs/reports/54-300-region-before.json), [55-300-sabotage-slow-hosts.json](runs/reports/55-300-sabotage-slow-hosts.json), [56-300-region-slow-hosts.json](runs/reports/56-300-region-slow-hosts.json), [57-300-loads.json](runs/reports/57-300-loads.json), [58-300-loads-before.json](runs/reports/58-300-loads-before.json), [59-300-sabotage.json](runs/reports/59-300-sabotage.json), [60-300-sabotage-before.json](runs/reports/60-300-sabotage-before.json), [61-region.json](runs/reports/61-region.json), [62-sabotage-905.json](runs/reports/62-sabotage-905.json), [63-twenty-thousand.json](runs/reports/63-twenty-thousand.json), [64-300-starved.json](runs/reports/64-300-starved.json), [65-300-starved-before.json](runs/reports/65-300-starved-before.json), [66-300-starved-sabotage.json](runs/reports/66-300-starved-sabotage.json), [67-300-starved-sabotage-before.json](runs/reports/67-300-starved-sabotage-before.json).
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
 </details>
@@ -211,7 +212,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [165](165-among-1200-with-parts.md) | What do parts and lean deadlines do among 1,200? | Five runs on slow hosts | Shorter rounds, and no better p99. `sabotage` broke promise 5 |
 | [166](166-the-final-rules-among-1200.md) | What do the final rules give among 1,200? | Eight runs | Half the wait of bc055182, and every target missed |
 | [167](167-forty-thousand-scenarios.md) | Do fresh random scenarios pass? | 39,816 of them | 100 failed, most of them with changes of seat |
-| [283](283-three-hundred-on-crowded-hosts.md) | What do crowded hosts show, among 300 and among 1,200? | Runs before and after each change | See its tables |
+| [283](283-three-hundred-on-crowded-hosts.md) | What do crowded hosts show, among 300 and among 1,200? | Fifteen runs | Starved hosts collapse, with the old code too. Every target for the wait was missed |
 | [284](284-runs-of-bad-leaders.md) | Why does a run of bad leaders cost more than its own rounds? | Its leaders were all the collectors of the round before. Let that round's leader collect, and urge the last skip votes | A fifth off the worst tails, simulated. Not 8 s |
 | [250](250-the-blocks-that-no-store-held.md) | Why did random scenarios lose blocks and evidence? | Eleven seeds, traced | Two bugs in the node, and three in the checker |
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |

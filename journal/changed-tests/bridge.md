@@ -29,4 +29,4 @@ The limit on the watcher's heap is not replaced. The watcher reads nodes through
 ## A cursor that records a fork
 
 "A relayer with no file starts at the genesis" required the cursor to be the feed's only argument. Since [B510](../B510-a-fork-that-the-cursor-forgot.md) the relayer also gives `onFork`.
-The test allows that option and no other, and now requires it to save its cursor. This has had no second reader yet.
+The test allows that option and no other, and now requires it to save its cursor. A second reader found it stricter.

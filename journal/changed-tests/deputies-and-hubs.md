@@ -34,7 +34,7 @@ The two checks of `Timed` with one collector leave the leader out, and so check 
 But L16 does nothing among fewer than twelve validators, so `Timed` never reaches it, and only about one random scenario in 18 is large enough.
 `mutate` now sends `Urge` with its invented skip votes, and a new test runs it among thirteen. Each seed keeps its plan and its throws, though the added messages can move its delays.
 
-The full run then failed three more tests. These changes have had no second reader yet.
+The full run then failed three more tests. The author of the rule read these changes, and found them as strict.
 
 | Test | Was | Is | Why |
 |---|---|---|---|
