@@ -23,6 +23,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 13 | 8316f049 | 128 stories and 0 named tests, on 32 cores | 878700, `nemesis-878701`, `nemesis-878702`, `nemesis_quick-878701`, `nemesis_quick-878702`, `nemesis_small-878701`, `nemesis_small-878702`, `slow_restarts-878701`, `slow_restarts-878702` | 15 broken, 76 held, 17 not run. The check itself: api_flood-878700, broke. Also failed: checkpoints-878700, was_asked_with_a_hole. The check itself: checkpoints-878700, forgeries_are_noticed. Also failed: clocks-878700, clocks_were_wrong. The check itself: plain-878700, forgeries_are_noticed. The check itself: returns-878700, broke. The check itself: upstream_in_the_past-878700, story_took_hold |
 | 14 | ee9f56e8 | 41 stories and 0 named tests, on 32 cores | 180633 | 16 broken, 49 held, 1 not checked, 46 not run. The check itself: lost_block-180633, story_took_hold. Also failed: returns-180633, was_met_while_behind. The check itself: returns-180633, forgeries_are_noticed |
 | 15 | ae0ab061 | 124 stories and 0 named tests, on 28 cores | 301240, `upgrade_with_epochs-282827` | 26 broken, 68 held, 1 not checked, 17 not run. Also failed: checkpoints-301240, was_asked_with_a_hole. The check itself: checkpoints-301240, forgeries_are_noticed. The check itself: plain-301240, forgeries_are_noticed. The check itself: torn_write-301240, story_took_hold. The check itself: upstream_in_the_past-301240, story_took_hold |
+| 16 | 0a196678 | 134 stories and 17 named tests, on 28 cores | 565483, `nemesis-565484`, `nemesis-565485`, `nemesis_quick-565484`, `nemesis_quick-565485`, `nemesis_small-565484`, `nemesis_small-565485`, `slow_restarts-565484`, `slow_restarts-565485` | 25 broken, 75 held, 1 not checked, 2 not run, 9 tests pass |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -447,3 +448,30 @@ At ae0ab061, once, on a release build. Someone who wrote none of the code read t
 | `checkpoints`, `full`, `torn_write`, `upstream_in_the_past` | They did not make their faults | Not traced. `full` filled a block to 63%. Two forgeries of `checkpoints` went unnoticed |
 | `plain` | A stream that never tells went unnoticed, and the check of statements has no forgery | The check's own faults. The first is not traced |
 | `payrolls` | Orders stayed open twice, first 30 after the fee was raised | `tessel pay` refused the story's file, which has no header, since an amount and a tag could be one number with a comma. All were paid later. So a file across a rise of the fee was not tested |
+
+## Run 16, traced
+
+At 0a196678, once, on a release build, by someone who wrote none of the code. It took 22 minutes, and five simulations and a build shared its cores for the first 70 s. Nothing was played again.
+**Changes after that commit were not checked.** Of the 134 stories, 127 were clean. None broke down or missed its fault, and every forgery was noticed.
+The five upgrades from bc055182 held, and so did `upgrade_with_epochs` from 48dd9897, `new_wire` and `new_rules`.
+
+| Story | Promises | What failed | Cause |
+|---|---|---|---|
+| `old_disks_imaged` | P6, P23, P24, P26, P35 | A fork, and lost payments | [B1](B01-a-third-of-old-disks.md), which the story is written to show |
+| `empty_disks` | P11 | The chain stopped | Likewise [B62](B62-a-third-of-empty-disks.md) |
+| `nemesis_small`, one seed of three | P24, P36, P64, P65, P67, P80 | A validator with an old disk took 130 s to catch up | The product's, and **not traced to its root.** It looks like [B540](B540-catching-up-on-a-full-core.md), and is worse than that was known to be |
+| `slow_restarts_rebooted` | P8 | Nothing was final for 21.0 s, after one reboot of 14 | [B79](B79-a-quick-reboot-on-slow-links.md). A leader rebooted just after its vote to justify its block 33. It resumed after 7.3 s, and could neither finalize 33 nor justify 34. Round 34 was skipped at 11.7 s, and block 35 was proposed at 13.2 s and took four hops |
+| `unfinalized` | P49, P50 | 20,676 transfers had no receipt after 120 s | It fits [B267](B267-a-backlog-after-a-long-stretch.md). The chain was well after 7.4 s, and 19,634 of those transfers were in final blocks by the record's end. The other 1,042 were not traced |
+| `unfinalized` | P55 | A stream brought nothing for 5 s | The check's own fault, most likely. Its clients stalled for 4.99 s just then, and read the next block as they woke |
+| `any_cut` | P21, P27, P47, P53, P66 | One request for a paid transfer got 410 `history_unavailable` | The product's. The follower's file system had just been shut down, so it could not read block 143, and answered as [B475's fix](B475-not-found-after-a-failed-read.md) intends. But its status claimed that block before and after, and it gave the receipt 1.1 s later, once restarted. Nothing was lost |
+| `any_call` | P73 | The log said that a file of headers was damaged and had been mended | The product's, and a false alarm. One read had failed, and the store took that for damage. The node went on, and no answer was wrong |
+
+**The named tests were not run at this commit.** Their results are taken from the logs of CI at 29aa4c1d, a few commits earlier, by each command's own programs and filters. The pool's allowances, the inbox and the lab's checker changed in between.
+The 14 quick ones passed there, and so did the SDK's. Two failed, which accounts for four of the 25 broken promises:
+
+| Tests | Promises | What failed |
+|---|---|---|
+| `bridge` | P89, P90, P100 | One test did not expect the relayer's new `onFork` argument. 4360205b changed that test |
+| `spec`, which stands for all of CI | P20 | The models and the traces passed. L1's planted bug no longer fitted the source, and L16 had none, until 0ea90fe0. Five of the lab's tests failed too, in `links`, `audits` and `reseating` |
+
+Not run: `fan_in`, `fuzz`, `monitoring`, `operate` and `package`.
