@@ -43,7 +43,7 @@ A second reader objected to that, noted that `full` covers less, and found ten o
 | Each node had a session of its own | A story and its nodes share one | Nodes now give way to the clients, as they were meant to |
 | `checkpoints` withheld no header | It withholds them, and fails if it has dropped none | It is stricter |
 | `full` had the default slot, now of 8 MB | It names the 2 MB for which its flood was sized | A block must still fill 99% of its room. No story now requires a full block of the default size |
-| `torn_write` held up any sync, and needed one torn write in any file | It holds up a write of three pages or more, and needs a quorum's logs torn | It is stricter. One run tore only two, so it now waits until a quorum is held up. That has had no second reading |
+| `torn_write` held up any sync, and needed one torn write in any file | It holds up a write of three pages or more, and needs a quorum's logs torn | It is stricter. One run tore only two, so it now waits until a quorum is held up. A second reader found that this repeats only the setting up of the fault |
 | In `upstream_in_the_past` nobody heard the upstream | Its peers hear it | All that it hears is still 30 s old, and it must still go through old blocks |
 | `ledger_adds_up` was left out of two stories of seats, and of `undone_change` | It applies | It is stricter |
 | Some stories recorded the handovers at their end | Every crowd records them as they come | Each is still verified |

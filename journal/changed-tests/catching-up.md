@@ -37,3 +37,7 @@ Second reader: as strict, since each pins the new rule as exactly as the old. A 
 The five minutes on slow processors and `far-behind` keep four beats. With twenty the others go on in time, but those who return [report late](../181-presuming.md).
 
 Second reader: `bare` is harder, with the same limits. The other two keep their old cases. The new test of B275 times only the others' first final block, so promise 5 as the checker judges it is still an expected failure.
+
+## An idle state gives its place up
+
+With [B530](../B530-no-place-for-a-ninth-state.md), the askers in `a_state_that_the_chain_has_moved_on_from_is_kept_only_if...` go on asking. A second reader found its assertions unchanged, and a new test covers those who stop.
