@@ -475,3 +475,16 @@ The 14 quick ones passed there, and so did the SDK's. Two failed, which accounts
 | `spec`, which stands for all of CI | P20 | The models and the traces passed. L1's planted bug no longer fitted the source, and L16 had none, until 0ea90fe0. Five of the lab's tests failed too, in `links`, `audits` and `reseating` |
 
 Not run: `fan_in`, `fuzz`, `monitoring`, `operate` and `package`.
+
+## A partial run after 16
+
+At 1690a129 with seed 316120, for 15 minutes, by an author of the code. Of 134 stories, 60 ended and six of those failed. **None of the six is traced.** The first five rows held in run 16.
+
+| Story | What failed |
+|---|---|
+| `kept_history` | A paid transfer was `not_found` once, at a validator that said it held the block |
+| `nemesis_quick` | Nothing was final for over 61 s with five validators mended, and 700 transfers were unsettled. The follower was 2,000 blocks behind, on cores that were 4% idle |
+| `nemesis_quick`, seed 316121 | A validator was still 600 blocks behind after 61 s |
+| `any_bit` | Some receipts got 503 after a bit of the log was flipped. Its check failed 43 times |
+| `peak` | A feed's stream brought nothing for 5 s, four times |
+| `slow_restarts_rebooted` | Finality was late twice, first by 1.4 s, which fits [B79](B79-a-quick-reboot-on-slow-links.md) |
