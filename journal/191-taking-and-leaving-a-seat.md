@@ -23,4 +23,4 @@ The first eight rounds are now drawn among those who were members before.
 
 **A leaver pruned as any follower does,** without a census, though others had pruned on its word (seeds 163 and 190). It now keeps what it has of the eras up to its leaving, until its operator gives them up.
 
-**Tested** on real sockets by `node/tests/seats.rs`. Four founders go by two rotations, an exit and a conviction on evidence that only a follower was shown. The founders are stopped, and two newcomers lose their disks.
+**Tested** on real sockets by `node/tests/seats/main.rs`. Four founders go by two rotations, an exit and a conviction on evidence that only a follower was shown. The founders are stopped, and two newcomers lose their disks.

@@ -23,4 +23,4 @@ All four seeds now pass. The simulator draws these calls' delays apart, so a run
 **B492 is open.** A node can verify a fork only once it has followed the handovers to that epoch, and it takes those one at a time. In seed 9324529 a new node was 26 epochs behind, and had the evidence after 20.007 s.
 Fetching the handovers in one call might mend it, and was not tried. `known_b492` shows it.
 
-**Tests.** `b490` and `b491` in `lab/tests/reseating.rs`, and `b490` on real nodes in `node/tests/seats.rs`. Each failed without the fix. The real nodes' test covers fetching the proof, and only the simulated one covers the polls and handing in.
+**Tests.** `b490` and `b491` in `lab/tests/reseating.rs`, and `b490` on real nodes in `node/tests/seats/main.rs`. Each failed without the fix. The real nodes' test covers fetching the proof, and only the simulated one covers the polls and handing in.

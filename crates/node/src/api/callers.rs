@@ -159,9 +159,14 @@ impl Caller {
         self.all.bytes.take(&self.holder, bytes, None)
     }
 
+    /// Whether it would rather fetch the long parts of a proof by itself.
+    pub fn is_brief(&self) -> bool {
+        self.is_brief.load(Relaxed)
+    }
+
     /// A proof with more descendants than this is sent without them.
     pub fn most_descendants(&self) -> usize {
-        if self.is_brief.load(Relaxed) { BRIEF_DESCENDANTS } else { MOST_DESCENDANTS }
+        if self.is_brief() { BRIEF_DESCENDANTS } else { MOST_DESCENDANTS }
     }
 
     /// Room to write out a proof with this number of descendants.

@@ -1,5 +1,7 @@
 //! Validators that come and go, as whole nodes on real sockets and disks.
 
+mod evidence;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -166,9 +168,17 @@ impl Network {
         until(&format!("node {node} votes"), async || is_voting()).await;
     }
 
+    /// The chain in that epoch, once this node has reached it.
+    async fn await_epoch(&self, node: u16, epoch: u32) -> Chain {
+        until("an epoch begins", async || self.nodes[&node].handle().chain().in_epoch(epoch)).await
+    }
+
     /// Two votes that conflict, by these founders in epoch 0.
     fn evidence(&self, founders: &[u16]) -> Evidence {
-        let chain: &Chain = &self.devnet.chain;
+        self.evidence_in(&self.devnet.chain, founders)
+    }
+
+    fn evidence_in(&self, chain: &Chain, founders: &[u16]) -> Evidence {
         let [first, second] = [0, 1].map(|branch| {
             let vote = fixture::justify(1, 2, branch);
             let sign = |&founder| self.keys(founder).vote_key().sign(&chain.message(&Statement::Vote(vote)));
