@@ -28,9 +28,8 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> Result<Printout> {
         let config = Config::read(&self.home)?;
-        ensure!(config.store_path().is_dir(), "there is no store at {}", config.store_path().display());
         let chain = founding::read_chain(&config.genesis)?;
-        let store = config.open_store(&chain)?;
+        let store = config.look_at_store(&chain)?;
         let last = store.applied()?.map_or(Height(0), |tip| tip.height);
         let reported = store.confirmed_height();
         ensure!(

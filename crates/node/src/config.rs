@@ -13,6 +13,8 @@
 //! data/forget-below     the eras below this height are given up, by `tessel history forget`
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! data/store/archive    if it is there, the store is never pruned
+//! data/store/imported   the heights that `tessel history import` has put back, which are not pruned
+//! data/store/eras/owner the store that a linked folder of eras belongs to
 //! ```
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -24,14 +26,15 @@ use serde::{Deserialize, Serialize};
 use tessel_client::Endpoint;
 use tessel_ledger::State;
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, ChainId, Hash, TrustedCheckpoint, ValidatorId, Verified, encode};
+use tessel_protocol::{Chain, ChainId, Hash, Height, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
-use tessel_store::{SPAN_TRANSFERS, Store, StoreError};
+use tessel_store::{Batch, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{ApprovalFile, Keys, Retirement, api, files};
 
+mod looking;
 mod syntax;
 
 pub const CONFIG_FILE: &str = "config.toml";
@@ -330,10 +333,10 @@ impl Config {
         self.data.join("store")
     }
 
-    /// Locks the store, and creates it if there is none.
+    /// Locks the store for a tool that writes to it, and creates it if there is none. Only a node moves the eras.
     pub fn open_store(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
-        self.place_eras()?;
+        self.check_eras_are_own()?;
         Store::open_guarded(&path, &self.data, chain)
             .with_context(|| format!("cannot open {}", path.display()))
     }
@@ -342,9 +345,15 @@ impl Config {
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
         self.place_eras()?;
+        let forgotten = self.remove_forgotten(chain)?;
         let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
         let open = || {
             let store = Store::open_healing(&path, &self.data, chain)?;
+            if let Some(end) = forgotten {
+                let mut batch = Batch::default();
+                batch.prune(Height(1)..end);
+                store.write(batch)?;
+            }
             keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
@@ -397,45 +406,67 @@ impl Config {
 
     /// Locks the signing record. That fails while a node runs on it.
     pub fn open_signer(&self, chain: &Arc<Chain>) -> Result<Signer> {
-        let (keys, path) = (self.keys()?, self.record_path());
-        let (founder, vote_key) = (keys.validator(chain), keys.vote_key().public_key());
-        let founder = if self.follower.is_some() { founder.ok() } else { Some(founder?) };
-        files::create_folder(&self.data)?;
-        let open = || {
-            let (key, medium) = (Box::new(keys.vote_key()), Box::new(FileMedium::open(&path)?));
+        let medium = || {
+            files::create_folder(&self.data)?;
+            let medium = FileMedium::open(&self.record_path())?;
             if !medium.id()?.is_known() {
                 tracing::warn!(
                     "this file system cannot tell the signing record from a copy of it: use ext4 or XFS"
                 );
             }
+            Ok(medium)
+        };
+        let mut signer = self.signer_on(chain, medium, |owner| self.open_memory(owner))?;
+        let settled =
+            self.retirement().complete(&mut signer).and_then(|()| self.adopt_unused_copy(&mut signer));
+        settled.map(|()| signer).with_context(|| self.cannot_open_record())
+    }
+
+    fn signer_on<M: Medium + 'static>(
+        &self,
+        chain: &Arc<Chain>,
+        medium: impl FnOnce() -> Result<M>,
+        memory: impl FnOnce((ChainId, ValidatorId)) -> Result<Option<Box<dyn Memory>>>,
+    ) -> Result<Signer> {
+        let keys = self.keys()?;
+        let (founder, vote_key) = (keys.validator(chain), keys.vote_key().public_key());
+        let founder = if self.follower.is_some() { founder.ok() } else { Some(founder?) };
+        let open = || {
+            let (key, medium) = (Box::new(keys.vote_key()), Box::new(medium()?));
             // A newcomer has no number yet, so its key names its mirror.
             let by_key =
                 || (ChainId(Hash::of("tessel/newcomer-mirror", &(chain.id(), vote_key)).0), ValidatorId(0));
-            let memory = self.open_memory(founder.map_or_else(by_key, |me| (chain.id(), me)))?;
-            let mut signer = match founder {
+            let memory = memory(founder.map_or_else(by_key, |me| (chain.id(), me)))?;
+            anyhow::Ok(match founder {
                 Some(me) => Signer::open_mirrored(Arc::clone(chain), me, key, medium, memory)?,
                 None => Signer::open_newcomer(Arc::clone(chain), vote_key, key, medium, memory)?,
-            };
-            self.retirement().complete(&mut signer)?;
-            // A store shows that a node has run here, whatever the clock says.
-            if !self.store_path().exists() {
-                signer.adopt_unused_copy(crate::now())?;
-            }
-            anyhow::Ok(signer)
+            })
         };
-        open().with_context(|| format!("cannot open the signing record {}", path.display()))
+        open().with_context(|| self.cannot_open_record())
+    }
+
+    fn cannot_open_record(&self) -> String {
+        format!("cannot open the signing record {}", self.record_path().display())
+    }
+
+    /// A store shows that a node has run here, whatever the clock says.
+    fn adopt_unused_copy(&self, signer: &mut Signer) -> Result<()> {
+        if self.store_path().exists() { Ok(()) } else { Ok(signer.adopt_unused_copy(crate::now())?) }
+    }
+
+    fn find_memory(&self, owner: (ChainId, ValidatorId)) -> std::io::Result<SharedMemory> {
+        SharedMemory::open(named_folder(MIRROR_VARIABLE).as_deref(), owner, &self.record_path(), seals(owner))
     }
 
     /// A machine with no memory to use is as one that reboots before every start. But a folder that was named must serve.
     fn open_memory(&self, owner: (ChainId, ValidatorId)) -> Result<Option<Box<dyn Memory>>> {
-        let [chosen, shared] = [MIRROR_VARIABLE, SEAL_VARIABLE]
-            .map(|it| OWN_MIRRORS.get().cloned().or(std::env::var_os(it).map(PathBuf::from)));
-        let seals = || Seals::new(shared.as_deref(), owner);
-        match SharedMemory::open(chosen.as_deref(), owner, &self.record_path(), seals()) {
+        match self.find_memory(owner) {
             Ok(memory) => Ok(Some(Box::new(memory))),
-            Err(error) if chosen.is_some() => Err(error).context(format!("cannot use {MIRROR_VARIABLE}")),
+            Err(error) if named_folder(MIRROR_VARIABLE).is_some() => {
+                Err(error).context(format!("cannot use {MIRROR_VARIABLE}"))
+            }
             Err(error) => {
-                seals().take_over();
+                seals(owner).take_over();
                 tracing::warn!(
                     "the signing record has no mirror ({error}), so an old disk may pass for a new one: set \
                      {MIRROR_VARIABLE} to a private folder on a tmpfs"
@@ -444,4 +475,12 @@ impl Config {
             }
         }
     }
+}
+
+fn named_folder(variable: &str) -> Option<PathBuf> {
+    OWN_MIRRORS.get().cloned().or(std::env::var_os(variable).map(PathBuf::from))
+}
+
+fn seals(owner: (ChainId, ValidatorId)) -> Seals {
+    Seals::new(named_folder(SEAL_VARIABLE).as_deref(), owner)
 }

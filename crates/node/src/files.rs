@@ -149,7 +149,7 @@ impl<'a> Draft<'a> {
         sync_name(self.path)
     }
 
-    fn replace(self) -> io::Result<()> {
+    pub fn replace(self) -> io::Result<()> {
         self.file().sync_all()?;
         self.file.persist(self.path)?;
         sync_name(self.path)

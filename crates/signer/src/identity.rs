@@ -27,7 +27,7 @@ pub struct FileId {
 }
 
 impl FileId {
-    pub(crate) fn of(file: &File) -> io::Result<Self> {
+    pub fn of(file: &File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         let (inode, born_ns) = (metadata.ino(), born.map_or(0, |born| born.as_nanos() as u64));
@@ -50,7 +50,7 @@ impl FileId {
     }
 
     /// Whether a record that was written to `original` must have been copied to get here.
-    pub(crate) fn is_copy_of(self, original: Self) -> bool {
+    pub fn is_copy_of(self, original: Self) -> bool {
         let parts = [(self.inode, original.inode), (self.born_ns, original.born_ns)];
         let mut shared = parts.into_iter().filter(|&(here, there)| here != 0 && there != 0).peekable();
         // With nothing to compare, it has changed file systems.

@@ -53,6 +53,11 @@ impl FileMedium {
         }
         Ok(Self(file))
     }
+
+    /// A file that the caller has opened and locked.
+    pub fn of_locked(file: File) -> Self {
+        Self(file)
+    }
 }
 
 /// Closing would not free it while a child that another thread has just forked has yet to run its program.

@@ -1,6 +1,7 @@
 //! What can go wrong with a store.
 
-use std::{fmt::Display, io, path::PathBuf};
+use std::path::{Path, PathBuf};
+use std::{fmt::Display, io};
 
 use tessel_protocol::ChainId;
 
@@ -33,8 +34,9 @@ pub enum StoreError {
     #[error("{0} was written by a later release of this program: use that release")]
     Newer(PathBuf),
     #[error(
-        "{0} leads to a folder that is not there: mount its disk, or if that is lost for good, remove the link and \
-         the node will fetch its old blocks again"
+        "{0} leads to a folder that is not there: mount its disk. If that is mounted, it may cover a folder that was \
+         made while it was not: unmount it, and move that folder onto the disk. Only if the folder is lost for good, \
+         remove the link, and the node will fetch its old blocks again"
     )]
     Unmounted(PathBuf),
     #[error(
@@ -42,6 +44,11 @@ pub enum StoreError {
          {free_mb} MB are free: make room or move the data folder to a larger disk, then start again; nothing was changed"
     )]
     NoRoom { needed_mb: u64, free_mb: u64 },
+    #[error(
+        "a store of an earlier release is read through a copy, which {0} cannot take ({1}): set TMPDIR to a folder \
+         that has room"
+    )]
+    NoCopy(PathBuf, String),
     #[error(
         "{0} has both a store of this release and one of an older release, in `fjall`: move `fjall` aside to go on \
          with the first, or move all else in that folder aside to migrate the second"
@@ -73,6 +80,11 @@ impl StoreError {
             Self::Damaged(what) => what.clone(),
             other => other.to_string(),
         }
+    }
+
+    /// Why the store in this folder could not be locked.
+    pub fn of_lock(store: &Path, error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::WouldBlock { Self::Locked(store.into()) } else { error.into() }
     }
 
     pub fn damaged(what: impl Display) -> Self {

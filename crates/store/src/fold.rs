@@ -23,6 +23,8 @@ impl Store {
         let _turn = self.shared.folding.lock();
         let (log, first) = (&self.shared.log.folder, self.recent().manifest.segment);
         let numbers = log.numbers()?;
+        // First too, since a fold may need the room that they take.
+        self.remove_pruned_eras().map_err(|error| self.in_eras(error))?;
         for pair in numbers.windows(2).filter(|pair| first <= pair[0] && pair[1] <= open) {
             self.fold(pair[0], pair[1])?;
             for &number in numbers.iter().filter(|&&number| number == pair[0] || number < first) {

@@ -1,7 +1,6 @@
 //! Opening a store.
 
 use std::hash::{BuildHasher, RandomState};
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
@@ -11,7 +10,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
-use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS, UNFINISHED};
+use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS};
 use crate::fs::{Fs, OsFs, if_found};
 use crate::guards::{Confirmed, EvidenceFile};
 use crate::index::Index;
@@ -41,6 +40,8 @@ pub struct Options {
     /// Whether the store [goes back](crate::heal) to before damage that it cannot mend. Only a running node asks for that,
     /// since only it can fetch the rest again. A tool must not answer from less than the store had: see journal/89.
     pub heals: bool,
+    /// Whether it is open only [to be looked at](crate::looking).
+    pub is_read_only: bool,
     /// How many heights share a folder of bodies. A store keeps the number that it was created with.
     pub era_blocks: u32,
     /// It seeds the checksums of a new store's log. No peer may know it.
@@ -60,6 +61,7 @@ impl Default for Options {
         Self {
             is_threaded: true,
             heals: false,
+            is_read_only: false,
             salt: RandomState::new().hash_one(0),
             era_blocks: ERA_BLOCKS,
             segment_bytes: 128 << 20,
@@ -77,7 +79,7 @@ pub struct Store {
     workers: Option<Arc<Workers>>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) chain: ChainId,
-    confirmed_height: Height,
+    pub(crate) confirmed_height: Height,
     pub(crate) epoch: Option<u32>,
 }
 
@@ -156,9 +158,6 @@ impl Store {
         let noted = guards.map(|(beside, _)| Confirmed::read(&*fs, beside, chain)).transpose()?;
         let noted = noted.flatten().unwrap_or_default();
         migration::run(&folder, chain, noted.frame)?;
-        if folder.has(UNFINISHED)? {
-            return Err(StoreError::damaged("its migration was not finished, and the old store has gone"));
-        }
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
@@ -278,12 +277,9 @@ impl Store {
     }
 }
 
-fn lock(folder: &Folder) -> Result<Box<dyn Send + Sync>, StoreError> {
+pub(crate) fn lock(folder: &Folder) -> Result<Box<dyn Send + Sync>, StoreError> {
     folder.fs.create_folder(&folder.path)?;
-    folder.fs.lock(&folder.path).map_err(|error| match error.kind() {
-        ErrorKind::WouldBlock => StoreError::Locked(folder.path.clone()),
-        _ => error.into(),
-    })
+    folder.fs.lock(&folder.path).map_err(|error| StoreError::of_lock(&folder.path, error))
 }
 
 fn create(folder: &Folder, chain: ChainId, options: Options) -> Result<Manifest, StoreError> {
@@ -298,6 +294,7 @@ impl Options {
     pub const SMALL: Self = Self {
         is_threaded: false,
         heals: false,
+        is_read_only: false,
         salt: 0,
         era_blocks: 4,
         segment_bytes: 100_000,

@@ -50,6 +50,9 @@ impl Store {
 
     /// Syncs the batch, and returns the snapshot that it asks for.
     fn commit(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
+        if self.shared.options.is_read_only {
+            return Err(StoreError::OutOfOrder("write while it is open only to be read".into()));
+        }
         let workers = self.workers()?;
         workers.folding.check()?;
         workers.saving.check()?;
@@ -168,6 +171,9 @@ impl Store {
         height: Height,
         state: State,
     ) -> Result<(), StoreError> {
+        if self.shared.options.is_read_only {
+            return Ok(());
+        }
         let store = self.detached();
         store.shared.unsaved[purpose as usize].fetch_add(1, Relaxed);
         self.workers()?.saving.run(move || {
@@ -177,6 +183,9 @@ impl Store {
     }
 
     pub(crate) fn resume_index(&self, state: &State) -> Result<(), StoreError> {
+        if self.shared.options.is_read_only {
+            return Ok(());
+        }
         self.lend_addresses(&self.shared.writer.lock(), state)
     }
 

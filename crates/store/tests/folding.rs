@@ -547,3 +547,20 @@ fn an_empty_block_and_its_rival_keep_their_own_bodies_through_a_fold() {
         }
     }
 }
+
+#[test]
+fn b640_an_era_that_is_pruned_makes_room_for_the_fold_that_waits() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let open = || Store::small(disk.clone(), world.chain.id()).unwrap();
+    let store = open();
+    world.blocks(5).take(30).for_each(|block| world.commit(&store, &block, 100).unwrap());
+    drop(store);
+    let (store, first) = (open(), "store/eras/000000000000");
+    assert_eq!(store.prunable_eras(Height(8)), [(Height(5), first.into())]);
+    disk.set_hook(|call, path| match call {
+        Call::Write(_) if path.starts_with("store/headers") => Err(io::ErrorKind::StorageFull.into()),
+        _ => Ok(()),
+    });
+    assert!(write(&store, |batch| batch.prune(Height(1)..Height(5))).is_err());
+    assert_eq!(files_in(&disk, first), []);
+}

@@ -197,7 +197,8 @@ fn a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none() {
     shell.ok("signer init --home v0 --accept-risk");
     let (record, backup) = (shell.path("v0/data/signing-record"), shell.path("backup"));
     fs::copy(&record, &backup).unwrap();
-    assert!(!marks_with_no_mirror(&shell, "signer show --home v0").is_null());
+    marks_with_no_mirror(&shell, "signer export --home v0 history.json");
+    assert!(!marks_with_no_mirror(&shell, "signer import --home v0 history.json").is_null());
     fs::rename(&backup, &record).unwrap();
     assert!(shell.json("signer show --home v0")["marks"].is_null());
 }

@@ -9,7 +9,7 @@ use tessel_node::devnet::free_addresses;
 use crate::founding::found_with;
 use crate::shell::Shell;
 
-fn configure(shell: &Shell, home: &str, settings: &str) {
+pub fn configure(shell: &Shell, home: &str, settings: &str) {
     let config = format!("{home}/config.toml");
     shell.write(&config, format!("{settings}\n{}", shell.read(&config)));
 }

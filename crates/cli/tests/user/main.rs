@@ -1,5 +1,6 @@
 //! The `tessel` program as a new user meets it: real processes, in an empty folder.
 
+mod backups;
 mod chains;
 mod clocks;
 mod cold;

@@ -19,6 +19,8 @@ pub(super) struct Stock {
     window: Option<u32>,
     /// The operator has given up the eras before this height.
     floor: Height,
+    /// The later eras in which the operator has put bodies back.
+    imported: Heights,
     /// The eras that it keeps for good, among those that begin before `drawn`.
     kept: Heights,
     drawn: Height,
@@ -66,6 +68,8 @@ impl Stock {
     pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>) -> Self {
         let (window, floor) = (settings.keep_bodies, Era::of(&cx.limits, settings.forget_below).start());
         let mut stock = Self { window, floor, drawn: floor, key, ..Self::default() };
+        let imported = settings.imported.iter().flat_map(|run| Era::covering(&cx.limits, run.clone()));
+        stock.imported = imported.filter(|era| era.start() >= floor).map(Era::heights).collect();
         if window.is_none() {
             stock.drawn = Height(u32::MAX);
             stock.kept.extend(Some(floor..stock.drawn).filter(|all| !all.is_empty()));
@@ -111,7 +115,7 @@ impl Stock {
             .min(self.drawn)
             .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
-        self.spare = without(&within(&stored, old), &self.kept);
+        self.spare = without(&within(&stored, old), &(&self.kept | &self.imported));
         // A follower takes no census, and others may have pruned on its word while it had a seat.
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
             let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));

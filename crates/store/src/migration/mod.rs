@@ -11,12 +11,15 @@ mod progress;
 mod tests;
 
 use std::iter::Peekable;
+use std::sync::Arc;
 
 use rangemap::RangeSet;
+use tempfile::TempDir;
 use tessel_protocol::{ChainId, Header, Height, Round};
 
 use crate::StoreError;
-use crate::files::Folder;
+use crate::files::{Folder, UNFINISHED};
+use crate::fs::OsFs;
 use crate::import::{Import, Rest};
 use engine::Engine;
 use layout::{Stored, Tips};
@@ -45,6 +48,30 @@ pub(crate) fn run(folder: &Folder, chain: ChainId, confirmed: u64) -> Result<(),
     if folder.has(SCRATCH)? {
         fs.sync_folder(path)?;
         fs.remove_folder(&scratch)?;
+    }
+    check_finished(folder)
+}
+
+/// The same into a temporary folder, so that the store stays as its own release can open it.
+pub(crate) fn copy(folder: &Folder, chain: ChainId, confirmed: u64) -> Result<Option<TempDir>, StoreError> {
+    if !folder.has(OLD)? {
+        return check_finished(folder).map(|()| None);
+    }
+    if Import::is_done(folder, chain)? {
+        return if folder.has(SCRATCH)? { Ok(None) } else { Err(StoreError::TwoStores(folder.path.clone())) };
+    }
+    let no_room = |cause| StoreError::NoCopy(std::env::temp_dir(), cause);
+    let copy = TempDir::with_prefix("tessel-store-").map_err(|error| no_room(error.to_string()))?;
+    let old = Engine::open(&folder.path.join(OLD), &copy.path().join("view"), confirmed)?;
+    match import(&old, &Folder { fs: Arc::new(OsFs), path: copy.path().into() }, chain) {
+        Err(StoreError::NoRoom { needed_mb, .. }) => Err(no_room(format!("it needs {needed_mb} MB"))),
+        imported => imported.map(|()| Some(copy)),
+    }
+}
+
+fn check_finished(folder: &Folder) -> Result<(), StoreError> {
+    if folder.has(UNFINISHED)? {
+        return Err(StoreError::damaged("its migration was not finished, and the old store has gone"));
     }
     Ok(())
 }

@@ -415,3 +415,14 @@ fn an_old_store_is_removed_only_by_its_own_migration() {
     assert!(matches!(home.open(), Err(StoreError::TwoStores(_))));
     assert!(home.store().join("fjall/0.jnl").exists());
 }
+
+#[test]
+fn b630_an_old_store_is_looked_at_whole_and_is_not_migrated_by_that() {
+    for release in RELEASES {
+        let home = Home::new(release, "running/archive");
+        let before = files(&home.data);
+        let seen = contents(&Store::open_to_look(&home.store(), &home.data, home.chain.id()).unwrap());
+        assert_eq!(files(&home.data), before);
+        assert_eq!(seen, contents(&home.open().unwrap()));
+    }
+}

@@ -65,6 +65,11 @@ impl Shelf {
         self.snapshots.iter().map(|snapshot| snapshot.height).collect()
     }
 
+    /// The bodies from this height on are what makes the oldest snapshot of use, so they are never pruned.
+    pub fn first_replayed(&self) -> Height {
+        self.snapshots.first().map_or(Height(0), |oldest| oldest.height) + 1
+    }
+
     /// Without the snapshots after a height, and without footholds.
     pub fn up_to(&self, height: Height) -> Self {
         let snapshots = self.snapshots.iter().filter(|it| it.height <= height).cloned().collect();

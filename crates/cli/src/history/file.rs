@@ -1,0 +1,111 @@
+//! An exported era.
+//!
+//! The file is [`MAGIC`], the chain's id, the first and the last height in it, and how many blocks follow. Each is its height, the length of its record, and
+//! the record: its body and then its nonces. Numbers take four bytes, little end first. Nothing in it is trusted, since each
+//! record is checked against the store's own header.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tessel_ledger::State;
+use tessel_node::files::{Draft, PUBLIC};
+use tessel_protocol::{ChainId, Height, MAX_BODY_BYTES};
+use tessel_replica::OldBlock;
+use tessel_store::Heights;
+
+use super::{Stopped, describe, each, one};
+
+const MAGIC: [u8; 13] = *b"tessel era 1\n";
+/// A transfer's nonce is shorter than the transfer.
+const MAX_RECORD_BYTES: usize = 2 * MAX_BODY_BYTES;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Contents {
+    first: Height,
+    last: Height,
+    blocks: u32,
+}
+
+impl Contents {
+    pub fn of(heights: &Heights) -> Option<Self> {
+        let (first, last) = (heights.first()?.start, heights.last()?.end - 1);
+        Some(Self { first, last, blocks: each(heights).count() as u32 })
+    }
+
+    pub fn file_name(&self, chain: ChainId) -> String {
+        format!("{}-{:010}-{:010}-{}.era", &chain.to_string()[..8], self.first.0, self.last.0, self.blocks)
+    }
+}
+
+impl Stopped {
+    /// Returns those of the heights whose bodies are damaged. If there are any, nothing is written.
+    pub fn write(&self, path: &Path, heights: &Heights, state: &State) -> Result<Heights> {
+        let (draft, mut damaged) = (Draft::new(path, PUBLIC)?, Heights::new());
+        let mut file = BufWriter::new(draft.file());
+        (MAGIC, self.chain.id(), Contents::of(heights).context("it would be empty")?).serialize(&mut file)?;
+        for height in each(heights) {
+            match self.sound_block(height, state)? {
+                Some(block) => (height, &block.record()[..]).serialize(&mut file)?,
+                None => damaged.insert(one(height)),
+            }
+        }
+        file.into_inner().map_err(|error| error.into_error())?;
+        if damaged.is_empty() {
+            draft.replace()?;
+        }
+        Ok(damaged)
+    }
+
+    /// A damaged header, too, costs only its own block.
+    pub fn sound_block(&self, height: Height, state: &State) -> Result<Option<OldBlock>> {
+        match OldBlock::read(&self.store, &self.chain, height, state) {
+            Err(error) if error.is_damage() => Ok(None),
+            block => Ok(block?),
+        }
+    }
+
+    /// Hands on each true block of a file. One that is false spoils no other.
+    pub fn read(
+        &self,
+        path: &Path,
+        state: &State,
+        mut take: impl FnMut(OldBlock) -> Result<()>,
+    ) -> Result<()> {
+        const SHORT: &str = "it is cut short";
+        let (mut file, mut false_ones) = (BufReader::new(File::open(path)?), Heights::new());
+        let start = <([u8; MAGIC.len()], ChainId, Contents)>::deserialize_reader(&mut file).ok();
+        let (_, chain, Contents { first, last, blocks }) =
+            start.filter(|it| it.0 == MAGIC).context("it is not from `tessel history export`")?;
+        ensure!(chain == self.chain.id(), "it is of another chain, {chain}");
+        for _ in 0..blocks {
+            let (height, length) = <(Height, u32)>::deserialize_reader(&mut file).context(SHORT)?;
+            ensure!(
+                length as usize <= MAX_RECORD_BYTES && (first.max(Height(1))..=last).contains(&height),
+                "it is damaged"
+            );
+            let header = self.store.final_header(height)?.filter(|_| height <= self.last);
+            let header = header.with_context(|| {
+                format!("this node has yet to get the header at height {height}: let it catch up first")
+            })?;
+            let mut record = vec![0; length as usize];
+            file.read_exact(&mut record).context(SHORT)?;
+            match OldBlock::check(&self.chain, header.into(), record.into(), state) {
+                None => false_ones.insert(one(height)),
+                Some(block) => take(block)?,
+            }
+        }
+        ensure!(
+            false_ones.is_empty(),
+            "it is damaged: its bodies of {} do not match their headers",
+            describe(&false_ones)
+        );
+        ensure!(
+            file.stream_position()? == file.seek(SeekFrom::End(0))?,
+            "it is damaged: there is more after its last block"
+        );
+        Ok(())
+    }
+}

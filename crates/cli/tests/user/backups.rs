@@ -1,0 +1,151 @@
+//! Tools on a backup, and on a store that is damaged or whose disk is full.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tessel_node::devnet::free_addresses;
+
+use crate::founding::found_with;
+use crate::history::configure;
+use crate::shell::{Background, Shell};
+
+/// Each name under a folder, with its inode and its time of change, which any write moves.
+fn stamps(folder: &Path) -> BTreeMap<PathBuf, (u64, i64, i64)> {
+    let found = folder.symlink_metadata().unwrap();
+    let inner = found.is_dir().then(|| fs::read_dir(folder).unwrap()).into_iter().flatten();
+    let own = (folder.into(), (found.ino(), found.ctime(), found.ctime_nsec()));
+    inner.flat_map(|entry| stamps(&entry.unwrap().path())).chain([own]).collect()
+}
+
+/// A chain of one validator, which is stopped, and has filed a payment's block under its era on another disk.
+struct Paid {
+    shell: Shell,
+    url: String,
+    height: u64,
+}
+
+impl Paid {
+    /// With `later` blocks after the payment's.
+    fn new(later: u64) -> Self {
+        let (shell, address) = (Shell::new(), free_addresses(1).unwrap());
+        found_with(&shell, &address, -5, "--slot-ms 200");
+        fs::create_dir(shell.path("disk")).unwrap();
+        configure(&shell, "v0", "era_blocks = 64\neras = \"../disk\"");
+        let mut paid = Self { shell, url: format!("http://{}", address[0]), height: 0 };
+        let (node, payee) = (paid.run_until(|_| true), paid.shell.ok("wallet new payee.key"));
+        let send = format!("send --node {} --genesis net/genesis.json --from treasury.key", paid.url);
+        let sent = paid.shell.json(&format!("{send} --to {payee} --amount 5"));
+        paid.height = sent["receipt"]["finality"]["header"]["height"].as_u64().unwrap();
+        node.stop(Signal::SIGTERM);
+        let is_folded = || !paid.shell.path("v0/data/store/log/000000000001").exists();
+        paid.run_until(|it| is_folded() && it["height"].as_u64() > Some(paid.height + later))
+            .stop(Signal::SIGTERM);
+        paid
+    }
+
+    fn run_until(&self, is_done: impl Fn(&Value) -> bool) -> Background {
+        let mut node = self.shell.start("node --home v0");
+        node.wait_until(|| matches!(self.shell.status(&self.url), (0, status) if is_done(&status)));
+        node
+    }
+
+    fn copy(&self, options: &str, to: &str) {
+        let paths = ["v0", to].map(|name| self.shell.path(name));
+        assert!(Command::new("cp").arg(options).args(paths).status().unwrap().success());
+    }
+
+    fn is_among(&self, runs: &Value) -> bool {
+        let runs: Vec<[u64; 2]> = serde_json::from_value(runs.clone()).unwrap();
+        runs.into_iter().any(|[first, last]| (first..=last).contains(&self.height))
+    }
+}
+
+#[test]
+fn b630_b642_a_tool_that_looks_changes_nothing_in_a_home_or_its_backup() {
+    let paid = Paid::new(0);
+    let shell = &paid.shell;
+    paid.copy("-RLp", "backup");
+    paid.copy("-a", "linked");
+    let look = || ["v0", "backup", "linked", "disk"].map(|folder| stamps(&shell.path(folder)));
+    let before = look();
+    for home in ["backup", "v0", "linked"] {
+        let listed = shell.json(&format!("history list --home {home}"));
+        let file = shell.json(&format!("history export --home {home} --out {home}.saved"))["files"][0].take();
+        shell.fails(&format!("history forget --home {home} --below 1"), "nothing was changed");
+        shell.ok(&format!("state --home {home} --balances {home}.csv"));
+        shell.ok(&format!("signer show --home {home}"));
+        assert_eq!(look(), before, "looking at {home}");
+        shell.ok(&format!("history import --check --home {home} {}", file.as_str().unwrap()));
+        assert!(paid.is_among(&listed["held"]));
+        assert_eq!(listed["is_sound"], home != "linked");
+    }
+    shell.fails("history forget --home linked --below 1 --yes", "are the original's");
+    shell.fails("history import --home linked any.era", "are the original's");
+    assert_eq!(look(), before);
+}
+
+#[test]
+fn b761_an_exported_file_that_was_cut_short_is_found_and_written_anew() {
+    let Paid { shell, .. } = Paid::new(0);
+    let export =
+        || shell.json("history export --home v0 --out saved")["files"][0].as_str().unwrap().to_owned();
+    let file = export();
+    let whole = fs::read(shell.path(&file)).unwrap();
+    fs::write(shell.path(&file), &whole[..whole.len() - 1]).unwrap();
+    export();
+    assert_eq!(fs::read(shell.path(&file)).unwrap(), whole);
+    fs::write(shell.path(&file), &whole[..whole.len() - 1]).unwrap();
+    shell.fails(&format!("history import --check --home v0 {file}"), "cut short");
+}
+
+/// A snapshot follows the payment, so that no start needs its block.
+#[test]
+fn b635_b641_a_body_that_has_rotted_or_gone_is_not_listed_and_keeps_no_other_from_being_exported() {
+    let paid = Paid::new(270);
+    let shell = &paid.shell;
+    for (home, options) in [("rotted", ""), ("short", "--quick")] {
+        paid.copy("-RL", home);
+        let file = shell.path(home).join("data/store/eras/000000000000/000000000001");
+        let rotted = Vec::from_iter(fs::read(&file).unwrap().iter().map(|byte| !byte));
+        if home == "rotted" { fs::write(file, rotted) } else { fs::remove_file(file) }.unwrap();
+        assert!(!paid.is_among(&shell.json(&format!("history list --home {home}"))["held"]));
+        let listed = shell.json(&format!("history list --home {home} {options}"));
+        assert!(paid.is_among(&listed["damaged"]) && listed["is_sound"] == false, "{listed}");
+
+        shell.fails(&format!("history export --home {home} --out {home}.saved"), "all the others were saved");
+        let files = stamps(&shell.path(&format!("{home}.saved"))).into_keys().skip(1);
+        let files = Vec::from_iter(files.map(|path| path.display().to_string())).join(" ");
+        let sound = shell.json(&format!("history import --check --home v0 {files}"))["sound"].take();
+        assert_eq!(sound.as_array().unwrap().last(), listed["held"].as_array().unwrap().last());
+    }
+}
+
+#[test]
+fn b638_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
+    let (paid, address) = (Paid::new(64), free_addresses(1).unwrap()[0]);
+    let (shell, url) = (&paid.shell, format!("http://{address}"));
+    let file = shell.json("history export --home v0 --out saved --to 64")["files"][0].take();
+    shell.ok(&format!("init --home f --network net --http {address} --follow {}", paid.url));
+    configure(shell, "f", "era_blocks = 64\nkeep_bodies = 1");
+    let _validator = paid.run_until(|_| true);
+    let follow_until = |field: &str, least: u64| {
+        let mut follower = shell.start("node --home f");
+        follower.wait_until(|| shell.status(&url).1[field].as_u64() > Some(least));
+        // It prunes a few eras in each slot.
+        let height = shell.status(&url).1["height"].as_u64().unwrap();
+        follower.wait_until(|| shell.status(&url).1["height"].as_u64() > Some(height + 16));
+        follower.stop(Signal::SIGTERM);
+        shell.json("history list --home f")["held"][0].take()
+    };
+    follow_until("height", 64);
+    shell.ok(&format!("history import --home f {}", file.as_str().unwrap()));
+    let first = follow_until("history_start", 128);
+    assert!(first[0] == 1 && first[1].as_u64() >= Some(64), "{first}");
+    shell.ok("history forget --home f --below 65 --yes");
+    crate::shell::until(|| follow_until("height", 0)[0] != 1);
+}

@@ -1,0 +1,182 @@
+//! The operator's say over old bodies: which disk they are on, and which are given up.
+//!
+//! The store keeps them under `store/eras`. To put them on another disk, that folder is copied there and replaced by a link.
+//! Until the link is in place the old folder is the true one, so a crash at any moment loses nothing.
+//! A store writes to and removes only a folder of which it is the [`owner`].
+
+mod orders;
+mod owner;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tessel_store::StoreError;
+use tessel_store::fs::{Fs, OsFs, if_found};
+
+use self::owner::Owner;
+use crate::{Config, files};
+
+const ERAS: &str = "eras";
+/// A link to where they are being copied, and what `eras` was until the copy was whole.
+const NEXT: &str = "eras.next";
+const PREVIOUS: &str = "eras.previous";
+
+impl Config {
+    /// Moves the eras to where the config says, and finishes or undoes any move that was cut short. With no setting they
+    /// stay on their disk, since a config is easily written anew. A copy of a store gets a copy of the original's eras.
+    pub(crate) fn place_eras(&self) -> Result<()> {
+        let store = self.store_path();
+        let eras = store.join(ERAS);
+        files::create_folder(&store)?;
+        let _lock = OsFs.lock(&store).map_err(|error| StoreError::of_lock(&store, error))?;
+        switch(&store).and_then(|()| call_off(&store)).context("cannot finish moving the eras")?;
+        if eras.is_symlink() && !eras.try_exists()? {
+            return Err(StoreError::Unmounted(eras).into());
+        }
+        let (disk, linked) = (self.disk_of_eras()?, linked_folder(&eras)?);
+        if let Some(theirs) = self.borrowed_eras()? {
+            return move_to(&store, disk.as_deref().unwrap_or(files::folder_of(&theirs))).with_context(|| {
+                format!(
+                    "this store is a copy, and cannot copy the eras in {}, which are the original's. Set `eras` to a \
+                     disk with room for them. Or, only if the original is gone for good, make {} an empty file",
+                    theirs.display(),
+                    theirs.join(owner::FILE).display()
+                )
+            });
+        }
+        // An operator may have made the link by hand.
+        let is_on =
+            |disk: &Path| linked.as_ref().is_some_and(|it| it.parent() == Some(disk) || disk.starts_with(it));
+        if let Some(disk) = disk.filter(|disk| !is_on(disk)) {
+            return move_to(&store, &disk)
+                .with_context(|| format!("cannot move the eras to {}", disk.display()));
+        }
+        // A disk that is full must not keep the node from the start that would prune it.
+        if let Some(Err(error)) = linked.map(|_| owner::claim(&eras)) {
+            tracing::warn!("cannot mark the folder of eras as this store's: {error:#}");
+        }
+        Ok(())
+    }
+
+    fn disk_of_eras(&self) -> Result<Option<PathBuf>> {
+        let Some(disk) = &self.eras else { return Ok(None) };
+        ensure!(
+            disk.is_dir(),
+            "`eras` in the config is {}, which is no folder: mount or create it",
+            disk.display()
+        );
+        let (disk, store) = (fs::canonicalize(disk)?, fs::canonicalize(self.store_path())?);
+        ensure!(!disk.starts_with(&store), "`eras` in the config must be outside the store");
+        if disk.metadata()?.dev() == store.metadata()?.dev() {
+            tracing::warn!(
+                "`eras` is {}, which is on the store's own disk: is the other mounted?",
+                disk.display()
+            );
+        }
+        Ok(Some(disk))
+    }
+
+    /// The folder that the store's link leads to, if that is another store's.
+    pub fn borrowed_eras(&self) -> Result<Option<PathBuf>> {
+        let eras = self.store_path().join(ERAS);
+        let Some(folder) = linked_folder(&eras)? else { return Ok(None) };
+        Ok((owner::of(&eras)? == Owner::Another).then_some(folder))
+    }
+
+    /// Between the two renames that end a move, a store would seem to have lost every era.
+    pub(crate) fn check_eras_are_in_place(&self) -> Result<()> {
+        let has = |name| self.store_path().join(name).symlink_metadata().is_ok();
+        ensure!(
+            has(ERAS) || !has(PREVIOUS),
+            "a move of the eras was cut short: start the node, which finishes it"
+        );
+        Ok(())
+    }
+
+    pub fn check_eras_are_own(&self) -> Result<()> {
+        if let Some(theirs) = self.borrowed_eras()? {
+            bail!(
+                "this store is a copy, and the eras in {} are the original's: start the node once, which copies them",
+                theirs.display()
+            );
+        }
+        self.check_eras_are_in_place()
+    }
+}
+
+/// `None` unless this is a link that leads somewhere.
+fn linked_folder(link: &Path) -> io::Result<Option<PathBuf>> {
+    if link.is_symlink() { if_found(fs::canonicalize(link)) } else { Ok(None) }
+}
+
+/// Each store gets a folder of its own there. So a disk that is not mounted shows as a broken link and not as lost eras,
+/// and a new store never touches those of an old one.
+fn move_to(store: &Path, disk: &Path) -> Result<()> {
+    let (eras, next) = (store.join(ERAS), store.join(NEXT));
+    let target = disk.join(format!("{}{:016x}", owner::PREFIX, rand::random::<u64>()));
+    let fill = || {
+        files::create_folder(&eras)?;
+        symlink(&target, &next).and_then(|()| files::sync_name(&next))?;
+        files::create_folder(&target)?;
+        owner::claim(&next)?;
+        let names = Vec::from_iter(OsFs.list(&eras)?.into_iter().filter(|name| name != owner::FILE));
+        for (done, name) in names.iter().enumerate() {
+            tracing::info!(done, of = names.len(), "moving the eras to {}", target.display());
+            copy(&eras.join(name), &target.join(name))?;
+        }
+        anyhow::Ok(OsFs.sync_folder(&target)?)
+    };
+    fill().inspect_err(|_| _ = call_off(store))?;
+    fs::rename(&eras, store.join(PREVIOUS))?;
+    files::sync_name(&eras)?;
+    Ok(switch(store)?)
+}
+
+/// Once the old folder has been set aside the copy is whole, so that takes its place.
+fn switch(store: &Path) -> io::Result<()> {
+    let previous = store.join(PREVIOUS);
+    if if_found(previous.symlink_metadata())?.is_none() {
+        return Ok(());
+    }
+    if_found(fs::rename(store.join(NEXT), store.join(ERAS)))?;
+    OsFs.sync_folder(store)?;
+    // The old ones go only while the new ones can be seen.
+    OsFs.sync_folder(&store.join(ERAS))?;
+    discard(&previous)
+}
+
+/// Removes a copy that was never finished. A backup would take it along, or fail on its link.
+fn call_off(store: &Path) -> io::Result<()> {
+    let next = store.join(NEXT);
+    if_found(next.symlink_metadata())?.map_or(Ok(()), |_| discard(&next))
+}
+
+/// Removes a folder in the store, or a link and any folder that this store has made for it.
+fn discard(name: &Path) -> io::Result<()> {
+    if let Some(folder) = linked_folder(name)? {
+        match owner::of(name)? {
+            Owner::This if owner::is_made_by_a_store(&folder) => OsFs.remove_folder(&folder)?,
+            _ => tracing::warn!(
+                "this store no longer uses {}, and leaves it, since another may",
+                folder.display()
+            ),
+        }
+    }
+    OsFs.remove_folder(name)?;
+    files::sync_name(name)
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if from.is_dir() {
+        fs::create_dir(to)?;
+        OsFs.list(from)?.iter().try_for_each(|name| copy(&from.join(name), &to.join(name)))?;
+    } else {
+        fs::copy(from, to)?;
+    }
+    File::open(to)?.sync_all()
+}

@@ -1,0 +1,122 @@
+//! What `tessel history` has told the node to give up, and to keep.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tessel_protocol::{Chain, Height};
+use tessel_replica::Era;
+use tessel_store::fs::{Fs, OsFs};
+use tessel_store::{Heights, Store};
+
+use crate::{Config, files};
+
+impl Config {
+    /// The eras that end below this height are given up.
+    pub fn forgotten_below(&self) -> Result<Height> {
+        let path = self.forgetting_path();
+        if !path.try_exists()? {
+            return Ok(Height(0));
+        }
+        let height = files::read_text(&path)?.trim().parse();
+        height
+            .map(Height)
+            .with_context(|| format!("{} holds no height: delete it to keep every era", path.display()))
+    }
+
+    /// It takes effect at the next start, and can be undone until then. But if the disk has no room even for that note,
+    /// the eras go at once, and this returns true.
+    pub fn forget_below(&self, height: Height, store: &Store, chain: &Chain) -> Result<bool> {
+        self.check_eras_are_own()?;
+        let is_full = |error: &anyhow::Error| {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        match self.note_forgetting(height) {
+            Err(error)
+                if is_full(&error)
+                    && self.has_eras_beside_data()?
+                    && remove_below(height, store, chain)?.is_some() =>
+            {
+                self.note_forgetting(height).map(|()| true)
+            }
+            noted => noted.map(|()| false),
+        }
+    }
+
+    fn has_eras_beside_data(&self) -> io::Result<bool> {
+        Ok(self.store_path().join(super::ERAS).metadata()?.dev() == self.data.metadata()?.dev())
+    }
+
+    fn note_forgetting(&self, height: Height) -> Result<()> {
+        let path = self.forgetting_path();
+        if height <= Height(1) {
+            let remove = OsFs.remove(&path).and_then(|()| files::sync_name(&path));
+            return remove.with_context(|| format!("cannot remove {}", path.display()));
+        }
+        files::overwrite(&path, format!("{height}\n").as_bytes())?;
+        self.change_imported(|imported| imported.remove(Height(0)..height))
+    }
+
+    /// Removes the files of the eras that are given up, before a start needs any room. Returns the height below which the
+    /// store must then be pruned.
+    pub(crate) fn remove_forgotten(&self, chain: &Chain) -> Result<Option<Height>> {
+        let below = Era::of(&self.limits(), self.forgotten_below()?).start();
+        if below == Height(1) || !self.store_path().join(super::ERAS).exists() {
+            return Ok(None);
+        }
+        // The start itself mends or reports whatever is wrong with the store.
+        self.look_at_store(chain).map_or(Ok(None), |store| remove_below(below, &store, chain))
+    }
+
+    /// The heights that were imported. They may be the last copies, so the node prunes them only if they are given up.
+    pub fn imported(&self) -> Result<Heights> {
+        let path = self.imported_path();
+        if !path.try_exists()? {
+            return Ok(Heights::new());
+        }
+        let runs: Vec<[Height; 2]> = serde_json::from_slice(&files::read(&path)?).with_context(|| {
+            format!("{} is damaged: delete it, and import those eras again", path.display())
+        })?;
+        Ok(runs.into_iter().map(|[first, last]| first..last + 1).filter(|run| !run.is_empty()).collect())
+    }
+
+    pub fn keep_imported(&self, heights: &Heights) -> Result<()> {
+        self.change_imported(|imported| imported.extend(heights.iter().cloned()))
+    }
+
+    fn change_imported(&self, change: impl FnOnce(&mut Heights)) -> Result<()> {
+        let before = self.imported()?;
+        let mut after = before.clone();
+        change(&mut after);
+        let runs = Vec::from_iter(after.iter().map(|run| [run.start, run.end - 1]));
+        if after == before {
+            Ok(())
+        } else {
+            files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs)?)
+        }
+    }
+
+    fn forgetting_path(&self) -> PathBuf {
+        self.data.join("forget-below")
+    }
+
+    /// It is in the store's folder, so that a backup has it too.
+    fn imported_path(&self) -> PathBuf {
+        self.store_path().join("imported")
+    }
+}
+
+/// Returns the end of the last era that went.
+fn remove_below(height: Height, store: &Store, chain: &Chain) -> Result<Option<Height>> {
+    let eras = store.prunable_eras(height);
+    // A halted node's bodies are what a new chain is founded on.
+    if eras.is_empty() || store.evidence()?.is_some_and(|evidence| evidence.halts(&store.furthest(chain))) {
+        return Ok(None);
+    }
+    for (_, folder) in &eras {
+        OsFs.remove_folder(folder).with_context(|| format!("cannot remove {}", folder.display()))?;
+    }
+    Ok(eras.last().map(|(end, _)| *end))
+}

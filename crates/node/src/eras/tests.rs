@@ -1,0 +1,161 @@
+//! Moves of the eras, and copies of a store that has moved them.
+
+use std::process::Command;
+use std::time::Duration;
+
+use tempfile::TempDir;
+
+use super::*;
+
+const BODY: &str = "eras/000000000001/000000000007";
+
+/// A home whose store has one file of bodies, and two other disks.
+fn home() -> (TempDir, Config, [PathBuf; 2]) {
+    let folder = tempfile::tempdir().unwrap();
+    let root = fs::canonicalize(folder.path()).unwrap();
+    let config = Config::follower(&root, vec!["http://127.0.0.1:1".into()], ([127, 0, 0, 1], 0).into());
+    let config = config.write(&root.join("home")).unwrap();
+    files::create(&config.store_path().join(BODY), b"bodies", files::PUBLIC).unwrap();
+    let disks = ["first", "second"].map(|name| root.join(name));
+    disks.iter().for_each(|disk| fs::create_dir(disk).unwrap());
+    (folder, config, disks)
+}
+
+fn place(config: &Config, disk: Option<&PathBuf>) -> Result<PathBuf> {
+    Config { eras: disk.cloned(), ..config.clone() }.place_eras()?;
+    assert_eq!(fs::read(config.store_path().join(BODY))?, b"bodies");
+    Ok(fs::canonicalize(config.store_path().join(BODY))?)
+}
+
+#[test]
+fn eras_follow_the_setting_from_disk_to_disk_and_stay_when_it_is_removed() {
+    let (_folder, config, [first, second]) = home();
+    let moved = place(&config, Some(&first)).unwrap();
+    assert!(moved.starts_with(&first));
+    assert_eq!([Some(&first), None].map(|disk| place(&config, disk).unwrap()), [moved.clone(), moved]);
+    assert!(place(&config, Some(&second)).unwrap().starts_with(&second));
+    assert_eq!([OsFs.list(&first).unwrap(), OsFs.list(&config.store_path()).unwrap()], [vec![], vec![ERAS]]);
+}
+
+#[test]
+fn a_move_that_was_cut_short_at_any_step_loses_nothing_with_the_setting_or_without() {
+    for (steps, is_set) in (1..=4).flat_map(|steps| [(steps, true), (steps, false)]) {
+        let (_folder, config, [disk, _]) = home();
+        let (store, target) = (config.store_path(), disk.join("tessel-eras-1"));
+        let all: [&dyn Fn() -> io::Result<()>; 4] = [
+            &|| symlink(&target, store.join(NEXT)),
+            &|| copy(&store.join(ERAS), &target).map(|()| owner::claim(&store.join(NEXT)).unwrap()),
+            &|| fs::rename(store.join(ERAS), store.join(PREVIOUS)),
+            &|| fs::rename(store.join(NEXT), store.join(ERAS)),
+        ];
+        all[..steps].iter().for_each(|step| step().unwrap());
+        let found = place(&config, is_set.then_some(&disk)).unwrap();
+        let is_moved = is_set || steps > 2;
+        assert_eq!(found.starts_with(&disk), is_moved, "after {steps} steps");
+        assert_eq!(OsFs.list(&disk).unwrap().len(), usize::from(is_moved));
+        assert_eq!(OsFs.list(&store).unwrap(), [ERAS]);
+    }
+}
+
+#[test]
+fn a_folder_that_the_operator_has_linked_is_never_removed() {
+    let (_folder, config, [first, second]) = home();
+    let eras = config.store_path().join(ERAS);
+    fs::rename(&eras, &first).and_then(|()| symlink(&first, &eras)).unwrap();
+    let before = place(&config, Some(&first)).unwrap();
+    assert!(place(&config, Some(&second)).unwrap().starts_with(&second) && before.exists());
+}
+
+#[test]
+fn a_disk_that_is_not_mounted_is_not_taken_for_an_empty_one() {
+    let (folder, config, [first, second]) = home();
+    let error = |disk: &PathBuf| format!("{:#}", place(&config, Some(disk)).unwrap_err());
+    assert!(error(&folder.path().join("typo")).contains("mount or create it"));
+    place(&config, Some(&first)).unwrap();
+    fs::rename(&first, folder.path().join("unmounted")).unwrap();
+    assert!(error(&second).contains("mount its disk"));
+    assert!(OsFs.list(&second).unwrap().is_empty());
+}
+
+/// Another home beside this one, with a copy of its store.
+fn copied(config: &Config, options: &str) -> Config {
+    // A file's time of birth is coarse.
+    std::thread::sleep(Duration::from_millis(30));
+    let copy = Config { data: config.data.with_added_extension("copy"), ..config.clone() };
+    assert!(Command::new("cp").arg(options).args([&config.data, &copy.data]).status().unwrap().success());
+    copy
+}
+
+#[test]
+fn b631_a_copy_of_a_store_neither_shares_nor_removes_the_eras_of_the_original() {
+    for (setting, has_claim) in [None, Some(0), Some(1)].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (_folder, config, disks) = home();
+        let original = place(&config, Some(&disks[0])).unwrap();
+        if !has_claim {
+            fs::remove_file(config.store_path().join(ERAS).join(owner::FILE)).unwrap();
+        }
+        let can_tell = has_claim || original.metadata().unwrap().created().is_ok();
+        let copy = copied(&config, "-a");
+        assert_eq!(copy.check_eras_are_own().is_err(), can_tell);
+        assert_eq!(place(&copy, setting.map(|disk| &disks[disk])).unwrap() != original, can_tell);
+        assert!(original.exists());
+        assert_eq!(place(&config, Some(&disks[0])).unwrap() == original, can_tell);
+    }
+}
+
+#[test]
+fn b631_a_copy_from_the_middle_of_a_move_leaves_the_folder_that_the_original_went_on_to_fill() {
+    let (_folder, config, [disk, _]) = home();
+    let copy = copied(&config, "-a");
+    let original = place(&config, Some(&disk)).unwrap();
+    symlink(fs::read_link(config.store_path().join(ERAS)).unwrap(), copy.store_path().join(NEXT)).unwrap();
+    assert!(place(&copy, Some(&disk)).unwrap() != original && original.exists());
+}
+
+#[test]
+fn a_store_keeps_its_eras_when_it_is_renamed_and_a_copy_takes_them_only_if_they_are_given() {
+    let (_folder, config, [disk, _]) = home();
+    let original = place(&config, Some(&disk)).unwrap();
+    let renamed = Config { data: config.data.with_extension("new"), ..config.clone() };
+    fs::rename(&config.data, &renamed.data).unwrap();
+    assert_eq!(place(&renamed, Some(&disk)).unwrap(), original);
+    let copy = copied(&renamed, "-a");
+    fs::write(copy.store_path().join(ERAS).join(owner::FILE), "").unwrap();
+    assert_eq!(place(&copy, Some(&disk)).unwrap(), original);
+    assert!(renamed.check_eras_are_own().is_err());
+}
+
+#[test]
+fn eras_that_are_restored_from_a_backup_and_linked_by_hand_are_not_copied_again() {
+    let (_folder, config, [disk, _]) = home();
+    place(&config, Some(&disk)).unwrap();
+    let (backup, restored) = (copied(&config, "-RL"), disk.join(ERAS));
+    let eras = backup.store_path().join(ERAS);
+    fs::rename(&eras, &restored).and_then(|()| symlink(&restored, &eras)).unwrap();
+    assert!(place(&backup, Some(&disk)).unwrap().starts_with(&restored));
+}
+
+#[test]
+fn b643_a_move_that_fails_leaves_nothing_and_what_an_earlier_one_left_spoils_no_backup() {
+    let (_folder, config, [disk, _]) = home();
+    let unreadable = config.store_path().join("eras/unreadable");
+    symlink("nowhere", &unreadable).unwrap();
+    assert!(place(&config, Some(&disk)).is_err());
+    assert_eq!([&disk, &config.store_path()].map(|it| OsFs.list(it).unwrap()), [vec![], vec![ERAS]]);
+
+    fs::remove_file(unreadable).unwrap();
+    fs::create_dir_all(config.store_path().join(NEXT).join("000000000001")).unwrap();
+    assert!(place(&config, Some(&disk)).unwrap().starts_with(&disk));
+}
+
+#[test]
+fn b760_eras_that_a_disk_was_mounted_over_are_not_called_lost() {
+    let (folder, config, [disk, _]) = home();
+    let (before, covered) = (place(&config, Some(&disk)).unwrap(), folder.path().join("covered"));
+    fs::rename(&disk, &covered).and_then(|()| fs::create_dir(&disk)).unwrap();
+    assert!(place(&config, Some(&disk)).unwrap_err().to_string().contains("move that folder onto the disk"));
+    let name = OsFs.list(&covered).unwrap().remove(0);
+    copy(&covered.join(&name), &disk.join(&name)).unwrap();
+    assert_eq!(place(&config, Some(&disk)).unwrap(), before);
+}

@@ -1,0 +1,62 @@
+//! Going over the old blocks once after a start. The store may be a backup whose copying was cut short, or have rotted
+//! while the node was stopped. It notes each body that it fails to read, and the node then fetches that again.
+
+use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use tessel_protocol::Height;
+use tessel_store::{ERA_BLOCKS, Store, StoreError};
+
+/// It rests so many times as long as it has worked, which leaves the disk and the cores to the node.
+const REST: u32 = 49;
+/// Shorter rests are saved up.
+const SHORTEST_REST: Duration = Duration::from_millis(50);
+/// One read may have waited long for a disk to spin up, or for a paused process.
+const LONGEST_REST: Duration = Duration::from_secs(2);
+
+/// Dropping it ends the work.
+pub(super) struct Audit(Option<(mpsc::Sender<()>, JoinHandle<Option<()>>)>);
+
+impl Audit {
+    pub fn start(store: Store) -> io::Result<Self> {
+        let (is_open, closing) = mpsc::channel();
+        let work = move || go_over(&store, Pace { closing, owed: Duration::ZERO });
+        Ok(Self(Some((is_open, thread::Builder::new().name("audit".into()).spawn(work)?))))
+    }
+}
+
+impl Drop for Audit {
+    fn drop(&mut self) {
+        if let Some((is_open, thread)) = self.0.take() {
+            drop(is_open);
+            thread.join().ok();
+        }
+    }
+}
+
+/// Missing files come first, since they are found without reading any body. `None` if it was stopped.
+fn go_over(store: &Store, mut pace: Pace) -> Option<()> {
+    let held = store.held().ok()?;
+    let heights = |step| held.iter().flat_map(move |run| (run.start.0..run.end.0).step_by(step)).map(Height);
+    for start in heights(ERA_BLOCKS as usize) {
+        pace.step(|| store.look_over(start..start + ERA_BLOCKS))?;
+    }
+    heights(1).try_for_each(|height| pace.step(|| store.reads_back(height)))
+}
+
+struct Pace {
+    closing: mpsc::Receiver<()>,
+    owed: Duration,
+}
+
+impl Pace {
+    fn step<T>(&mut self, read: impl FnOnce() -> Result<T, StoreError>) -> Option<()> {
+        let began = Instant::now();
+        // Whoever needs that block meets the same error, and reports it.
+        self.owed += if read().is_ok() { REST * began.elapsed() } else { SHORTEST_REST };
+        let rest = if self.owed < SHORTEST_REST { Duration::ZERO } else { std::mem::take(&mut self.owed) };
+        (self.closing.recv_timeout(rest.min(LONGEST_REST)) == Err(RecvTimeoutError::Timeout)).then_some(())
+    }
+}
