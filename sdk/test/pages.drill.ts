@@ -71,6 +71,18 @@ test("a transfer that the node does not know is not to be paid again", async (t)
   await shows(page, "#details", /may have been paid.*do not pay it again.*archive/);
 });
 
+test("b683 no page of a node that cannot answer advises paying again", async (t) => {
+  const page = await open(t, "");
+  const json = { code: "catching_up", message: "send the transfer again soon", retry: true };
+  await page.route(/v1\/(transfers|accounts|blocks)\//, (route) => route.fulfill({ status: 503, json }));
+  for (const path of [`block/${header.height}`, `account/${payment.to}`, `transfer/${id}`]) {
+    await page.goto(`${nodes[0]}/${path}`);
+    await shows(page, "#details", "catching up");
+    assert.doesNotMatch((await page.textContent("#details"))!, /send/i);
+  }
+  await shows(page, "#details", "do not pay it again");
+});
+
 test("the search takes what people paste", async (t) => {
   const [page, { address }] = [await open(t, ""), Wallet.dev(1)];
   for (const [query, path] of [

@@ -1,11 +1,13 @@
 //! Reading a stopped node's store, for those who must found a chain anew after a fork.
 
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tessel_ledger::State;
 use tessel_node::{Config, files, founding};
-use tessel_protocol::Height;
+use tessel_protocol::{Address, ChainId, Hash, Header, Height, Registry, escrow};
 
 use crate::printout::Printout;
 
@@ -20,7 +22,8 @@ pub struct Arguments {
     /// The block's height. [default: the node's last]
     #[arg(long)]
     height: Option<u32>,
-    /// A new file for every account's balance, as `tessel genesis --balances` reads it.
+    /// A new file for every account's balance, as `tessel genesis --balances` reads it. Each validator's deposit is
+    /// added to its owner's.
     #[arg(long, value_name = "FILE")]
     balances: Option<PathBuf>,
 }
@@ -38,27 +41,69 @@ impl Arguments {
              give --height, or use another store"
         );
         let height = self.height.map_or(last, Height);
-        let block = match store.final_header(height)? {
-            _ if height == Height(0) => chain.origin(),
-            header => header
-                .with_context(|| format!("the store has no header at that height; its last block is {last}"))?
-                .checkpoint(),
-        };
+        let header = store.final_header(height)?;
+        ensure!(
+            header.is_some() || height == Height(0),
+            "the store has no header at that height; its last block is {last}"
+        );
+        let (block, mut deposits) = (header.as_ref().map_or(chain.origin(), Header::checkpoint), Vec::new());
         let mut text = format!("height {height}, round {}, block {}", block.round, block.hash);
         if let Some(path) = &self.balances {
             let first = founding::read_accounts(&config.accounts, &chain)?;
             let state = store.state_at(&chain, height, &store.load_state(&chain, || Ok(first))?)?.context(
                 "this store lacks blocks between that one and its last; use an archive's, or one that stopped sooner",
             )?;
+            let registry_after =
+                |block: Option<Header>| store.registry(block.map_or(Hash::ZERO, |it| it.registry()));
+            let (registry, latest) = (registry_after(header), registry_after(store.applied()?));
+            let Refunded { balances, returned } =
+                refund(chain.id(), &state, &registry.clone().or(latest).unwrap_or_default());
             let lines: String =
-                state.accounts().map(|it| format!("{},{}\n", it.address, it.balance)).collect();
+                balances.iter().map(|(address, balance)| format!("{address},{balance}\n")).collect();
             files::create(
                 path,
                 format!("# chain {}, {text}\n{lines}", chain.id()).as_bytes(),
                 files::PUBLIC,
             )?;
-            text += &format!("\nWrote {} balances to {}.", state.summary().accounts, path.display());
+            text += &format!("\nWrote {} balances to {}.", balances.len(), path.display());
+            for (owner, amount) in returned {
+                let seat = registry
+                    .iter()
+                    .flat_map(|it| &it.seats)
+                    .find(|it| it.owner == Some(owner))
+                    .map(|it| it.number);
+                let whose = seat.map_or(String::new(), |number| format!(", for validator {number}"));
+                text += &format!("\nThat of {owner} includes its deposit of {amount}{whose}.");
+                deposits.push(json!({ "owner": owner, "amount": amount.to_string(), "validator": seat }));
+            }
+            if registry.is_none() {
+                text += "\nThe store no longer has that block's list of owners. If an owner had no account then, and has \
+                         left since, move its deposit by hand.";
+            }
         }
-        Ok(Printout::new(text, json!({ "height": height, "checkpoint": block })))
+        Ok(Printout::new(text, json!({ "height": height, "checkpoint": block, "deposits": deposits })))
+    }
+}
+
+struct Refunded {
+    balances: Vec<(Address, u64)>,
+    /// What each owner has got back.
+    returned: BTreeMap<Address, u64>,
+}
+
+/// Empties each escrow into its owner's account. An escrow's address depends on the chain's id, so on a new chain it would
+/// be nobody's. It is a hash, so its owner is found by trying every account, and the registry's owners, who need none.
+fn refund(chain: ChainId, state: &State, registry: &Registry) -> Refunded {
+    let mut left = HashMap::<_, _>::from_iter(state.accounts().map(|it| (it.address, it.balance)));
+    let mut addresses = Vec::from_iter(state.accounts().map(|it| it.address));
+    addresses.extend(registry.seats.iter().filter_map(|it| it.owner));
+    addresses.extend(registry.queue.iter().map(|it| it.owner));
+    addresses.extend(registry.departed.iter().filter_map(|it| it.owner));
+    let returned = addresses.iter().filter_map(|&owner| Some((owner, left.remove(&escrow(chain, owner))?)));
+    let returned = BTreeMap::from_iter(returned.filter(|&(_, amount)| amount > 0));
+    returned.iter().for_each(|(&owner, amount)| *left.entry(owner).or_default() += amount);
+    Refunded {
+        balances: addresses.iter().filter_map(|address| left.remove_entry(address)).collect(),
+        returned,
     }
 }

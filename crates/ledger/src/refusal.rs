@@ -40,7 +40,7 @@ pub enum Refusal {
         "the transfer waits for an earlier nonce or for funds, and this node needs the room; send it again once it has them"
     )]
     Stalled,
-    #[error("this node is catching up; send the transfer again soon, or to another node")]
+    #[error("this node is catching up; repeat the very same request soon, or at another node")]
     CatchingUp,
     #[error("this node has stopped because it holds proof of a fork")]
     Halted,

@@ -1,25 +1,24 @@
 //! Two small files beside the store, which outlast its folder.
 //!
 //! `confirmed` says how far the writes had come, so a store that has gone back is noticed, and a write that
-//! was torn can be told from one that has rotted. `evidence` holds the evidence, and with it the halt.
+//! was torn can be told from one that has rotted. [`evidence`](crate::evidence) holds that of every epoch, and with it the halt.
 //! It has the handovers too that the evidence needs, since a halted node fetches nothing.
 //!
 //! Each file holds its value [twice](crate::twice).
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Chain, ChainId, Evidence, Handover, Height, Verified};
+use tessel_protocol::{ChainId, Height};
 
 use crate::StoreError;
-use crate::epochs::Epochs;
 use crate::fs::{Draft, File, Fs};
 use crate::twice::{PAGE_BYTES, half, read_copies};
 
-const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 1;
 
 /// The last write that was synced.
 #[derive(Debug, Default, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -78,54 +77,5 @@ impl Confirmed {
         let file = Arc::clone(&self.file);
         self.syncing = Some(thread::Builder::new().name("confirming".into()).spawn(move || file.sync())?);
         Ok(())
-    }
-}
-
-/// The file `evidence`.
-pub(crate) struct EvidenceFile(PathBuf);
-
-impl EvidenceFile {
-    pub fn at(folder: &Path) -> Self {
-        Self(folder.join("evidence"))
-    }
-
-    /// All that the file or the store holds. Either may have been lost, or put back from a copy.
-    /// Also the handovers that the store had when the file was written.
-    pub fn join(
-        &self,
-        fs: &dyn Fs,
-        stored: Option<Evidence>,
-        chain: &Chain,
-        stored_chain: impl FnOnce() -> Result<Chain, StoreError>,
-    ) -> Result<(Option<Evidence>, Vec<Arc<Handover>>), StoreError> {
-        let Some(copies) = read_copies::<(Evidence, Epochs)>(fs, &self.0, VERSION, chain.id())? else {
-            return Ok((stored, Vec::new()));
-        };
-        let (mut kept, Epochs { handovers, .. }) =
-            copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
-        if let Some(other) = stored.as_ref().filter(|stored| stored.epoch != kept.epoch) {
-            return Ok(if other.proves_fork(&stored_chain()?) {
-                (stored, Vec::new())
-            } else {
-                (Some(kept), handovers)
-            });
-        }
-        if let Some(stored) = stored.filter(|stored| *stored != kept) {
-            // Culprits and quorums are those of the evidence's own epoch.
-            let chain = handovers
-                .iter()
-                .take(kept.epoch_number() as usize)
-                .try_fold(chain.clone(), |chain, it| chain.after(it))
-                .map_err(StoreError::damaged)?;
-            for charge in stored.charges {
-                kept.add(&Verified::from_own_disk(charge.offence), &chain);
-            }
-        }
-        Ok((Some(kept), handovers))
-    }
-
-    pub fn save(&self, fs: &dyn Fs, evidence: &Evidence, handovers: Vec<Arc<Handover>>) -> io::Result<()> {
-        let content = half(VERSION, evidence.chain, &(evidence, Epochs { handovers, ..Epochs::default() }));
-        Draft::replace(fs, &self.0, content.repeat(2).into()).map(drop)
     }
 }

@@ -10,9 +10,10 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
+use crate::evidence::EvidenceFile;
 use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS};
 use crate::fs::{Fs, OsFs, if_found};
-use crate::guards::{Confirmed, EvidenceFile};
+use crate::guards::Confirmed;
 use crate::index::Index;
 use crate::log::Log;
 use crate::manifest::Manifest;
@@ -164,16 +165,16 @@ impl Store {
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
-        let (evidence, handovers) = file.join(&*fs, store.evidence()?, chain, || store.follow(chain))?;
+        let (evidence, handovers) = file.join(&*fs, &store, chain)?;
         store.shared.guarded_handovers.get_or_init(|| handovers);
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
         writer.guards =
             Some((Confirmed::create(&*fs, beside, chain.id(), progress, options.is_threaded)?, file));
         drop(writer);
-        if let Some(evidence) = evidence {
+        if !evidence.is_empty() {
             let mut batch = Batch::default();
-            batch.evidence(evidence.into());
+            evidence.into_iter().for_each(|case| batch.evidence(case));
             store.write(batch)?;
         }
         Ok(store)

@@ -8,7 +8,8 @@ use tessel_ledger::State;
 use tessel_protocol::Height;
 
 use crate::batch::Step;
-use crate::guards::{Confirmed, EvidenceFile};
+use crate::evidence::EvidenceFile;
+use crate::guards::Confirmed;
 use crate::index::Source;
 use crate::log::Segment;
 use crate::record::Record;
@@ -56,13 +57,13 @@ impl Store {
         let workers = self.workers()?;
         workers.folding.check()?;
         workers.saving.check()?;
-        let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, None);
+        let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, Vec::new());
         for step in &batch.0 {
             match step {
                 Step::SkipTo(header, state) => skipped = Some((header.height, state)),
                 Step::Snapshot(height, state) => saved = Some((*height, state.clone())),
                 Step::Foothold(height, state) => foothold = Some((*height, state.clone())),
-                Step::Evidence(new) => evidence = Some(new),
+                Step::Evidence(new) => evidence.push(new.clone()),
                 Step::Registry(block, registry) => self.save_registry(block, registry)?,
                 _ => {}
             }
@@ -72,9 +73,9 @@ impl Store {
         writer.check()?;
         let mut transaction = Transaction::new(self);
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
-        if let Some(((_, file), evidence)) = writer.guards.as_ref().zip(evidence) {
+        if let Some((_, file)) = writer.guards.as_ref().filter(|_| !evidence.is_empty()) {
             let handovers = self.handovers_to_show(0).collect();
-            file.save(&*self.shared.folder.fs, evidence, handovers)?;
+            file.save(&*self.shared.folder.fs, [self.cases(), evidence].concat(), handovers)?;
         }
         let (mut records, bodies) = transaction.finish();
         // It comes first, since the batch may recover some of them.

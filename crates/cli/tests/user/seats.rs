@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use serde_json::{Value, json};
 use tessel_node::devnet::free_addresses;
+use tessel_node::founding::read_chain;
+use tessel_protocol::escrow;
 
 use crate::founding::found_with;
 use crate::shell::{Background, Shell, until};
@@ -136,4 +138,29 @@ fn validators_join_rotate_and_leave_a_chain_that_was_founded_without_seats() {
     drop(nodes);
     shell.ok("verify founder.json last.json --genesis net/genesis.json");
     assert!(shell.ok("verify last.json --genesis net/genesis.json").contains("even after it left"));
+}
+
+#[test]
+fn b652_the_balances_for_a_new_chain_give_each_deposit_back_even_to_an_owner_with_no_account() {
+    let all @ Operators { shell, addresses } =
+        &Operators { shell: Shell::new(), addresses: free_addresses(2).unwrap() };
+    found_with(shell, &addresses[..1], -5, "--slot-ms 500 --deposit 100 --seats 4 --epoch-slots 1000");
+    let mut node = shell.start("node --home v0");
+    node.wait_until(|| shell.status(&all.url(0)).0 == 0);
+    let chain = read_chain(&shell.path("net/genesis.json")).unwrap().id();
+    for owner in ["sponsored", "waiting"] {
+        shell.write(owner, shell.ok(&format!("wallet new {owner}.key")));
+        shell.write("escrow", escrow(chain, shell.read(owner).parse().unwrap()));
+        all.pay(0, "escrow", 120, &format!("{owner}.json"));
+    }
+    all.pay(0, "waiting", 7, "own.json");
+    shell.ok(&format!("keys new --home v1 --name v1 --address {}", addresses[1]));
+    shell.ok(&format!("validator join --home v1 --owner sponsored.key --node {}", all.url(0)));
+    drop(node);
+
+    shell.ok("state --home v0 --balances after.csv");
+    let due =
+        [("waiting", 127), ("sponsored", 118)].map(|(owner, has)| format!("{},{has}", shell.read(owner)));
+    // A comment and the treasury come first.
+    assert_eq!(Vec::from_iter(shell.read("after.csv").lines().skip(2)), due);
 }

@@ -115,7 +115,8 @@ impl Stock {
             .min(self.drawn)
             .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
-        self.spare = without(&within(&stored, old), &(&self.kept | &self.imported));
+        self.spare = without(&within(&stored, old), &self.kept);
+        self.spare = without(&self.spare, &self.imported);
         // A follower takes no census, and others may have pruned on its word while it had a seat.
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
             let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));

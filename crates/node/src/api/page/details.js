@@ -34,7 +34,10 @@ function proofCard(noun, href, file) {
 }
 
 const sentence = (message) => `${tamed(message, 300).replace(/^./, (first) => first.toUpperCase())}.`;
-const problem = (noun, { code, message }) => [title(noun, pill(code.replaceAll("_", " "), "warn")), card("wide", null, text(sentence(message)))];
+/** Such a refusal was written for a program, which repeats one signed transfer. A person would sign another. */
+const reasonOf = ({ code, message }) => (code === "catching_up" ? "This node is behind the chain. Open this page at another node." : sentence(message));
+const problem = (noun, answer, ...first) => [title(noun, pill(answer.code.replaceAll("_", " "), "warn")), card("wide", null, ...first, text(reasonOf(answer)))];
+const mayBePaid = () => text(element("b", "", "It may have been paid, or be paid later, so do not pay it again."));
 
 /** An answer that only a fork can change is asked for once. */
 let settled = null;
@@ -93,7 +96,7 @@ async function unknownTransfer(id, status) {
   if (height) location.replace(urlOf(`block/${height}`));
   const kept = status.history_start > 1 ? `, which begin at ${count(status.history_start)}` : "";
   return [title("Transfer", pill("not found here", "warn")), card("wide", null,
-    text(element("b", "", "It may have been paid, or be paid later, so do not pay it again.")),
+    mayBePaid(),
     text(`It is not pending at this node, nor in the blocks that it keeps${kept}. Open this page at an archive, and at the node that it was sent to.`),
     text(small(`Nor is it the hash of one of the last ${count(SEARCHED_BLOCKS)} blocks. Find an older one by its height.`)))];
 }
@@ -104,7 +107,7 @@ async function transfer(id, status) {
   const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
   if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
   if (answer.code === "not_found") return unknownTransfer(id, status);
-  if (!answer.receipt) return problem("Transfer", answer);
+  if (!answer.receipt) return problem("Transfer", answer, mayBePaid());
   const { transfer, finality: { header } } = answer.receipt;
   proofFile ??= await forSaving(answer.receipt);
   return [
@@ -131,7 +134,7 @@ async function transfersCard(address, status) {
   const whole = await ask(`${route}?${query}`);
   const from = whole.code === "history_unavailable" ? status.history_start : 1;
   const page = from > 1 ? await ask(`${route}?${query}&from=${from}`) : whole;
-  if (!page.blocks) return card("wide", ["Transfers"], text(sentence(page.message)));
+  if (!page.blocks) return card("wide", ["Transfers"], text(reasonOf(page)));
   const calendars = [];
   for (const { finality } of page.blocks) calendars.push(await settingOf(finality.header, status));
   const rows = page.blocks.flatMap(({ finality: { header }, entries }, place) => entries.map(({ transfer, index }) => {

@@ -1,0 +1,107 @@
+//! The [guard](crate::guards) `evidence`, and what a start makes of it.
+//!
+//! The file and the store may each have been lost, or put back from a copy of any age. A start joins the two, epoch by
+//! epoch, so that neither erases a charge or a halt that the other has.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tessel_protocol::{Chain, Evidence, Handover, Verified};
+
+use crate::epochs::Epochs;
+use crate::fs::{Draft, Fs};
+use crate::twice::{half, read_copies};
+use crate::{Store, StoreError};
+
+/// The evidence of every epoch. That of the last was written last, and decides whether the node has halted.
+type Cases = Vec<Arc<Evidence>>;
+type Handovers = Vec<Arc<Handover>>;
+
+pub(crate) struct EvidenceFile(PathBuf);
+
+impl EvidenceFile {
+    pub fn at(folder: &Path) -> Self {
+        Self(folder.join("evidence"))
+    }
+
+    /// What the store must be given to hold all that it or the file does, and the handovers that came with the file.
+    pub fn join(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
+        let (stored, own) = (store.cases(), Vec::from_iter(store.handovers(0)));
+        let (filed, handovers) = self.read(fs, chain)?;
+        if filed.is_empty() || filed == stored {
+            return Ok((stored.last().cloned().into_iter().collect(), handovers));
+        }
+        let (of_store, of_file) = (store.follow(chain)?, follow(chain, &handovers)?);
+        let is_one_branch = own.iter().zip(&handovers).all(|(a, b)| a.finality.header == b.finality.header);
+        let further = if handovers.len() > own.len() { &of_file } else { &of_store };
+        let halts = |cases: &Cases, its_own| {
+            cases.iter().rfind(|it| it.halts(if is_one_branch { further } else { its_own })).cloned()
+        };
+        let (store_halt, file_halt) = (halts(&stored, &of_store), halts(&filed, &of_file));
+        let is_store_first = store_halt.is_some() || file_halt.is_none();
+
+        let mut joined = by_epoch(stored.iter().cloned());
+        for case in &filed {
+            let known = joined.entry(case.epoch_number()).or_insert_with(|| Arc::clone(case));
+            if known.epoch != case.epoch {
+                // Two branches each have an epoch of this number, and a store has room for one.
+                let (spare, its_handovers) = match is_store_first {
+                    true => (Arc::clone(case), &handovers),
+                    false => (std::mem::replace(known, Arc::clone(case)), &own),
+                };
+                let aside = self.0.with_extension(format!("epoch-{}", spare.epoch_number()));
+                Self(aside).save(fs, vec![spare], its_handovers.clone())?;
+            } else if known != case {
+                // Culprits and quorums are those of the evidence's own epoch.
+                let chain = of_file.in_epoch(case.epoch_number()).ok_or_else(|| self.damaged())?;
+                for charge in &case.charges {
+                    Arc::make_mut(known).add(&Verified::from_own_disk(charge.offence.clone()), &chain);
+                }
+            }
+        }
+        let newest = [stored.last(), filed.last()].into_iter().flatten().map(|it| it.epoch_number()).max();
+        let last = store_halt.or(file_halt).map(|it| it.epoch_number()).or(newest);
+        let last = last.and_then(|number| joined.remove(&number));
+        let news = joined.into_values().filter(|it| !stored.contains(it)).chain(last).collect();
+        Ok((news, if is_one_branch || !is_store_first { handovers } else { Vec::new() }))
+    }
+
+    fn read(&self, fs: &dyn Fs, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
+        let Some(copies) = read_copies(fs, &self.0, crate::guards::VERSION, chain.id())? else {
+            return Ok(Default::default());
+        };
+        let (last, Epochs { handovers, evidence }) =
+            copies.into_iter().next().ok_or_else(|| self.damaged())?;
+        Ok((evidence.into_values().chain([last]).collect(), handovers))
+    }
+
+    /// Of two cases of one epoch, the later counts.
+    pub fn save(&self, fs: &dyn Fs, mut cases: Cases, handovers: Handovers) -> io::Result<()> {
+        let Some(last) = cases.pop() else { return Ok(()) };
+        let evidence = by_epoch(cases.into_iter().filter(|it| it.epoch_number() != last.epoch_number()));
+        let content = half(crate::guards::VERSION, last.chain, &(&last, Epochs { handovers, evidence }));
+        Draft::replace(fs, &self.0, content.repeat(2).into()).map(drop)
+    }
+
+    fn damaged(&self) -> StoreError {
+        StoreError::Evidence(self.0.clone())
+    }
+}
+
+impl Store {
+    pub(crate) fn cases(&self) -> Cases {
+        let manifest = &self.recent().manifest;
+        manifest.epochs.evidence.values().chain(&manifest.evidence).cloned().collect()
+    }
+}
+
+fn by_epoch(cases: impl Iterator<Item = Arc<Evidence>>) -> BTreeMap<u32, Arc<Evidence>> {
+    cases.map(|it| (it.epoch_number(), it)).collect()
+}
+
+fn follow(chain: &Chain, handovers: &[Arc<Handover>]) -> Result<Chain, StoreError> {
+    let mut later = handovers.iter().skip(chain.epoch().number as usize);
+    later.try_fold(chain.clone(), |chain, it| chain.after(it)).map_err(StoreError::damaged)
+}
