@@ -247,7 +247,7 @@ async def typed_payrolls(s: CrowdStage) -> None:
         return said.get("error") or [(it["id"], it["amount"], it["tag"]) for it in said["orders"]]
 
     for content, tag in {
-        b"a,dev:1,2500,\nb,dev:2,900,123\n": "123",
+        b"id,to,amount,tag\na,dev:1,2500,\nb,dev:2,900,123\n": "123",
         b"a,dev:1,2500\nb,dev:2,900,7\n": "7",
         b"id,to,amount\ra,dev:1,2500,\rb,dev:2,900": None,
         b"id,to,amount,tag,,\na,dev:1,2500,,,\nb,dev:2,900,123,,\n": "123",
@@ -260,6 +260,7 @@ async def typed_payrolls(s: CrowdStage) -> None:
         b"id,to,amount,note\na,dev:1,2,000,\n": "line 2: it has more cells",
         b"id,to,amount,note\na,dev:1,2,500.00\nb,dev:2,900\n": "line 2: it has more cells",
         b"id,to,name,hours,amount,tag\na,dev:1,Smith, J,40,2500,\n": "line 2: it has more cells",
+        b"a,dev:1,2500,\nb,dev:2,900,123\n": "line 2: its last two cells may be an amount with a comma",
         b"a,dev:1,2,500,\n": "line 1: it has more cells",
         b"a,dev:1,2,500\nb,dev:2,900\n": "line 1: it has more cells",
         b'to, id, amount\ndev:1, "a", 2500\n': "line 2: the id starts with a quote",

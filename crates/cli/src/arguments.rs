@@ -53,6 +53,8 @@ pub fn refuse_secrets(command: &Command, matches: &ArgMatches) -> Result<()> {
         for value in values(id).iter().map(|it| it.to_string()).chain([values(id).join(" ")]) {
             match Secret::of(&value) {
                 Some(Secret::Url) if URLS.contains(&id) => {}
+                // A request's own parameters may hold one.
+                Some(Secret::Url) if crate::request::is_uri(&value) => {}
                 Some(Secret::Key) if HASHES.iter().any(|hash| values(hash).iter().any(|it| *it == value)) => {
                 }
                 // A file that is named for a transfer's id.

@@ -9,8 +9,8 @@ use csv::StringRecord;
 use tessel_node::files;
 use tessel_protocol::Account;
 
-use crate::table::{self, DELIMITERS, PLAIN_DIGITS, Table, may_name_a_wallet, whole_number};
-use crate::wallet::Named;
+use crate::table::{self, DELIMITERS, PLAIN_DIGITS, Source, Table, may_name_a_wallet, whole_number};
+use crate::wallet::{self, Named};
 
 const LONGEST_LINE: usize = 4_096;
 
@@ -27,11 +27,13 @@ struct Accounts {
     columns: Option<Columns>,
     accounts: Vec<Account>,
     is_development: bool,
+    /// `tessel state` lists what accounts held on an earlier chain, where anyone could pay a development wallet.
+    is_carried_over: bool,
 }
 
 pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
     let (bytes, name) = (files::read_up_to(path, files::HUGE)?, path.display());
-    let mut text = String::new();
+    let (mut text, is_carried_over) = (String::new(), bytes.starts_with(b"# chain "));
     for (number, line) in (1..).zip(files::decode(&bytes).lines()) {
         ensure!(line.len() <= LONGEST_LINE, "{name}, line {number}: it has over {LONGEST_LINE} bytes");
         ensure!(
@@ -42,8 +44,13 @@ pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
         text.extend([without_comment(line), "\n"]);
     }
     drop(bytes);
-    Ok(table::read(path, &text, || Accounts { columns: None, accounts: Vec::new(), is_development })?
-        .accounts)
+    Ok(table::read(path, &text, || Accounts {
+        columns: None,
+        accounts: Vec::new(),
+        is_development,
+        is_carried_over,
+    })?
+    .accounts)
 }
 
 /// A `#` starts none within quotes, or in a cell that comes before the row's wallet, as in `Fund #1`.
@@ -73,10 +80,11 @@ impl Table for Accounts {
         self.accounts.is_empty()
     }
 
-    fn add(&mut self, row: &StringRecord, _: usize) -> Result<()> {
+    fn add(&mut self, row: &StringRecord, source: Source) -> Result<()> {
         let cells = Vec::from_iter(row.iter().filter(|cell| self.columns.is_some() || !cell.is_empty()));
         let Columns { address, balance, all } =
             self.columns.unwrap_or(Columns { address: 0, balance: 1, all: 2 });
+        let may_be_split = address < balance && source.may_split(row, balance);
         let [owner, balance] =
             [address, balance].map(|column| cells.get(column).copied().unwrap_or_default());
         if self.accounts.is_empty() && whole_number(balance).is_none() && !row.iter().any(may_name_a_wallet) {
@@ -92,7 +100,14 @@ impl Table for Accounts {
         else {
             bail!("the balance is not a whole number below 2^64, or more follows it; {PLAIN_DIGITS}")
         };
-        self.accounts.push(Account { address: owner.address().context("the address")?, balance, nonce: 0 });
+        ensure!(
+            !may_be_split,
+            "the balance and the next cell may be one number with a comma; if so, {PLAIN_DIGITS}, and if not, put the \
+             next cell in quotes"
+        );
+        let address = owner.address().context("the address")?;
+        wallet::check_payee_use(address, self.is_development || self.is_carried_over)?;
+        self.accounts.push(Account { address, balance, nonce: 0 });
         Ok(())
     }
 }

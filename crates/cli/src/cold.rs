@@ -198,8 +198,11 @@ impl Sign {
                 let signed = share.sign(transfer, folder)?;
                 json["complete"] = signed.is_some().into();
                 let Some(signed) = signed else {
-                    let text =
-                        format!("You have signed. Take {} to the holders who are waiting.", folder.display());
+                    let text = format!(
+                        "You have signed. Take {} to the holders who are waiting. If all have signed and there is no \
+                         signed.json, bring their files together, and run this again.",
+                        folder.display()
+                    );
                     return Ok(Printout::new(text, json).on(&chain));
                 };
                 signed

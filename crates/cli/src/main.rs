@@ -147,8 +147,15 @@ fn main() -> ExitCode {
     let mut parser = Arguments::command().long_version(&*version.leak());
     let parsed = parser.try_get_matches_from_mut(std::env::args_os());
     let parsed = parsed.and_then(|matches| Ok((Arguments::from_arg_matches(&matches)?, matches)));
-    let (Arguments { command, json }, matches) =
-        parsed.unwrap_or_else(|it| arguments::without_values(it).exit());
+    let (Arguments { command, json }, matches) = match parsed.map_err(arguments::without_values) {
+        Ok(parsed) => parsed,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|it| it == "--json") => {
+            let text = error.to_string();
+            let error = anyhow::anyhow!("{}", text.trim_start_matches("error: ").trim_end());
+            return Printout::error(&error).exit_with(2).print(Format::Json);
+        }
+        Err(error) => error.exit(),
+    };
     let format = if json { Format::Json } else { Format::Text };
     // To `verify`, 1 means a proof that is not valid.
     let refused = if matches!(command, Command::Verify(_)) { 2 } else { 1 };

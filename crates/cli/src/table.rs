@@ -2,19 +2,30 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 
 /// Spreadsheets choose by their language. None can be part of an address or a number, so at most one reads a file.
 pub const DELIMITERS: [u8; 3] = *b",;\t";
 pub const PLAIN_DIGITS: &str = "write it in plain digits, with no separator, decimals or exponent";
 
+/// A spreadsheet keeps this many digits of a number, and turns the rest into zeros.
+pub const SPREADSHEET_DIGITS: usize = 15;
+
+/// Where a row comes from.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub line: usize,
+    /// The row as it is written, with its quotes and its line's end.
+    pub text: &'a str,
+}
+
 /// What is made of a file's rows.
 pub trait Table {
     const LEAST_CELLS: usize;
 
     /// Takes a row that is not blank.
-    fn add(&mut self, row: &StringRecord, line: usize) -> Result<()>;
+    fn add(&mut self, row: &StringRecord, source: Source) -> Result<()>;
 
     fn is_empty(&self) -> bool;
 }
@@ -23,19 +34,31 @@ pub trait Table {
 pub fn read<T: Table>(path: &Path, text: &str, new: impl Fn() -> T) -> Result<T> {
     let (mut errors, mut empty) = (Vec::new(), None);
     for delimiter in DELIMITERS {
-        let (mut table, mut reader) = (new(), ReaderBuilder::new());
-        let reader = reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-        let refusal = reader.from_reader(text.as_bytes()).into_records().find_map(|row| {
-            let row = row.expect("text in memory is UTF-8, and rows may have any length");
+        let (mut table, mut reader, mut row) = (new(), reader_of(text, delimiter), StringRecord::new());
+        let mut refusal = None;
+        while refusal.is_none()
+            && reader.read_record(&mut row).expect("text in memory is UTF-8, and rows may have any length")
+        {
             // A row's position is before any empty lines above it.
-            let above = |at: &csv::Position| {
-                text.as_bytes()[at.byte() as usize..].iter().take_while(|&&it| it == b'\n').count()
-            };
-            let line = row.position().map_or(1, |at| at.line() as usize + above(at));
-            let is_blank = row.iter().all(|cell| trim(cell).is_empty());
-            let error = if is_blank { None } else { table.add(&row, line).err() }?;
-            Some((line, row.len().min(T::LEAST_CELLS), error))
-        });
+            let (start, end) = (row.position().expect("it was read"), reader.position());
+            let spanned = &text[start.byte() as usize..end.byte() as usize];
+            let written = spanned.trim_start_matches('\n');
+            let source =
+                Source { line: start.line() as usize + spanned.len() - written.len(), text: written };
+            if row.iter().all(|cell| trim(cell).is_empty()) {
+                continue;
+            }
+            let added = table.add(&row, source).and_then(|()| {
+                ensure!(
+                    end.byte() < text.len() as u64
+                        || table.is_empty()
+                        || !ends_in_a_quote(written, delimiter),
+                    "a quote opens here and never closes, so the file may have been cut short; get all of it"
+                );
+                Ok(())
+            });
+            refusal = added.err().map(|error| (source.line, row.len().min(T::LEAST_CELLS), error));
+        }
         match refusal {
             None if table.is_empty() => empty = Some(table),
             None => return Ok(table),
@@ -47,6 +70,45 @@ pub fn read<T: Table>(path: &Path, text: &str, new: impl Fn() -> T) -> Result<T>
         Some((line, _, error)) => Err(error.context(format!("{}, line {line}", path.display()))),
         None => Ok(empty.unwrap_or_else(new)),
     }
+}
+
+fn reader_of(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+    let mut builder = ReaderBuilder::new();
+    builder
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All)
+        .from_reader(text.as_bytes())
+}
+
+/// The reader closes a quote at the end of its input. But one that is open takes in a further line.
+fn ends_in_a_quote(row: &str, delimiter: u8) -> bool {
+    reader_of(&format!("{row}\nmore"), delimiter).records().count() == 1
+}
+
+impl Source<'_> {
+    /// Whether this cell and the next are written like one number with a comma in it, as in `2,500` or `2,500.00`.
+    pub fn may_split(&self, row: &StringRecord, column: usize) -> bool {
+        let [number, next] = [column, column + 1].map(|column| row.get(column).map_or("", trim));
+        let group = next.split(['.', ' ']).next().unwrap_or_default();
+        // India writes 2,50,000.
+        let is_lakh =
+            || group.len() == 2 && row.get(column + 2).is_some_and(|it| it.len() > 1 && is_digits(it));
+        (number.len() <= 3 && is_digits(number))
+            && (is_digits(group) && (group.len() == 3 || is_lakh()))
+            && self.text.replace(' ', "").contains(&format!("{number},{group}"))
+    }
+}
+
+pub fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}
+
+pub fn may_be_rounded(cell: &str) -> bool {
+    is_digits(cell)
+        && cell.len() > SPREADSHEET_DIGITS
+        && cell.trim_end_matches('0').len() <= SPREADSHEET_DIGITS
 }
 
 /// Files that were joined have byte-order marks within.
@@ -69,7 +131,7 @@ pub fn may_name_a_wallet(cell: &str) -> bool {
 }
 
 pub fn check_quotes(row: &StringRecord) -> Result<()> {
-    anyhow::ensure!(
+    ensure!(
         !row.iter().flat_map(|cell| cell.lines().skip(1)).any(may_name_a_wallet),
         "a quote opens here, and takes in the accounts below it; close it, or take it out"
     );

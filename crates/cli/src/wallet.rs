@@ -18,8 +18,9 @@ use crate::passwords::Protection;
 use crate::printout::Printout;
 use crate::shares;
 
-/// An address does not show that its key is public, so this many development wallets are derived to compare.
-const KNOWN_DEVELOPMENT_WALLETS: u32 = 100;
+/// An address does not show that its key is public, so this many development wallets are derived to compare:
+/// all that a devnet funds by default.
+const KNOWN_DEVELOPMENT_WALLETS: u32 = 1_000;
 
 /// Make a wallet or many, or show an address.
 #[derive(Subcommand)]
@@ -128,6 +129,12 @@ pub fn check_payee_use(payee: Address, is_development_chain: bool) -> Result<()>
     })
 }
 
+/// Even with a typing mistake. A file of that name could hold anything, such as an id that would pass for a key.
+fn is_like_an_address(name: &str) -> bool {
+    let name = crate::table::trim(name).to_lowercase();
+    name.starts_with("tsl1") && name.len() > 50 && name.chars().all(char::is_alphanumeric)
+}
+
 /// A wallet as a person names it. No error quotes the name, which by a slip may be a secret.
 pub enum Named {
     Development(u32),
@@ -139,10 +146,10 @@ impl Named {
     pub fn parse(name: &str) -> Result<Self> {
         if let Some(number) = name.strip_prefix("dev:") {
             Ok(Self::Development(number.parse().context("that is not like dev:0")?))
-        } else if Path::new(name).exists() {
+        } else if !is_like_an_address(name) && Path::new(name).exists() {
             Ok(Self::File(name.into()))
         } else {
-            let name = name.trim();
+            let name = crate::table::trim(name);
             ensure!(
                 !crate::request::is_uri(name),
                 "that is a payment request, which `send` and `verify` take as --request"
@@ -158,7 +165,9 @@ impl Named {
     pub fn open(&self) -> Result<Wallet> {
         match self {
             Self::Development(number) => Ok(Wallet::dev(*number)),
-            Self::Address(_) => bail!("an address cannot sign; give its key file"),
+            Self::Address(_) => {
+                bail!("an address cannot sign; give its key file, as ./NAME if that is named for the address")
+            }
             Self::File(path) => KeyFile::read(path)?.wallet(),
         }
     }

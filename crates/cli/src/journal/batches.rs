@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Slot, Transfer, Wallet, encode};
 use tessel_store::fs::{CHECKSUM_BYTES, seal, unseal};
 
-use super::{Journal, OPEN, SETTLED, claim, name_of, names_in};
+use super::{Journal, OPEN, SETTLED, Terms, claim, name_of, names_in};
 
 const BATCHES: &str = "batches";
 const PAID: &str = "paid";
@@ -78,6 +78,28 @@ impl Journal {
             Ok(())
         })?;
         Ok(found)
+    }
+
+    pub(super) fn batched_terms(&self, ids: &HashSet<Hash>) -> Result<HashMap<Hash, Terms>> {
+        let mut found = HashMap::new();
+        self.search(BATCHES, ids, |tries: Tries| {
+            let wanted = tries.iter().filter(|(id, _)| ids.contains(id));
+            found.extend(wanted.map(|(id, signed)| (*id, Terms::of(&signed.transfer))));
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// The start of every id that the journal has.
+    pub(super) fn starts(&self) -> Result<HashSet<Start>> {
+        let mut starts = HashSet::from_iter(self.all_single_ids()?.map(|id| start_of(&id)));
+        for path in self.files_in(BATCHES)?.values() {
+            read::<Tries>(path, |start| {
+                starts.insert(*start);
+                false
+            })?;
+        }
+        Ok(starts)
     }
 
     pub fn batched_receipts(
@@ -185,12 +207,12 @@ impl BatchSigner<'_> {
     }
 }
 
-fn start_of(id: &Hash) -> Start {
+pub(super) fn start_of(id: &Hash) -> Start {
     id.0.as_chunks().0[0]
 }
 
 /// A file's records, if any of its ids is wanted.
-fn read<T: BorshDeserialize>(path: &Path, is_wanted: impl Fn(&Start) -> bool) -> Result<Option<T>> {
+fn read<T: BorshDeserialize>(path: &Path, is_wanted: impl FnMut(&Start) -> bool) -> Result<Option<T>> {
     let read = || {
         let (mut file, mut head, mut records) = (File::open(path)?, vec![0; size_of::<u32>()], Vec::new());
         file.read_exact(&mut head)?;

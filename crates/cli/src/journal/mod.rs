@@ -15,9 +15,10 @@ mod batches;
 mod claim;
 mod fate;
 mod locks;
+mod names;
 mod places;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -32,6 +33,7 @@ use crate::home;
 pub use batches::BatchSigner;
 pub use fate::Fate;
 use locks::Locks;
+pub use names::{Wanted, plain};
 pub use places::Places;
 
 const OPEN: &str = "open";
@@ -95,11 +97,6 @@ impl Terms {
         );
         Ok(())
     }
-}
-
-/// The hash under which the journal knows a payment's name.
-pub fn id_of(name: &str) -> Hash {
-    Hash::of("tessel/payment-id", &name)
 }
 
 impl Journal {
@@ -186,8 +183,26 @@ impl Journal {
 
     /// Those of these ids that have files of their own.
     pub fn single_ids(&self, ids: &HashSet<Hash>) -> Result<HashSet<Hash>> {
-        let all = self.files_in(IDS)?.into_keys().filter_map(|name| name.to_str()?.parse().ok());
-        Ok(all.filter(|id| ids.contains(id)).collect())
+        /// Up to this many are looked for one by one, since the folder may be large.
+        const FEW: usize = 256;
+        if ids.len() > FEW {
+            return Ok(self.all_single_ids()?.filter(|id| ids.contains(id)).collect());
+        }
+        let if_tied = |&id| self.terms(id).map(|terms| (!terms.is_empty()).then_some(id)).transpose();
+        ids.iter().filter_map(if_tied).collect()
+    }
+
+    fn all_single_ids(&self) -> Result<impl Iterator<Item = Hash>> {
+        Ok(self.files_in(IDS)?.into_keys().filter_map(|name| name.to_str()?.parse().ok()))
+    }
+
+    /// What each of these ids pays, if the journal has it.
+    fn terms_of(&self, ids: &HashSet<Hash>) -> Result<HashMap<Hash, Terms>> {
+        let mut found = self.batched_terms(ids)?;
+        for id in self.single_ids(ids)? {
+            found.extend(self.terms(id)?.pop().map(|terms| (id, terms)));
+        }
+        Ok(found)
     }
 
     /// What each place says that such an id pays.

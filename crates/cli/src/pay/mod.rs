@@ -1,5 +1,6 @@
 //! Paying each row of a file once.
 
+mod columns;
 mod orders;
 mod payroll;
 mod plan;
@@ -73,13 +74,13 @@ impl Arguments {
         let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
         let prepare = async {
             from.check_on(chain)?;
-            let orders = orders::read(&self.file, chain)?;
+            let entries = orders::read(&self.file, chain)?;
             self.receipts.as_deref().map(begin_receipts).transpose()?;
             let places = Places { chain: chain.id(), wallet: payer.address() };
             let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), false)?;
             journal.take_turn(lock_of(&from, &places), Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
-            anyhow::Ok((orders, journal))
+            anyhow::Ok((orders::identify(entries, &self.file, &journal)?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
         let (payroll, planner) =

@@ -7,32 +7,30 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
+use itertools::Itertools;
 use rayon::prelude::*;
 use tessel_node::files;
 use tessel_protocol::{Chain, Hash};
 
-use crate::journal::{self, Terms};
-use crate::table::{self, PLAIN_DIGITS, Table, may_name_a_wallet, whole_number};
+use super::columns::Columns;
+use crate::journal::{self, Journal, Terms, Wanted};
+use crate::table::{self, PLAIN_DIGITS, Source, Table, may_name_a_wallet, whole_number};
 use crate::wallet::{self, Named};
 
 const MOST_ORDERS: usize = 1_000_000;
 const FORM: &str = "id,to,amount or id,to,amount,tag";
+/// What people put in front of a row to take it out.
+const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
+const MARKED: &str =
+    "it may be a comment, or a payment; delete the row if it is paid or is not to be, and otherwise its mark";
+const AS_TEXT: &str = "format that column as text, and fill it again from its source";
 
-pub struct Order {
+/// `Id` is `()` until the journal has been asked.
+pub struct Order<Id = Hash> {
     pub line: usize,
     pub name: String,
-    pub id: Hash,
+    pub id: Id,
     pub terms: Terms,
-}
-
-/// Which cells hold what. A header may put them in any order, among others.
-#[derive(Clone, Copy, PartialEq)]
-struct Columns {
-    id: usize,
-    to: usize,
-    amount: usize,
-    tag: Option<usize>,
-    all: usize,
 }
 
 /// A row, before its payee's address is worked out.
@@ -43,8 +41,9 @@ struct Row {
     amount: u64,
     tag: Option<u64>,
     cells: usize,
-    /// Whether the amount and the next cell could be one number with a comma in it.
-    may_be_split: bool,
+    /// The column whose number may have a comma in it, and go on in the next cell.
+    split: Option<usize>,
+    has_line_end: bool,
 }
 
 #[derive(Default)]
@@ -54,60 +53,143 @@ struct Rows {
     has_strange_header: bool,
     /// With any empty ones at its end.
     header_cells: usize,
+    /// The comments and titles since the last header or order, with their lines.
+    remarks: Vec<(usize, String)>,
     rows: Vec<Row>,
 }
 
-pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order>> {
+fn at(path: &Path, line: usize) -> String {
+    format!("{}, line {line}", path.display())
+}
+
+pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order<()>>> {
     let text = files::read_up_to(path, files::LARGE)?;
-    let text = files::decode(&text);
-    let Rows { rows, columns, .. } = table::read(path, &text, Rows::default)?;
-    ensure!(!rows.is_empty(), "{} orders no payment; write a row of {FORM} for each", path.display());
-    let at = |line| format!("{}, line {line}", path.display());
-    let (mut lines, are_all_marked) = (HashMap::new(), rows.iter().all(|row| row.name.starts_with('#')));
-    let narrowest = rows.iter().min_by_key(|row| row.cells).expect("there is a row");
-    for Row { name, line, cells, may_be_split, .. } in &rows {
-        ensure!(
-            !may_be_split || *cells == narrowest.cells,
-            "{}: it has more cells than line {}; if its amount has a comma, {PLAIN_DIGITS}, and otherwise give each row as many",
-            at(*line),
-            narrowest.line
-        );
-        if let Some(first) = lines.insert(name, line) {
-            bail!("{}: line {first} has this id too; give each payment its own", at(*line));
+    let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
+    let Some((last, others)) = rows.split_last() else {
+        bail!("{} orders no payment; write a row of {FORM} for each", path.display())
+    };
+    let narrowest = rows.iter().min_by_key(|row| row.cells).unwrap_or(last);
+    let mut lines = HashMap::new();
+    for row @ Row { name, line, .. } in &rows {
+        check_commas(row, narrowest, columns).with_context(|| at(path, *line))?;
+        if let Some(first) = lines.insert(journal::plain(name), line) {
+            bail!("{}: line {first} has this id too; give each payment its own", at(path, *line));
         }
-        ensure!(
-            !name.starts_with("# ") && (are_all_marked || !name.starts_with('#')),
-            "{}: it may be a comment, or a payment whose id starts with #; delete the row, or the #",
-            at(*line)
-        );
     }
-    if let Some(row) = ambiguous(&rows).filter(|_| columns.is_none() && text.contains(',')) {
-        bail!(
-            "{}: its last two cells may be an amount with a comma, or an amount and a tag; for the first, {PLAIN_DIGITS}, \
-             and for the second, begin the file with the line id,to,amount,tag",
-            at(row.line)
-        );
-    }
+    drop(lines);
+    check_end(last, others, columns).with_context(|| at(path, last.line))?;
     let order = |Row { line, name, to, amount, tag, .. }| {
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
-        let to = checked.with_context(|| at(line))?;
-        ensure!(!to.is_weak(), "{}: anyone can sign for this address, which is a key of low order", at(line));
-        Ok(Order { line, id: journal::id_of(&name), name, terms: Terms { to, amount, tag } })
+        let to = checked.with_context(|| at(path, line))?;
+        ensure!(
+            !to.is_weak(),
+            "{}: anyone can sign for this address, which is a key of low order",
+            at(path, line)
+        );
+        Ok(Order { line, id: (), name, terms: Terms { to, amount, tag } })
     };
     rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().collect()
 }
 
-/// A row like `a,dev:1,2,500`, unless another shows that the file has tags, or writes thousands with no comma.
-fn ambiguous(rows: &[Row]) -> Option<&Row> {
-    let settles = |row: &Row| row.amount >= 1_000 || (row.tag.is_some() && !row.may_be_split);
-    rows.iter().find(|row| row.may_be_split).filter(|_| !rows.iter().any(settles))
+/// An id that the journal has is never refused for its form, since under another it would be paid again.
+pub fn identify(orders: Vec<Order<()>>, path: &Path, journal: &Journal) -> Result<Vec<Order>> {
+    let wanted = orders.iter().map(|it| Wanted { name: &it.name, terms: it.terms });
+    let place = |Order { line, name, .. }: &Order<()>| match is_marked(name) {
+        true => format!("{}: {MARKED}", at(path, *line)),
+        false => at(path, *line),
+    };
+    let ids = journal.identify(&Vec::from_iter(wanted), |row| place(&orders[row]))?;
+    let mut numbers = HashMap::new();
+    for (order @ Order { line, name, terms, .. }, &(_, is_known)) in orders.iter().zip(&ids) {
+        ensure!(is_known || !is_marked(name), place(order));
+        if table::is_digits(name)
+            && let Some((first, was_known)) =
+                numbers.insert((name.trim_start_matches('0'), &terms.to), (line, is_known))
+        {
+            ensure!(
+                is_known && was_known,
+                "{}: line {first} has this payee and this id too, but for its zeros; give each payment its own",
+                at(path, *line)
+            );
+        }
+    }
+    let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
+    Ok(orders.into_iter().zip(ids).map(order).collect())
+}
+
+fn is_marked(cell: &str) -> bool {
+    let cell = journal::plain(cell);
+    COMMENT_MARKS.iter().any(|mark| cell.starts_with(mark))
+}
+
+/// `2,500` is two cells only as an amount and a tag that a header names, in a row that is as long as it should be.
+fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<()> {
+    let Some(split) = row.split else { return Ok(()) };
+    ensure!(
+        row.cells == narrowest.cells,
+        "it has more cells than line {}; if a number has a comma, {PLAIN_DIGITS}, and otherwise give each row as many",
+        narrowest.line
+    );
+    let Some(Columns { amount, tag, all, .. }) = columns else {
+        bail!(
+            "its last two cells may be an amount with a comma, or an amount and a tag; for the first, {PLAIN_DIGITS}, \
+             and for the second, begin the file with the line id,to,amount,tag"
+        )
+    };
+    let is_amount_and_tag = (amount, tag) == (split, Some(split + 1));
+    ensure!(
+        is_amount_and_tag && row.cells >= all,
+        "cells {} and {} may be one number with a comma; if so, {PLAIN_DIGITS}, and if not, put the second in quotes, \
+         or move its column",
+        split + 1,
+        split + 2
+    );
+    Ok(())
+}
+
+/// Many programs end no file with a line's end, so its lack alone says nothing.
+fn check_end(last: &Row, others: &[Row], columns: Option<Columns>) -> Result<()> {
+    let usual = others.iter().map(|row| row.cells).max().or(columns.map(|it| it.all)).unwrap_or(0);
+    let Columns { tag, all, .. } = columns.unwrap_or(Columns::USUAL);
+    let has_lost_tag = tag == Some(last.cells - 1)
+        && last.tag.is_none()
+        && !others.is_empty()
+        && others.iter().all(|row| row.tag.is_some());
+    ensure!(
+        last.has_line_end || (last.cells >= usual.min(all) && !has_lost_tag),
+        "it is shorter than the lines above and has no end, so the file may have been cut short; get all of it, or if \
+         this is all, end the line"
+    );
+    Ok(())
+}
+
+fn read_tag(cell: &str) -> Result<Option<u64>> {
+    if cell.is_empty() {
+        return Ok(None);
+    }
+    ensure!(
+        !(cell.starts_with('0') && cell.len() > 1 && table::is_digits(cell)),
+        "the tag starts with 0, and may be the end of an amount that has a comma; take out the zeros, or the comma"
+    );
+    ensure!(!has_exponent(cell), "the tag is a number that a spreadsheet has rounded; {AS_TEXT}");
+    ensure!(
+        !table::may_be_rounded(cell.split('.').next().unwrap_or(cell)),
+        "the tag ends in zeros, like a long number that a spreadsheet has rounded; {AS_TEXT}, or if it is exact, put + \
+         before it"
+    );
+    let bad_tag = || format!("the tag is not a whole number below 2^64; {PLAIN_DIGITS}, or leave it empty");
+    whole_number(cell).with_context(bad_tag).map(Some)
+}
+
+fn has_exponent(cell: &str) -> bool {
+    cell.contains(['+', '.']) && cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
 impl Table for Rows {
     const LEAST_CELLS: usize = 3;
 
-    fn add(&mut self, row: &StringRecord, line: usize) -> Result<()> {
-        let columns = self.columns.unwrap_or(Columns { id: 0, to: 1, amount: 2, tag: Some(3), all: 4 });
+    fn add(&mut self, row: &StringRecord, source: Source) -> Result<()> {
+        let (columns, line) = (self.columns.unwrap_or(Columns::USUAL), source.line);
         let cell = |column| row.get(column).map_or("", table::trim);
         let amount = whole_number(cell(columns.amount));
         if amount.is_none() && !row.iter().any(may_name_a_wallet) {
@@ -122,14 +204,26 @@ impl Table for Rows {
                 || cell(0).starts_with("# ")
                 || named == Some(columns)
             {
+                match named.is_some() && named == self.columns {
+                    true => self.remarks.clear(),
+                    false => self.remarks.push((line, source.text.into())),
+                }
                 return Ok(());
             }
+        }
+        if let Some((remark, _)) = self.remarks.drain(..).find(|(_, text)| columns.are_contradicted_by(text))
+        {
+            bail!(
+                "line {remark} names other columns than this row would be read by; make that the header, with no #, or delete it"
+            );
         }
         ensure!(
             self.columns.is_some() || !self.has_strange_header,
             "no header above it names the columns id, to and amount; rename them"
         );
         table::check_quotes(row)?;
+        let first = (0..row.len()).find(|&column| !cell(column).is_empty()).unwrap_or(0);
+        ensure!(first == columns.id || !is_marked(cell(first)), MARKED);
         let (name, to, tag) = (cell(columns.id), cell(columns.to), columns.tag.map_or("", cell));
         ensure!(!to.is_empty(), "it has no payee; each row must be {FORM}, and none a total");
         // A stray comma moves the later cells along. If the last may be empty, only their number shows that.
@@ -143,18 +237,14 @@ impl Table for Rows {
         let to = Named::parse(to).context("the payee")?;
         let amount =
             amount.with_context(|| format!("the amount is not a whole number below 2^64; {PLAIN_DIGITS}"))?;
-        ensure!(
-            !(tag.starts_with('0') && tag.len() > 1 && tag.parse::<u64>().is_ok()),
-            "the tag starts with 0, and may be the end of an amount that has a comma; take out the zeros, or the comma"
-        );
-        let bad_tag =
-            || format!("the tag is not a whole number below 2^64; {PLAIN_DIGITS}, or leave it empty");
-        let tag = (!tag.is_empty()).then(|| whole_number(tag).with_context(bad_tag)).transpose()?;
+        let tag = read_tag(tag)?;
         check_name(name)?;
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
-        let group = cell(columns.amount + 1).split('.').next().unwrap_or_default();
-        let may_be_split = amount < 1_000 && group.len() == 3 && whole_number(group).is_some();
-        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells: row.len(), may_be_split });
+        let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
+        let split =
+            numbers.find(|&column| source.may_split(row, column) && columns.fit_if_joined(row, column));
+        let (cells, has_line_end) = (row.len(), source.text.ends_with('\n'));
+        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells, split, has_line_end });
         Ok(())
     }
 
@@ -179,30 +269,6 @@ fn check_name(name: &str) -> Result<()> {
         !name.contains(char::is_control),
         "the id has a line break or a control character; take that out"
     );
-    ensure!(
-        !(name.contains(['+', '.']) && name.contains(['e', 'E']) && name.parse::<f64>().is_ok()),
-        "the id looks like a long number that a spreadsheet has rounded; format that column as text, and fill it again"
-    );
+    ensure!(!has_exponent(name), "the id looks like a long number that a spreadsheet has rounded; {AS_TEXT}");
     Ok(())
-}
-
-impl Columns {
-    fn named_in(header: &StringRecord) -> Result<Option<Self>> {
-        let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
-        let find = |wanted: &[&str]| {
-            let mut columns = (0..names.len()).filter(|&column| wanted.contains(&&*names[column]));
-            let first = columns.next();
-            ensure!(columns.next().is_none(), "two columns could be `{}`; rename one", wanted[0]);
-            Ok(first)
-        };
-        let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
-        let (Some(id), Some(to), Some(amount), tag) = (id?, to?, amount?, tag?) else { return Ok(None) };
-        // A deposit that lacks its tag may be lost.
-        ensure!(
-            tag.is_some() || !names.iter().any(|name| name.contains("tag") || name.contains("memo")),
-            "a column may hold tags; name it `tag` if it does, and otherwise without `tag` or `memo`"
-        );
-        let all = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        Ok(Some(Self { id, to, amount, tag, all }))
-    }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-use crate::journal::{self, Journal, Owner, Places, Terms};
+use crate::journal::{self, Journal, Owner, Places, Terms, Wanted};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named};
@@ -99,11 +99,6 @@ impl Arguments {
         let nodes = self.remote.connect().await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
         let terms = Terms { to, amount, tag };
-        let owner = match (&self.id, self.nonce) {
-            (Some(id), _) => Owner::Id(journal::id_of(id)),
-            (None, Some(_)) => Owner::Nonce,
-            (None, None) => Owner::Plain,
-        };
         let prepare = async {
             request.map_or(Ok(()), |request| request.check_on(chain))?;
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
@@ -113,17 +108,18 @@ impl Arguments {
                 fees::check(fee, &nodes.ask(deadline, |client| client.present_chain()).await?, self.max_fee)?;
             }
             let places = Places { chain: chain.id(), wallet: payer.address() };
-            let mut journal =
-                Journal::open(&places, from.file(), self.journal.as_deref(), owner == Owner::Nonce)?;
+            let is_optional = self.id.is_none() && self.nonce.is_some();
+            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), is_optional)?;
             if self.nonce.is_none() {
                 journal.take_turn(lock_of(&from, &places), deadline).await?;
             }
+            let owner = self.owner(&journal, terms)?;
             if let Owner::Id(id) = owner {
                 journal.take_id(id, terms, deadline).await?;
             }
-            anyhow::Ok(journal)
+            anyhow::Ok((journal, owner))
         };
-        let journal = prepare.await.context("nothing was sent")?;
+        let (journal, owner) = prepare.await.context("nothing was sent")?;
         let payment = Payment {
             arguments: &self,
             payer,
@@ -136,12 +132,22 @@ impl Arguments {
         };
         crate::remote::diagnose(payment.make().await, nodes.home()).await
     }
+
+    fn owner(&self, journal: &Journal, terms: Terms) -> Result<Owner> {
+        Ok(match (&self.id, self.nonce) {
+            (Some(name), _) => {
+                Owner::Id(journal.identify(&[Wanted { name, terms }], |_| "--id".into())?[0].0)
+            }
+            (None, Some(_)) => Owner::Nonce,
+            (None, None) => Owner::Plain,
+        })
+    }
 }
 
 /// A name that a script reads from a file must be the same however that file was saved, or it would be paid again.
 fn payment_name(text: &str) -> Result<String> {
     let name = crate::table::trim(text);
-    ensure!(!name.is_empty(), "it is empty");
+    ensure!(!journal::plain(name).is_empty(), "it is empty");
     Ok(name.into())
 }
 

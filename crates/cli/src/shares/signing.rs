@@ -30,15 +30,21 @@ struct Response {
 }
 
 impl Share {
-    /// Adds this holder's part of the signature. If that was the last, it returns the signed transfer's file.
+    /// Adds this holder's part of the signature, unless it is there. Once all are, it returns the signed transfer's file.
     pub fn sign(&self, transfer: Transfer, folder: &Path) -> Result<Option<PathBuf>> {
         let sign = || {
-            let (place, package, share) = self.respond(transfer, folder)?;
-            let round = Round::new(folder, "response", *self.own.min_signers());
-            round.put(place, &Response { holder: *self.own.identifier(), share })?;
-            // Each signer writes before it reads, so the last one sees them all.
+            let (count, holder) = (*self.own.min_signers(), *self.own.identifier());
+            let round = Round::<Response>::new(folder, "response", count);
+            // Files that are copied come in any order, so the last response may come after every signer has ended.
+            if round.so_far().iter().all(|it| it.holder != holder) {
+                let (place, share) = self.respond(transfer, folder)?;
+                round.put(place, &Response { holder, share })?;
+            }
+            // Each signer writes before it reads, so in a shared folder the last one sees them all.
             let responses = round.so_far();
-            let is_last = responses.len() == package.signing_commitments().len();
+            let commitments = self.by_holder(Round::new(folder, "commitment", count).so_far(), transfer)?;
+            let is_last = [responses.len(), commitments.len()] == [usize::from(count); 2];
+            let package = SigningPackage::new(commitments, &transfer.id().0);
             is_last.then(|| self.finish(transfer, &package, &responses, folder)).transpose()
         };
         sign()
@@ -46,7 +52,7 @@ impl Share {
     }
 
     /// The nonces are made, used once and wiped within this call. They must never be stored.
-    fn respond(&self, transfer: Transfer, folder: &Path) -> Result<(usize, SigningPackage, SignatureShare)> {
+    fn respond(&self, transfer: Transfer, folder: &Path) -> Result<(usize, SignatureShare)> {
         let (round, holder) =
             (Round::new(folder, "commitment", *self.own.min_signers()), *self.own.identifier());
         ensure!(
@@ -59,7 +65,7 @@ impl Share {
             place.context("it has enough signers already, so take it back to those who are waiting")?;
         let package = SigningPackage::new(self.by_holder(round.all(), transfer)?, &transfer.id().0);
         let share = round2::sign(&package, &nonces, &self.own).context("a commitment has been replaced")?;
-        Ok((place, package, share))
+        Ok((place, share))
     }
 
     fn by_holder(

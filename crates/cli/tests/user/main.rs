@@ -1,5 +1,6 @@
 //! The `tessel` program as a new user meets it: real processes, in an empty folder.
 
+mod ambiguous;
 mod backups;
 mod chains;
 mod clocks;

@@ -19,19 +19,19 @@ mod shop;
 const GUIDE: &str = include_str!("../../../../docs/use/statements.md");
 
 impl Scene {
-    fn line(&self, command: &str) -> String {
+    pub fn line(&self, command: &str) -> String {
         format!("{command} --from dev:0 --journal journal --node {}", self.node)
     }
 
     /// Kills a command once the gateway has dealt with its transfers. The path makes it send batches.
-    fn interrupt_batches(&self, transfers: Transfers, command: &str) {
+    pub fn interrupt_batches(&self, transfers: Transfers, command: &str) {
         let before = self.paid();
         let line = self.line(command).replace(&self.node, &format!("{}/a", self.gateway.url));
         self.kill_once_sent(transfers, &line, "/a/v1/transfers", || self.paid() != before);
     }
 
     /// How often the payer has paid each amount.
-    fn paid(&self) -> BTreeMap<u64, usize> {
+    pub fn paid(&self) -> BTreeMap<u64, usize> {
         let lines = self.shell.ok(&format!("history dev:0 --json --node {}", self.node));
         let mut paid = BTreeMap::new();
         lines

@@ -231,3 +231,22 @@ fn b180_no_chain_is_founded_that_cannot_work_or_that_lacks_a_row() {
     assert!(founder.found(1, &good, founder.start).contains("nothing can be sent to validator 0"));
     assert!(!founder.shell.path("net").exists());
 }
+
+#[test]
+fn b702_a_first_balance_with_a_comma_is_refused_whatever_column_follows() {
+    let founder = Founder::new();
+    let found = |status, text| founder.found(status, Founder::balances(text), founder.start);
+    assert!(
+        found(1, "address,balance,name\n$A,1,000\n$B,20,Bob").contains("line 2: the balance and the next")
+    );
+    assert_eq!(found(0, "address,balance,room\n$A,1,\"100\"\n$B,20,7"), found(0, "$A,1\n$B,20"));
+}
+
+#[test]
+fn b703_no_real_chain_funds_a_development_wallet_by_its_address() {
+    let founder = Founder::new();
+    for number in [0, 999] {
+        let balances = format!("{},1000", Wallet::dev(number).address());
+        assert!(founder.found(1, balances, founder.start).contains(&format!("the key of dev:{number}")));
+    }
+}

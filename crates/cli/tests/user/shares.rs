@@ -124,3 +124,22 @@ fn a_carrier_who_swaps_a_holders_encryption_key_is_sent_no_part() {
     shell.fails(&line("b.share"), "first message is not valid");
     assert!(!shell.path("stick/parts-2.json").exists() && !shell.path("b.share").exists());
 }
+
+#[test]
+fn b627_a_response_that_comes_after_every_signer_has_ended_still_makes_the_signature() {
+    let shell = Shell::new();
+    let chain = write_unsigned(&shell, &generate(&shell, 2, 3), 5);
+    let sign = |holder: u8| format!("{SIGN} --yes --key {holder}.share --folder at-{holder}");
+    let copy = |file, from: u8, to: u8| {
+        shell.write(&format!("at-{to}/{file}"), shell.read(&format!("at-{from}/{file}")))
+    };
+    let first = waiting(&shell, &sign(0));
+    fs::create_dir(shell.path("at-1")).unwrap();
+    copy("commitment-1.json", 0, 1);
+    shell.ok(&sign(1));
+    copy("commitment-2.json", 1, 0);
+    assert!(first.end().success() && !shell.path("at-0/signed.json").exists());
+    copy("response-2.json", 1, 0);
+    shell.ok(&sign(0));
+    assert!(is_signed(&shell, "at-0", &chain));
+}

@@ -1,0 +1,62 @@
+//! Which cells of a payroll's rows hold what.
+
+use anyhow::{Result, ensure};
+use csv::StringRecord;
+
+use crate::table::{self, DELIMITERS, may_name_a_wallet, whole_number};
+
+/// A header may put them in any order, among others.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Columns {
+    pub id: usize,
+    pub to: usize,
+    pub amount: usize,
+    pub tag: Option<usize>,
+    pub all: usize,
+}
+
+impl Columns {
+    pub const USUAL: Self = Self { id: 0, to: 1, amount: 2, tag: Some(3), all: 4 };
+
+    pub fn named_in(header: &StringRecord) -> Result<Option<Self>> {
+        let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
+        let find = |wanted: &[&str]| {
+            let mut columns = (0..names.len()).filter(|&column| wanted.contains(&&*names[column]));
+            let first = columns.next();
+            ensure!(columns.next().is_none(), "two columns could be `{}`; rename one", wanted[0]);
+            Ok(first)
+        };
+        let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
+        let (Some(id), Some(to), Some(amount), tag) = (id?, to?, amount?, tag?) else { return Ok(None) };
+        // A deposit that lacks its tag may be lost.
+        ensure!(
+            tag.is_some() || !names.iter().any(|name| name.contains("tag") || name.contains("memo")),
+            "a column may hold tags; name it `tag` if it does, and otherwise without `tag` or `memo`"
+        );
+        let all = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
+        Ok(Some(Self { id, to, amount, tag, all }))
+    }
+
+    /// Whether a comment or a title is a list of columns that has the amount or the tag elsewhere.
+    pub fn are_contradicted_by(&self, remark: &str) -> bool {
+        let remark = remark.to_lowercase();
+        let cells = remark.split(DELIMITERS.map(char::from));
+        let names = Vec::from_iter(cells.map(|it| it.trim_matches(|it: char| !it.is_alphanumeric())));
+        let [amount, tag] = ["amount", "tag"].map(|name| names.iter().position(|it| *it == name));
+        let is_tag_renamed =
+            self.tag.and_then(|tag| names.get(tag)).is_some_and(|it| !it.is_empty() && !it.contains("tag"));
+        names.len() >= 3
+            && (amount.is_some_and(|amount| amount != self.amount || is_tag_renamed)
+                || tag.is_some_and(|tag| Some(tag) != self.tag))
+    }
+
+    /// Whether the row would be an order too, if this column's cell and the next were one.
+    pub fn fit_if_joined(&self, row: &StringRecord, joined: usize) -> bool {
+        let cell = |column| row.get(column + usize::from(column > joined)).map_or("", table::trim);
+        let tag = self.tag.map_or("", cell);
+        !cell(self.id).is_empty()
+            && may_name_a_wallet(cell(self.to))
+            && whole_number(cell(self.amount)).is_some()
+            && (tag.is_empty() || whole_number(tag).is_some())
+    }
+}
