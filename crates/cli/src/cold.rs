@@ -141,11 +141,10 @@ impl Build {
     async fn run(self) -> Result<Printout> {
         let (from, to) =
             (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
-        let build = async |client: &Client| {
-            let from = from.address_on(client.chain()).context("--from")?;
+        let build = async |client: &Client, from| {
             self.build(client, from, to.address_on(client.chain()).context("--to")?).await
         };
-        self.prover.ask(build).await
+        self.prover.ask_about(&from, build).await
     }
 
     async fn build(&self, client: &Client, from: Address, to: Address) -> Result<Printout> {

@@ -21,28 +21,23 @@ struct Pin {
     named: String,
 }
 
-/// Refuses `chain` if any of the nodes was on another, and pins those that are new.
-pub fn check(nodes: &[Endpoint], chain: &Chain) -> Result<()> {
-    let mut unpinned = Vec::new();
+/// Refuses `chain` if any of the nodes was on another. Only the one that was `asked` is pinned to it, since the others
+/// have said nothing.
+pub fn check(nodes: &[Endpoint], asked: &Endpoint, chain: &Chain) -> Result<()> {
     for node in nodes {
-        match read(node)? {
-            Some(pin) if pin.chain == chain.id() => {}
-            Some(pin) => {
-                ensure!(
-                    pin.is_development && is_development(chain),
-                    "{} was on the chain {}, and the genesis on offer is of another chain, {}. If you expect that, \
-                     and someone you trust gives you the same id, add --trust-chain {}",
-                    node.url(),
-                    pin.named,
-                    explain::chain(chain),
-                    chain.id()
-                );
-                unpinned.push(node);
-            }
-            None => unpinned.push(node),
+        if let Some(pin) = read(node)?.filter(|pin| pin.chain != chain.id()) {
+            ensure!(
+                pin.is_development && is_development(chain),
+                "{} was on the chain {}, and the genesis on offer is of another chain, {}. If you expect that, \
+                 and someone you trust gives you the same id, add --trust-chain {}",
+                node.url(),
+                pin.named,
+                explain::chain(chain),
+                chain.id()
+            );
         }
     }
-    unpinned.into_iter().try_for_each(|node| set(node, chain))
+    if read(asked)?.is_some_and(|pin| pin.chain == chain.id()) { Ok(()) } else { set(asked, chain) }
 }
 
 pub fn set(node: &Endpoint, chain: &Chain) -> Result<()> {

@@ -1,22 +1,28 @@
 //! Questions to a node. Every answer is verified.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tessel_client::{AccountStatus, Client, Error, Nodes, Outcome};
 use tessel_node::files;
 use tessel_protocol::{Address, TransferId, Wallet};
+use tokio::time::timeout;
 
 use crate::explain;
 use crate::journal::Journal;
 use crate::printout::Printout;
-use crate::remote::{Prover, Remote};
+use crate::remote::{Prover, Remote, diagnose};
 use crate::saving::{save, save_evidence};
 use crate::send::JOURNAL_VARIABLE;
 use crate::wallet::Named;
+
+/// How long a node that is silent has to add to what another has said.
+const SECOND_OPINION: Duration = Duration::from_secs(4);
 
 /// Show a wallet's final balance, with its proof checked.
 #[derive(clap::Args)]
@@ -33,7 +39,7 @@ pub struct Balance {
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
         let wallet = Named::parse(&self.wallet)?;
-        self.prover.ask(async |client| self.look_up(client, wallet.address_on(client.chain())?).await).await
+        self.prover.ask_about(&wallet, async |client, address| self.look_up(client, address).await).await
     }
 
     async fn look_up(&self, client: &Client, address: Address) -> Result<Printout> {
@@ -72,28 +78,47 @@ pub struct Receipt {
 
 impl Receipt {
     pub async fn run(self) -> Result<Printout> {
-        self.prover.ask(async |client| self.look_up(client).await).await
+        let look_up = async |nodes: &Nodes, _| {
+            let (client, outcome) = self.best_answer(nodes).await;
+            let unknown = "the node knows nothing of this transfer, which does not prove that it failed";
+            self.report(client, diagnose(outcome, client).await?.context(unknown)?)
+        };
+        self.prover.ask_all(look_up).await
     }
 
-    /// A key looks like an id. But as a key, an id gives a wallet that nobody has paid, and asking for that tells nothing.
-    async fn refuse_key(&self, client: &Client) -> Result<()> {
-        let address = Wallet::from_seed(&self.id.0).address();
-        match client.endpoint().account(address).await {
-            Ok(AccountStatus { account, .. }) if account.balance > 0 || account.nonce > 0 => bail!(
-                "that is a wallet's secret key, and no transfer's id. It was not sent; take this command out of your \
-                 shell's history"
-            ),
-            Err(error @ Error::Unreachable(_)) => Err(error.into()),
-            // A node that is behind tells no balances, and still has receipts.
-            _ => Ok(()),
+    /// Any node's receipt, or else the word of the first that knows anything.
+    async fn best_answer<'a>(&self, nodes: &'a Nodes) -> (&'a Client, Result<Option<Outcome>>) {
+        if let Err(refusal) = self.refuse_key(nodes).await {
+            return (nodes.home(), Err(refusal));
         }
+        let is_paid = |answer: &_| matches!(answer, Ok(Some(Outcome::Finalized { .. })));
+        let answers = canvass(nodes, async |client| client.transfer(self.id, Duration::ZERO).await, is_paid);
+        let best =
+            answers.await.into_iter().min_by_key(|(_, it)| (!is_paid(it), it.is_err(), *it == Ok(None)));
+        best.map_or((nodes.home(), Ok(None)), |(client, answer)| (client, answer.map_err(Into::into)))
     }
 
-    async fn look_up(&self, client: &Client) -> Result<Printout> {
-        self.refuse_key(client).await?;
-        let outcome = client.transfer(self.id, Duration::ZERO).await?;
-        let mut outcome = outcome
-            .context("the node knows nothing of this transfer, which does not prove that it failed")?;
+    /// A key looks like an id, and must not be sent. It is suspected if its wallet was paid. Anyone can pay the wallet
+    /// that an id spells, so it is cleared if a node can complete it from its start.
+    async fn refuse_key(&self, nodes: &Nodes) -> Result<()> {
+        let address = Wallet::from_seed(&self.id.0).address();
+        let was_paid = async |client: &Client| match client.endpoint().account(address).await {
+            Ok(AccountStatus { account, .. }) => Ok(account.balance > 0 || account.nonce > 0),
+            Err(error @ Error::Unreachable(_)) => Err(error),
+            // A node that is behind tells no balances, and still has receipts.
+            Err(_) => Ok(false),
+        };
+        let is_public = async |client: &Client| Ok(client.has_final(self.id).await == Ok(true));
+        ensure!(
+            !any_says(nodes, was_paid).await? || any_says(nodes, is_public).await?,
+            "that is a wallet's secret key, and no final transfer at this node has it for an id. It was not sent. If \
+             the key is yours, take this command out of your shell's history; if it is an id, ask later or ask an \
+             archive, since this does not prove that it failed"
+        );
+        Ok(())
+    }
+
+    fn report(&self, client: &Client, mut outcome: Outcome) -> Result<Printout> {
         let text = match &mut outcome {
             Outcome::Finalized { receipt } => {
                 let (verifier, epoch) = (client.verifier(), receipt.finality.header.epoch());
@@ -113,6 +138,34 @@ impl Receipt {
         let journal = std::env::var_os(JOURNAL_VARIABLE).map(PathBuf::from);
         Ok(printout.once_printed(move || Journal::learn(&receipt.transfer, journal)))
     }
+}
+
+/// The answers of all nodes, in their order, unless one `settles` the matter sooner. Once any has answered, the rest have
+/// only a moment.
+async fn canvass<T>(
+    nodes: &Nodes,
+    question: impl AsyncFn(&Client) -> Result<T, Error>,
+    settles: impl Fn(&Result<T, Error>) -> bool,
+) -> Vec<(&Client, Result<T, Error>)> {
+    let ask = async |node: usize| (node, question(&nodes.clients()[node]).await);
+    let mut due = FuturesUnordered::from_iter((0..nodes.clients().len()).map(ask));
+    let (mut answers, mut wait) = (BTreeMap::new(), Duration::MAX);
+    while !answers.values().any(&settles)
+        && let Ok(Some((node, answer))) = timeout(wait, due.next()).await
+    {
+        wait = if answer.is_ok() { SECOND_OPINION } else { wait };
+        answers.insert(node, answer);
+    }
+    answers.into_iter().map(|(node, answer)| (&nodes.clients()[node], answer)).collect()
+}
+
+/// Fails only if no node answers.
+async fn any_says(
+    nodes: &Nodes,
+    question: impl AsyncFn(&Client) -> Result<bool, Error>,
+) -> Result<bool, Error> {
+    let answers = canvass(nodes, question, |answer| *answer == Ok(true)).await.into_iter().map(|(_, it)| it);
+    answers.min_by_key(|answer| (answer.is_err(), *answer == Ok(false))).unwrap_or(Ok(false))
 }
 
 /// Fetch and verify all that a node can prove against validators, or hand it evidence.

@@ -1,27 +1,30 @@
 //! The nodes that a command asks.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
 use tessel_node::founding::read_chain_by;
-use tessel_protocol::ChainId;
-use tokio::time::timeout;
+use tessel_protocol::{Address, Chain, ChainId};
+use tokio::time::{timeout, timeout_at};
 
 use crate::printout::Printout;
+use crate::wallet::Named;
 use crate::{checked, explain, pins};
 
 /// How long a node whose proof has failed has to say which chain it is on.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(3);
 /// How long after one node the next is asked for the genesis too.
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
+/// The genesis is waited for so long even with a `--timeout` of 0, which sends a transfer without waiting for its receipt.
+const LEAST_DISCOVERY_SECONDS: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct Remote {
     /// A node's API, such as http://127.0.0.1:8080. A devnet lists its nodes in nodes.json. For several, repeat
-    /// this or put commas between them. Commands that submit something use them all, and the rest the first.
+    /// this or put commas between them. `status`, `checkpoint` and fetching evidence use the first, and the rest all.
     #[arg(long = "node", value_name = "URL", value_delimiter = ',', required = true)]
     #[arg(env = "TESSEL_NODE", hide_env_values = true)]
     nodes: Vec<String>,
@@ -36,25 +39,58 @@ pub struct Remote {
     trust_chain: Option<ChainId>,
 }
 
-/// The node that a command asks for a proof. That may take hundreds of pages, each of which the node can draw out.
+/// The nodes that a command asks for a proof. That may take hundreds of pages, each of which a node can draw out.
 #[derive(clap::Args)]
 pub struct Prover {
     #[command(flatten)]
     remote: Remote,
-    /// How long the node has for its whole answer.
+    /// How long to wait for the whole answer.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
 }
 
 impl Prover {
+    /// Asks the first node.
     pub async fn ask(&self, question: impl AsyncFnOnce(&Client) -> Result<Printout>) -> Result<Printout> {
-        let (client, seconds) = (self.remote.connect_to_first().await?, self.timeout);
-        let answer = timeout(Duration::from_secs(seconds.into()), question(&client)).await;
-        let answer = answer.ok().with_context(|| {
-            format!("the node has not answered in {seconds} s: ask another, or give a longer --timeout")
-        })?;
-        Ok(diagnose(answer, &client).await?.on(client.chain()))
+        self.ask_all(async |nodes, _| diagnose(question(nodes.home()).await, nodes.home()).await).await
     }
+
+    /// Asks the node with the latest proof of a wallet, and then the others until one answers.
+    pub async fn ask_about(
+        &self,
+        wallet: &Named,
+        question: impl AsyncFn(&Client, Address) -> Result<Printout>,
+    ) -> Result<Printout> {
+        let in_turn = async |nodes: &Nodes, deadline| {
+            let (address, mut first_error) = (wallet.address_on(nodes.chain())?, None);
+            for client in nodes.freshest_first(address, deadline).await {
+                match diagnose(question(client, address).await, client).await {
+                    Err(error) if error.is::<Error>() => first_error = first_error.or(Some(error)),
+                    answer => return answer,
+                }
+            }
+            Err(first_error.unwrap_or_else(|| Error::Url.into()))
+        };
+        self.ask_all(in_turn).await
+    }
+
+    /// The question is given the deadline.
+    pub async fn ask_all(
+        &self,
+        question: impl AsyncFnOnce(&Nodes, Instant) -> Result<Printout>,
+    ) -> Result<Printout> {
+        let seconds = self.timeout;
+        let deadline = Instant::now() + Duration::from_secs(seconds.into());
+        let answer = async {
+            let nodes = self.remote.connect().await?;
+            Ok(question(&nodes, deadline).await?.on(nodes.chain()))
+        };
+        timeout_at(deadline.into(), answer).await.ok().with_context(|| unanswered(seconds))?
+    }
+}
+
+fn unanswered(seconds: u32) -> String {
+    format!("the node has not answered in {seconds} s: ask another, or give a longer --timeout")
 }
 
 /// Puts the likely cause in front of an error that came from `client`.
@@ -84,13 +120,24 @@ fn name_proxy(error: anyhow::Error, node: &Endpoint) -> anyhow::Error {
 }
 
 impl Remote {
+    /// For a command with a `--timeout`.
+    pub async fn connect_within(&self, seconds: u32) -> Result<Nodes> {
+        let seconds = seconds.max(LEAST_DISCOVERY_SECONDS);
+        let connected = timeout(Duration::from_secs(seconds.into()), self.connect()).await;
+        connected.ok().with_context(|| unanswered(seconds))?
+    }
+
     pub async fn connect(&self) -> Result<Nodes> {
         let endpoints: Vec<_> =
             self.nodes.iter().map(|url| Endpoint::new(url)).collect::<Result<_, _>>().context("--node")?;
-        let verifier = match &self.genesis {
-            Some(path) => Verifier::new(read_chain_by(path, checked::chain)?.into()),
-            None => self.discover().await.map_err(|error| name_proxy(error.into(), &endpoints[0]))?,
+        let (chain, asked) = match &self.genesis {
+            Some(path) => (read_chain_by(path, checked::chain)?, None),
+            None => {
+                let found = discover(&endpoints).await.map(|(chain, asked)| (chain, Some(asked)));
+                found.map_err(|error| name_proxy(error.into(), &endpoints[0]))?
+            }
         };
+        let verifier = Verifier::new(chain.into());
         let chain = verifier.chain();
         if let Some(trusted) = self.trust_chain {
             ensure!(
@@ -99,23 +146,23 @@ impl Remote {
                 explain::chain(chain)
             );
             endpoints.iter().try_for_each(|node| pins::set(node, chain))?;
-        } else if self.genesis.is_none() {
-            pins::check(&endpoints, chain)?;
+        } else if let Some(asked) = asked {
+            pins::check(&endpoints, asked, chain)?;
         }
         Ok(Nodes::new(&self.nodes, &verifier)?)
-    }
-
-    /// The chain of the first node that answers.
-    async fn discover(&self) -> Result<Verifier, Error> {
-        let discover = async |(place, url): (u32, &String)| {
-            tokio::time::sleep(place * DISCOVERY_PATIENCE).await;
-            Ok::<_, Error>(checked::chain(Endpoint::new(url)?.genesis().await?)?)
-        };
-        Ok(Verifier::new(select_ok((0..).zip(&self.nodes).map(discover).map(Box::pin)).await?.0.into()))
     }
 
     /// For a question about what one node knows.
     pub async fn connect_to_first(&self) -> Result<Client> {
         Ok(self.connect().await?.home().clone())
     }
+}
+
+/// The chain of the first node that answers, and that node.
+async fn discover(nodes: &[Endpoint]) -> Result<(Chain, &Endpoint), Error> {
+    let questions = (0..).zip(nodes).map(|(place, node): (u32, _)| async move {
+        tokio::time::sleep(place * DISCOVERY_PATIENCE).await;
+        Ok::<_, Error>((checked::chain(node.genesis().await?)?, node))
+    });
+    Ok(select_ok(questions.map(Box::pin)).await?.0)
 }

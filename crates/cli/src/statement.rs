@@ -3,9 +3,9 @@
 use std::io::{self, ErrorKind, Write, stdout};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tessel_client::{Error, MAX_ADDRESSES, Period, Posting, Standing, Utc, Verifier};
+use tessel_client::{Client, Error, MAX_ADDRESSES, Period, Posting, Standing, Utc, Verifier};
 use tessel_protocol::{Address, Height, Receipt, Transfer};
 
 use crate::explain;
@@ -44,7 +44,7 @@ pub struct History {
 /// Print each transfer from or to some wallets as it becomes final, until interrupted.
 ///
 /// Each is verified, and printed once proved balances show that none before it was left out. If a node fails, it goes
-/// on at the next with no gap or repeat.
+/// on at the next with no gap or repeat. It ends if any of the nodes proves a fork.
 #[derive(clap::Args)]
 pub struct Watch {
     /// Up to 100 addresses, key files, or dev:K. A transfer between two of them has a line for each.
@@ -93,13 +93,20 @@ impl History {
         let period = Period { from: from.map(Height), to: to.map(Height), since, before };
         let asked = Utc::now();
         let is_open = to.is_none() && before.is_none_or(|end| end > asked);
-        let print = async |client: &tessel_client::Client| {
-            let (address, mut lines, mut count) = (wallet.address_on(client.chain())?, style.header(), 0);
+        let print = async |client: &Client, address| {
+            let (mut lines, mut count) = (style.header(), 0);
             let post = |posting| {
                 lines += &style.line(posting, format, client.verifier());
                 count += 1;
             };
             let [opening, closing] = client.read_statement(address, period, post).await?;
+            let (height, time) = (closing.height, Utc(closing.time));
+            if is_open && closing.time + STALE.max(client.chain().slot_duration() * 3) < asked.0 {
+                bail!(Error::Undecided(format!(
+                    "the node's last block, at height {height}, is from {time}, so the list could be short; ask another \
+                     node, check this machine's clock, or give --to {height} to end there"
+                )));
+            }
             // Only now, so that no part of a list can be taken for the whole.
             write(&lines)?;
             let summary = summary(address, count, &opening, &closing);
@@ -107,17 +114,13 @@ impl History {
                 Some(_) => format.progress(&summary),
                 None => warn(&summary),
             }
-            if is_open && closing.time + STALE.max(client.chain().slot_duration() * 3) < asked.0 {
-                warn(&format!(
-                    "the list ends with the node's last block, at height {}, which is from {}; ask another for the rest",
-                    closing.height,
-                    Utc(closing.time)
-                ));
+            if is_open && before.is_some() {
+                warn(&format!("the period has not ended, so the list stops at {time}"));
             }
             format.progress(&format!("On the chain {}.", explain::chain(client.chain())));
             Ok(Printout::nothing())
         };
-        prover.ask(print).await
+        prover.ask_about(&wallet, print).await
     }
 }
 
@@ -143,9 +146,14 @@ impl Watch {
             wallets.iter().map(|it| it.address_on(nodes.chain())).collect::<Result<_>>()?;
         let mut watch = nodes.watch(&addresses, self.from.map(|from| Height(from) - 1));
         let (mut has_begun, mut refusals, mut last_error) = (false, 0, None);
+        let mut unheard = Vec::new();
         loop {
             let error = match watch.next().await {
                 Ok(statement) => {
+                    let known = std::mem::replace(&mut unheard, watch.unheard());
+                    for (url, error) in unheard.iter().filter(|it| !known.contains(it)) {
+                        warn(&format!("cannot tell whether {url} knows of a fork: {error}"));
+                    }
                     let mut lines = String::new();
                     if !std::mem::replace(&mut has_begun, true) {
                         let (next, chain) = (statement.closing.height + 1, explain::chain(nodes.chain()));
@@ -164,6 +172,7 @@ impl Watch {
                     (refusals, last_error) = (0, None);
                     continue;
                 }
+                Err(fork @ Error::Forked(_)) => bail!("{fork}, which `tessel evidence --out FILE` saves"),
                 Err(error) => error,
             };
             let is_lacking = matches!(&error, Error::Node(it) if ["history_unavailable", "no_statements"].contains(&&*it.code));

@@ -12,7 +12,7 @@ use tessel_protocol::{FinalityProof, Header, SignedTransfer, Transfer, TransferI
 
 use crate::endpoint::{PATIENCE, json};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
-use crate::{TransferStatus, Verifier};
+use crate::{ID_PREFIX_BYTES, TransferStatus, Verifier};
 
 /// One node, whose receipts and proofs are checked before they are returned. Cheap to clone.
 ///
@@ -108,6 +108,15 @@ impl Client {
         let status = found(json(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
         let Some(status) = status else { return Ok(None) };
         self.check(id, status).await.map(Some)
+    }
+
+    /// Whether the node has a final transfer with this id, of which it is told only the start. So this can be asked about
+    /// what may be a secret key, given by mistake.
+    pub async fn has_final(&self, id: TransferId) -> Result<bool, Error> {
+        let mut start = id;
+        start.0[ID_PREFIX_BYTES..].fill(0);
+        let status = self.find::<TransferStatus>(&format!("/v1/transfers/{start}?prefix=true")).await?;
+        Ok(status.is_some_and(|status| status.id == id))
     }
 
     /// An account after the node's latest final block. `None` if the node says that it was never paid.
@@ -207,26 +216,41 @@ impl Client {
         json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence)).await
     }
 
-    /// The fork that the node can prove, if any. Its other charges are not checked, so this costs two
-    /// signature checks however many it lists.
+    /// [`Self::try_fork`], with `None` for every error too.
+    #[deprecated(note = "it takes a node that cannot be read for one with no fork; use try_fork")]
     pub async fn fork(&self) -> Option<Evidence> {
         self.try_fork().await.ok().flatten()
     }
 
-    pub(crate) async fn try_fork(&self) -> Result<Option<Evidence>, Error> {
-        let evidence: Evidence = self.endpoint.get("/v1/evidence").await?;
+    /// The fork that the node can prove, unless its signers are retired. `None` only if the node has answered.
+    pub async fn try_fork(&self) -> Result<Option<Evidence>, Error> {
+        self.unless_retired(self.proved_fork().await?).await
+    }
+
+    /// Its other charges are not checked, so this costs two signature checks however many it lists.
+    pub(crate) async fn proved_fork(&self) -> Result<Option<Evidence>, Error> {
+        let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return Ok(None) };
         let chain = &self.chain_in(evidence.epoch_number()).await?;
-        let fork = evidence.fork(chain).filter(|&fork| fork.clone().verify(chain).is_ok());
-        let fork = fork.map(|fork| self.with_handovers(Evidence::of(fork.clone(), chain)));
+        let Some(fork) = evidence.fork(chain) else { return Ok(None) };
+        fork.clone().verify(chain)?;
+        Ok(Some(Evidence::of(fork.clone(), chain)))
+    }
+
+    /// Honest nodes keep and serve a fork that retired keys have signed, and only later handovers show that.
+    pub(crate) async fn unless_retired(&self, fork: Option<Evidence>) -> Result<Option<Evidence>, Error> {
         let halts = |fork: &Evidence| fork.halts(&self.verifier.latest());
-        // Honest nodes keep and serve a fork that retired keys have signed, and only later handovers show that.
         if fork.as_ref().is_some_and(halts)
-            && let Err(busy @ Error::Node(_)) = found(self.chain_in(u32::MAX).await)
+            && let Err(busy @ Error::Node(_)) = found(self.follow().await)
             && busy.is_passing()
         {
             return Err(busy);
         }
-        Ok(fork.filter(halts))
+        Ok(fork.filter(halts).map(|fork| self.with_handovers(fork)))
+    }
+
+    /// Verifies every handover that the node has.
+    pub(crate) async fn follow(&self) -> Result<(), Error> {
+        self.verifier.epochs().fetch(&self.endpoint, u32::MAX).await
     }
 
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {

@@ -7,9 +7,12 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tessel_protocol::{Chain, EpochId, Handover, ProofError};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Endpoint, Error, HandoverPage};
+
+const RETRIES: u32 = 3;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub(crate) struct Epochs(Mutex<Followed>);
 
@@ -69,15 +72,32 @@ impl Epochs {
         false
     }
 
-    /// Each page must bring the client further, so a node can keep it busy only with handovers that are true.
+    /// Behind a load balancer, the handovers may be asked of a node that is a moment behind the one that named the epoch.
     pub async fn reach(&self, node: &Endpoint, epoch: u32) -> Result<Chain, Error> {
+        let mut pauses = (0..RETRIES).map(|_| sleep(RETRY_AFTER));
+        loop {
+            self.fetch(node, epoch).await?;
+            if let Ok(chain) = self.chain_in(epoch) {
+                return Ok(chain);
+            }
+            let Some(pause) = pauses.next() else {
+                return Err(Error::Undecided(format!(
+                    "the node shows no handover that leads to epoch {epoch}, so it may be behind; ask again, or ask another"
+                )));
+            };
+            pause.await;
+        }
+    }
+
+    /// Goes towards an epoch, as far as the node can lead. Each page must bring the client further, so a node can keep it
+    /// busy only with handovers that are true.
+    pub async fn fetch(&self, node: &Endpoint, epoch: u32) -> Result<(), Error> {
         let mut asked_after = None;
         loop {
-            let known = match self.chain_in(epoch) {
-                Err(ProofError::OtherEpoch { known, .. }) if asked_after < Some(known) => known,
-                chain => return Ok(chain?),
-            };
-            asked_after = Some(known);
+            let known = self.lock().chain.epoch().number;
+            if known >= epoch || asked_after.replace(known) == Some(known) {
+                return Ok(());
+            }
             self.add(node.get::<HandoverPage>(&format!("/v1/handovers?after={known}")).await?.handovers)?;
         }
     }

@@ -53,6 +53,12 @@ impl Roster {
         self.home
     }
 
+    /// For a home that answers, and is behind.
+    pub(crate) fn move_to(&mut self, node: usize) {
+        self.let_down(self.home);
+        self.home = node;
+    }
+
     /// The home, or else the node with the fewest strikes that comes soonest after it.
     fn best(&self, is_wanted: impl Fn(usize) -> bool) -> Option<usize> {
         let nodes = (self.home..self.strikes.len()).chain(0..self.home).filter(|&node| is_wanted(node));

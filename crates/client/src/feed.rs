@@ -3,13 +3,12 @@
 use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures_util::future::join_all;
 use reqwest::Method;
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
 use crate::endpoint::{Lines, success};
-use crate::lookout::Lookout;
+use crate::lookout::{Lookout, grace};
 use crate::pacer::{Pacer, Turn};
 use crate::parting::{Partings, is_past_the_close};
 use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
@@ -17,12 +16,8 @@ use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 /// A node that brings no block for this long is left for the next, if there is another.
 /// A node's pace is judged as often, and a block within this of the clock has caught up with it.
 const PATIENCE_SLOTS: u32 = 3;
-/// To open a stream or to show evidence, a node has half a slot to answer, or this if that is longer.
-const MIN_GRACE: Duration = Duration::from_secs(1);
 /// The requests of one node's search for the culprits share this many graces, so it gains no time by prompting more.
 const SEARCH_GRACES: u32 = 5;
-/// How long the nodes have to take evidence.
-const EVIDENCE_TIME: Duration = Duration::from_secs(5);
 /// A node that is alive and has no block for this long is asked why. It is three times what a chain may take to recover.
 const STALL_SLOTS: u32 = 15;
 const MIN_STALL: Duration = Duration::from_secs(30);
@@ -84,11 +79,17 @@ impl Feed {
         Cursor { forks: self.forks(), ..self.reader.cursor().clone() }
     }
 
+    /// The nodes whose evidence could not be read when they were last asked, by URL and with the reason. Blocks go on
+    /// without them, or any one node could stop the feed. So a fork that only they know of is not seen.
+    pub fn unheard(&self) -> Vec<(String, Error)> {
+        self.lookout.unheard()
+    }
+
     /// Waits for the next block. After an error, the next call turns to another node, with no gap or repeat.
     /// A feed that is behind also leaves a node that brings less than two blocks in the time of one beat.
     ///
-    /// The other nodes are asked for evidence after a block has come, and before it is returned. One that is slow or
-    /// silent is not waited for again for a while, so its proof may come a slot late.
+    /// The other nodes are asked for evidence after a block has come, and before it is returned. Each has a slot to
+    /// answer, and three the first time. One that lets that pass is not waited for until it answers: see [`Self::unheard`].
     ///
     /// [`Error::Forked`] is final. Each call from then on hands the evidence to every node, and returns it.
     pub async fn next(&mut self) -> Result<FeedBlock, Error> {
@@ -106,7 +107,7 @@ impl Feed {
         if let Error::Forked(evidence) = &error {
             self.fork = Some(Evidence::clone(evidence));
             self.partings.note(evidence.epoch_number(), &[]);
-            join_all(self.nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.hand_in(evidence)))).await;
+            self.lookout.tell_all(evidence).await;
         }
         self.failures = self.failures.saturating_add(1);
         self.pacer.fail(std::mem::take(&mut self.turn).took + start.elapsed(), Instant::now());
@@ -179,7 +180,7 @@ impl Feed {
     async fn read(&mut self) -> Result<FeedBlock, Error> {
         let node = self.nodes[self.pacer.serving()].clone();
         if self.link.is_none() {
-            self.lookout.ask_all(self.pacer.serving()).await?;
+            self.lookout.ask(self.pacer.serving()).await?;
         }
         if !self.reader.is_searching() {
             if !self.forks().is_empty() {
@@ -212,7 +213,7 @@ impl Feed {
         let received = link.lines.received();
         tokio::select! {
             biased;
-            answer = self.lookout.ask_prompt(self.pacer.serving()) => answer?,
+            answer = self.lookout.ask(self.pacer.serving()) => answer?,
             never = link.lines.read_ahead() => match never {},
         }
         (link.cleared, link.cleared_at) = (received, Instant::now());
@@ -333,8 +334,4 @@ pub(crate) async fn stall(node: &Client, height: Height, waited: Duration) -> Er
 
 pub(crate) fn stall_time(chain: &Chain) -> Duration {
     MIN_STALL.max(STALL_SLOTS * chain.slot_duration())
-}
-
-fn grace(chain: &Chain) -> Duration {
-    (chain.slot_duration() / 2).max(MIN_GRACE)
 }

@@ -1,5 +1,7 @@
 //! Several nodes, of which any may be down, slow or lying. [`Failover`] says which to call, and when.
 
+use std::cmp::Reverse;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -8,7 +10,6 @@ use futures_util::stream::{self, SelectAll, Stream, StreamExt};
 use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::endpoint::PATIENCE;
 use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier, Watch};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
@@ -18,13 +19,16 @@ const PAUSE: Duration = Duration::from_millis(500);
 const LAST_WORD_SLOTS: u32 = 2;
 /// How long the other nodes have to prove a later nonce than the first did. One that is frozen costs this much.
 const SECOND_OPINION: Duration = Duration::from_secs(4);
+/// A deadline that leaves no time for an answer is stretched by up to this. All calls with that deadline share it.
+const FIRST_WORD: Duration = Duration::from_secs(4);
+/// Besides one for each node, so many calls may fail on the way before a question does. A proxy may drop any one.
+const SPARE_CALLS: usize = 4;
 
 /// The nodes that one wallet or exchange knows. Clones share what they learn of them.
 #[derive(Clone)]
 pub struct Nodes {
     clients: Vec<Client>,
     roster: Arc<Mutex<Roster>>,
-    /// How long the first word is waited for, whatever the deadline. A word can take any number of pages of headers.
     first_word: Duration,
 }
 
@@ -48,6 +52,8 @@ enum Worth {
 }
 
 type Word<T> = (Worth, Result<T, Error>);
+/// A wallet's nonce, and the slot of its proof. There is none if the node says that the wallet was never paid.
+type Proved = (u64, Option<Slot>);
 
 impl Nodes {
     /// The first is called first.
@@ -55,7 +61,11 @@ impl Nodes {
         let connect = |url| Client::new(AsRef::as_ref(url), verifier.clone());
         let clients: Vec<_> = urls.iter().map(connect).collect::<Result<_, _>>()?;
         let roster = Arc::new(Mutex::new(Roster::new(clients.len())));
-        if clients.is_empty() { Err(Error::Url) } else { Ok(Self { clients, roster, first_word: PATIENCE }) }
+        if clients.is_empty() {
+            Err(Error::Url)
+        } else {
+            Ok(Self { clients, roster, first_word: FIRST_WORD })
+        }
     }
 
     pub fn clients(&self) -> &[Client] {
@@ -90,9 +100,12 @@ impl Nodes {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        let dropped = AtomicUsize::new(0);
+        let has_spare = || dropped.fetch_add(1, Relaxed) < self.clients.len() + SPARE_CALLS;
         let worth = |answer: Result<T, Error>| match &answer {
             Ok(_) => (Worth::Conclusive, answer),
             Err(Error::Node(problem)) if problem.retry => (Worth::NotYet, answer),
+            Err(error) if error.is_passing() && has_spare() => (Worth::Unreachable, answer),
             Err(_) => (Worth::Refusal, answer),
         };
         self.race(deadline, |client| stream::once(question(client)).map(worth)).await
@@ -100,36 +113,49 @@ impl Nodes {
 
     /// A wallet's next nonce: the highest that any node proves. A liar can only prove one from the past, or none.
     /// With it comes the slot of the latest proof, as from [`Self::proved_slot`].
+    ///
+    /// Ask for the fee after either. They leave a node that is behind, and bring the handovers that set the present fees.
     pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<(u64, Option<Slot>), Error> {
-        let proved = async |client: &Client| {
-            let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None)) };
-            Ok((proof.account.nonce, Some(client.slot_of(&proof.finality.header)?)))
-        };
-        let first = self.ask(deadline, proved).await?;
+        let first = self.ask(deadline, |client| proved(client, wallet)).await?;
+        Ok(self.survey(wallet, second_opinion(deadline)).await.into_iter().flatten().fold(first, Ord::max))
+    }
+
+    /// The nodes in the order in which to ask them about a wallet: those that are up to date, those that are behind, and
+    /// those that do not answer. One that denies a wallet which another proves is left out.
+    pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> Vec<&Client> {
+        let answers = self.survey(wallet, second_opinion(deadline)).await;
+        rank(&answers).into_iter().map(|node| &self.clients[node]).collect()
+    }
+
+    /// What each of several nodes proves within `wait`. If the home is behind another, that takes its place.
+    async fn survey(&self, wallet: Address, wait: Duration) -> Vec<Option<Proved>> {
         if self.clients.len() == 1 {
-            return Ok(first);
+            return vec![None];
         }
-        let all = join_all(self.clients.iter().map(|client| timeout(SECOND_OPINION, proved(client)))).await;
-        Ok(all.into_iter().flatten().flatten().fold(first, Ord::max))
+        let answers = join_all(self.clients.iter().map(|client| timeout(wait, proved(client, wallet)))).await;
+        let answers = Vec::from_iter(answers.into_iter().map(|answer| answer.ok()?.ok()));
+        let mut roster = self.roster();
+        if answers[roster.home()].is_some_and(|(_, slot)| slot < up_to_date(&answers)) {
+            roster.move_to(rank(&answers)[0]);
+        }
+        answers
     }
 
     /// The latest slot in which a node proves the wallet. A transfer that is dated without it may have expired already, so
     /// nodes that are slow, down or still starting get half of the time until `deadline`.
     pub async fn proved_slot(&self, wallet: Address, deadline: Instant) -> Option<Slot> {
         let left = deadline.saturating_duration_since(Instant::now());
-        let proved = async |client: &Client| client.proved_slot(wallet).await;
         let persist = async {
             loop {
-                match self.ask(deadline, proved).await {
+                match self.ask(deadline, |client| client.proved_slot(wallet)).await {
                     Err(error) if error.is_passing() => sleep(PAUSE).await,
                     answer => return answer.ok().flatten(),
                 }
             }
         };
         let first = timeout(left / 2, persist).await.ok().flatten();
-        let others = self.clients.iter().filter(|_| self.clients.len() > 1);
-        let all = join_all(others.map(|client| timeout(SECOND_OPINION.min(left / 8), proved(client)))).await;
-        all.into_iter().flatten().flatten().fold(first, Option::max)
+        let all = self.survey(wallet, SECOND_OPINION.min(left / 8)).await;
+        all.into_iter().flatten().map(|(_, slot)| slot).fold(first, Option::max)
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,
@@ -150,7 +176,7 @@ impl Nodes {
 
     /// Gives turns to nodes until one is conclusive, and otherwise returns the word that is worth most. A
     /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken,
-    /// or all have had time to.
+    /// and otherwise within [`FIRST_WORD`].
     async fn race<'a, T, S>(&'a self, deadline: Instant, turn: impl Fn(&'a Client) -> S) -> Result<T, Error>
     where
         S: Stream<Item = Word<T>>,
@@ -183,7 +209,7 @@ impl Nodes {
                 (Some(Worth::Refusal), true) if unheard.all(|node| !is_free[node]) => {
                     deadline.min(last_newcomer + LAST_WORD_SLOTS * self.chain().slot_duration())
                 }
-                (None, _) => deadline.max(began + self.first_word),
+                (None, _) => deadline.max(began.min(deadline) + self.first_word),
                 _ => deadline,
             };
             tokio::select! {
@@ -228,6 +254,29 @@ impl Nodes {
     }
 }
 
+async fn proved(client: &Client, wallet: Address) -> Result<Proved, Error> {
+    let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None)) };
+    Ok((proof.account.nonce, Some(client.slot_of(&proof.finality.header)?)))
+}
+
+/// A frozen node must leave time for what the opinion is wanted for.
+fn second_opinion(deadline: Instant) -> Duration {
+    (deadline.saturating_duration_since(Instant::now()) / 4).clamp(SECOND_OPINION / 8, SECOND_OPINION)
+}
+
+/// The slot from which a proof counts as new. Nodes that are all well may answer on either side of a slot's start.
+fn up_to_date(answers: &[Option<Proved>]) -> Option<Slot> {
+    answers.iter().flatten().filter_map(|(_, slot)| *slot).max().map(|latest| latest - 1)
+}
+
+fn rank(answers: &[Option<Proved>]) -> Vec<usize> {
+    let new = up_to_date(answers);
+    let denies = |node: usize| new.is_some() && answers[node].is_some_and(|(_, slot)| slot.is_none());
+    let mut nodes = Vec::from_iter((0..answers.len()).filter(|&node| !denies(node)));
+    nodes.sort_by_key(|&node| Reverse(answers[node].map(|(_, slot)| slot.min(new))));
+    nodes
+}
+
 /// One request. A node that calls the transfer lost is asked to prove it.
 async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Word<Settlement> {
     let outcome = match client.submit(signed, wait).await {
@@ -258,6 +307,7 @@ mod tests {
     use tessel_protocol::fixture;
 
     use super::*;
+    use crate::endpoint::PATIENCE;
 
     #[tokio::test]
     async fn b96_a_deadline_holds_though_no_node_ever_ends_its_first_answer() {

@@ -48,7 +48,7 @@ impl Partings {
         let first = || self.live(&witness.verifier().latest()).into_iter().next();
         first()?;
         // Only later handovers can show that those keys are retired.
-        join_all(nodes.iter().map(|node| timeout(wait, node.chain_in(u32::MAX)))).await;
+        join_all(nodes.iter().map(|node| timeout(wait, node.follow()))).await;
         convict(nodes, witness, first()?, cursor, wait).await
     }
 }

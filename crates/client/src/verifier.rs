@@ -101,7 +101,15 @@ impl Verifier {
     }
 
     pub fn receipt(&self, receipt: &Receipt) -> Result<(), ProofError> {
-        receipt.verify_with(&self.chain, &self.finality(&receipt.finality)?)?;
+        self.receipt_in(receipt, &self.finality(&receipt.finality)?)
+    }
+
+    pub(crate) fn receipt_in(
+        &self,
+        receipt: &Receipt,
+        block: &Verified<FinalityProof>,
+    ) -> Result<(), ProofError> {
+        receipt.verify_with(&self.chain, block)?;
         self.check_age(&receipt.transfer, &receipt.finality.header)
     }
 

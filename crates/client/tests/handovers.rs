@@ -189,6 +189,6 @@ async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
     for (left, halts) in [(&[1, 2][..], true), (&[1, 2, 3], false)] {
         let client =
             Client::new(&node(&chain, &[1, 2], 2, left).0, Verifier::new(Arc::clone(&chain))).unwrap();
-        assert_eq!(client.fork().await.is_some(), halts);
+        assert_eq!(client.try_fork().await.unwrap().is_some(), halts);
     }
 }

@@ -153,3 +153,32 @@ async fn a_node_that_is_starting_is_asked_again_what_slot_it_is() {
         assert!((500..25_000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
     }
 }
+
+fn nodes_at(url: String) -> Nodes {
+    Nodes::new(&[url], &Verifier::new(tessel_protocol::fixture::credulous_chain(4))).unwrap()
+}
+
+#[tokio::test]
+async fn b623_a_node_that_lacks_a_handover_is_behind_and_no_liar() {
+    let error = nodes_at(liar(r#"{"handovers":[]}"#.into(), 0)).home().chain_in(1).await.unwrap_err();
+    assert!(error.is_passing(), "{error}");
+}
+
+#[tokio::test]
+async fn b626_calls_to_a_frozen_node_end_soon_after_their_common_deadline() {
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (nodes, deadline) = (nodes_at(format!("http://{}", frozen.local_addr().unwrap())), Instant::now());
+    for _ in 0..6 {
+        assert!(nodes.ask(deadline, |client| client.endpoint().status()).await.is_err());
+        assert!(deadline.elapsed() < Duration::from_secs(20));
+    }
+}
+
+#[tokio::test]
+async fn b783_a_question_outlasts_one_failure_of_a_proxy() {
+    let asked = AtomicU32::new(0);
+    let answer =
+        move |_: &[u8]| if asked.fetch_add(1, Relaxed) == 0 { (502, "".into()) } else { (200, "7".into()) };
+    let (nodes, deadline) = (nodes_at(node(answer, 0)), Instant::now() + Duration::from_secs(600));
+    assert_eq!(nodes.ask(deadline, |client| client.endpoint().get("/")).await, Ok(7));
+}

@@ -105,15 +105,18 @@ impl Command {
             }
             Self::Submit { signed, sending } => {
                 let signed = read_json(&signed, SMALL, "a signed order")?;
-                submit(&sending.remote.connect().await?, &signed, sending.deadline(), format).await
+                let (nodes, deadline) = sending.connect().await?;
+                submit(&nodes, &signed, deadline, format).await
             }
         }
     }
 }
 
 impl Sending {
-    fn deadline(&self) -> Instant {
-        Instant::now() + Duration::from_secs(self.timeout.into())
+    /// The nodes, and the command's deadline.
+    async fn connect(&self) -> Result<(Nodes, Instant)> {
+        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        Ok((self.remote.connect_within(self.timeout).await?, deadline.max(Instant::now())))
     }
 }
 
@@ -122,8 +125,10 @@ impl Order {
         let owner = Named::parse(&self.owner).context("--owner")?;
         let wallet = self.unsigned.is_none().then(|| owner.open()).transpose();
         let wallet = wallet.context("--owner must be a key, unless you give --unsigned")?;
-        let (nodes, deadline) = (self.sending.remote.connect().await?, self.sending.deadline());
+        let (nodes, deadline) = self.sending.connect().await?;
         let address = owner.address_on(nodes.chain()).context("--owner")?;
+        // This leaves a first node that is behind.
+        nodes.freshest_first(address, deadline).await;
         let draft = wish.draft(&nodes, address, self.valid_for, deadline).await;
         let draft = diagnose(draft, nodes.home()).await.context("nothing was sent")?;
         if let Some(wallet) = wallet {

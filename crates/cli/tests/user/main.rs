@@ -16,6 +16,7 @@ mod once;
 mod operator;
 mod payroll;
 mod proxy;
+mod questions;
 mod saved;
 mod seats;
 mod secrets;

@@ -1,15 +1,14 @@
 //! A pipeline's transfers as batches, for a node behind a proxy. Once an answer has begun, nginx passes on no
 //! more of its request, so a stream would never be heard again after its first few lines.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tessel_protocol::SignedTransfer;
-use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::Reader;
+use super::{Reader, lock};
 use crate::{Error, MAX_BATCH_TRANSFERS, Outcome};
 
 /// Requests leave this often and wait for a slot at most, which bounds how many connections are open.
@@ -19,20 +18,16 @@ type Lines = Vec<(u64, SignedTransfer)>;
 
 impl Reader {
     /// A transfer is first sent with no wait, to hear that it is accepted, and then again until it is settled.
-    pub(super) async fn send_batches(
-        &self,
-        mut queue: mpsc::UnboundedReceiver<SignedTransfer>,
-    ) -> Result<(), Error> {
+    pub(super) async fn send_batches(&self) -> Result<(), Error> {
         let slot = self.client.chain().slot_duration();
         let mut ticks = interval(slot / TICKS_PER_SLOT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut requests, mut numbers, mut waiting) = (FuturesUnordered::new(), 0.., Lines::new());
+        let (mut requests, mut unsent, mut waiting) = (FuturesUnordered::new(), 0, Lines::new());
         while !self.close_if_idle() {
             tokio::select! {
                 Some(unsettled) = requests.next() => waiting.append(&mut unsettled?),
                 _ = ticks.tick() => {
-                    let queued = std::iter::from_fn(|| queue.try_recv().ok());
-                    let new = queued.zip(&mut numbers).map(|(signed, line)| (line, signed)).collect();
+                    let new = self.lines_from(&mut unsent);
                     for (lines, wait) in [(new, Duration::ZERO), (take(&mut waiting), slot)] {
                         let batches = lines.chunks(MAX_BATCH_TRANSFERS);
                         requests.extend(batches.map(|batch| self.send_batch(batch.to_vec(), wait)));
@@ -41,6 +36,13 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// Those from `first` on, which then moves past them.
+    fn lines_from(&self, first: &mut u64) -> Lines {
+        let unsettled = lock(&self.unsettled);
+        let lines = replace(first, unsettled.next_line)..unsettled.next_line;
+        lines.filter_map(|line| Some((line, unsettled.by_line.get(&line)?.signed))).collect()
     }
 
     /// Returns those that are not settled yet.

@@ -4,7 +4,8 @@
 //! stream of [`Update`]s that name them by line. Both stay open, so a transfer costs the node and
 //! the client one small table entry, and no socket.
 //!
-//! A node speaks no TLS, so an `https://` one is behind a proxy, and gets batches instead.
+//! A node speaks no TLS, so an `https://` one is behind a proxy, and gets batches instead. So does one whose proxy
+//! refuses the stream.
 
 mod batches;
 
@@ -140,6 +141,10 @@ impl Link {
 }
 
 impl Waiter {
+    fn is_abandoned(&self) -> bool {
+        self.accepted.is_none() && self.settled.is_closed() && self.repeats.iter().all(Self::is_abandoned)
+    }
+
     fn repeat(&mut self, mut later: Self) {
         if self.accepted.is_none() {
             later.accept();
@@ -169,8 +174,18 @@ struct Reader {
 
 impl Reader {
     async fn run(self, queue: mpsc::UnboundedReceiver<SignedTransfer>) {
-        let is_proxied = self.client.endpoint().is_proxied();
-        let ending = if is_proxied { self.send_batches(queue).await } else { self.converse(queue).await };
+        let streamed = if self.client.endpoint().is_proxied() {
+            drop(queue);
+            None
+        } else {
+            Some(self.converse(queue).await)
+        };
+        let is_refused =
+            |it: &_| matches!(it, Err(Error::Node(Problem { code, .. })) if code == "unknown_route");
+        let ending = match streamed.filter(|it| !is_refused(it)) {
+            Some(ending) => ending,
+            None => self.send_batches().await,
+        };
         let answer = match ending {
             Ok(()) => return,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
@@ -214,7 +229,7 @@ impl Reader {
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
             let receipt = Box::new(inclusion.into_receipt(waiter.signed.transfer, block.shared()));
-            let verdict = receipt.verify_with(self.client.chain(), &block).map_err(Error::from);
+            let verdict = self.client.verifier().receipt_in(&receipt, &block).map_err(Error::from);
             waiter.settle(verdict.map(|()| Outcome::Finalized { receipt }));
         }
         Ok(())
@@ -227,9 +242,12 @@ impl Reader {
         waiter.ok_or_else(|| Error::nonsense("it settles a transfer that was not waiting"))
     }
 
+    /// It is idle too once the pipeline and all its tickets are dropped, and the node has every transfer.
     fn close_if_idle(&self) -> bool {
         let mut unsettled = lock(&self.unsettled);
-        unsettled.closed = unsettled.by_line.is_empty() && unsettled.last_used.elapsed() > IDLE_TIMEOUT;
+        let is_dropped = Arc::strong_count(&self.unsettled) == 1;
+        unsettled.closed = (unsettled.by_line.is_empty() && unsettled.last_used.elapsed() > IDLE_TIMEOUT)
+            || (is_dropped && unsettled.by_line.values().all(Waiter::is_abandoned));
         unsettled.closed
     }
 }

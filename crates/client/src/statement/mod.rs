@@ -103,11 +103,16 @@ impl Client {
     }
 
     /// The node's latest balances. If the period's time has ended, they are from after that, as its last blocks are final
-    /// only some time later.
+    /// only some time later. They are never from before its last height, since a later date is taken to follow them.
     async fn latest_for(&self, addresses: &[Address], period: Period) -> Result<Standing, Error> {
         let end = period.before.filter(|&end| period.to.is_none() && end <= Utc::now());
         loop {
             let latest = self.balances(addresses, None).await?;
+            if period.to.is_some_and(|to| latest.height < to)
+                && period.before.is_none_or(|it| latest.time < it.0)
+            {
+                return self.balances(addresses, period.to).await;
+            }
             if end.is_none_or(|end| end.0 <= latest.time) {
                 return Ok(latest);
             }

@@ -1,45 +1,113 @@
 //! Follows a few accounts, and not the whole chain.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use tessel_protocol::{Address, Height};
+use tessel_protocol::{Address, Evidence, Height};
+use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
 use crate::endpoint::{Lines, success};
 use crate::feed::{stall, stall_time};
-use crate::{AccountUpdate, Client, Error};
+use crate::lookout::{Lookout, grace};
+use crate::{AccountUpdate, Client, Error, Utc};
 
 /// The transfers of some accounts as they become final, in statements that follow one another with no gap.
 pub struct Watch {
     nodes: Vec<Client>,
+    serving: usize,
+    /// How long the serving node has taken over statements that were stale when they came.
+    lagged: Duration,
+    /// Statements that were not finished in time, since the last that was. Each gives the next more time.
+    overruns: u32,
     addresses: Vec<Address>,
     after: Option<Height>,
     /// The close of the last statement.
     standing: Option<Standing>,
     lines: Option<Lines>,
+    lookout: Lookout,
+    fork: Option<Box<Evidence>>,
 }
 
 impl Watch {
     pub(crate) fn new(nodes: Vec<Client>, addresses: &[Address], after: Option<Height>) -> Self {
-        Self { nodes, addresses: addresses.into(), after, standing: None, lines: None }
+        Self {
+            lookout: Lookout::new(&nodes, grace(nodes[0].chain())),
+            nodes,
+            serving: 0,
+            lagged: Duration::ZERO,
+            overruns: 0,
+            addresses: addresses.into(),
+            after,
+            standing: None,
+            lines: None,
+            fork: None,
+        }
     }
 
     /// Waits for the next statement, of which one comes every few seconds even if it is empty. The first is empty, and
     /// says where the watch starts. To resume in another program, keep the `closing.height` of the last.
     ///
-    /// After an error, the next call turns to another node, with no gap or repeat.
+    /// After an error, the next call turns to another node, with no gap or repeat. The other nodes are asked for evidence
+    /// before any transfer is returned, as by [`Feed::next`](crate::Feed::next), and [`Error::Forked`] is final.
     pub async fn next(&mut self) -> Result<Statement, Error> {
-        let statement = self.read(self.nodes[0].clone()).await.inspect_err(|_| self.nodes.rotate_left(1))?;
-        self.standing = Some(statement.closing.clone());
-        Ok(statement)
+        if let Some(evidence) = &self.fork {
+            return Err(Error::Forked(evidence.clone()));
+        }
+        let (began, alarm) = (Instant::now(), self.lookout.alarm());
+        let read = tokio::select! {
+            biased;
+            evidence = alarm => Err(Error::Forked(evidence.into())),
+            read = self.read_unless_forked() => read,
+        };
+        match &read {
+            Ok(statement) => self.note_pace(&statement.closing, began.elapsed()),
+            Err(Error::Forked(evidence)) => self.lookout.tell_all(self.fork.insert(evidence.clone())).await,
+            Err(_) => self.change_node(),
+        }
+        read
+    }
+
+    /// As [`Feed::unheard`](crate::Feed::unheard).
+    pub fn unheard(&self) -> Vec<(String, Error)> {
+        self.lookout.unheard()
+    }
+
+    /// While the watch is behind the clock the nodes take turns, so none can hold it back by doling out true statements.
+    fn note_pace(&mut self, closing: &Standing, took: Duration) {
+        let turn = stall_time(self.nodes[0].chain());
+        self.lagged = if closing.time + turn < Utc::now().0 { self.lagged + took } else { Duration::ZERO };
+        if self.lagged > turn && self.nodes.len() > 1 {
+            self.change_node();
+        }
+    }
+
+    fn change_node(&mut self) {
+        (self.serving, self.lagged, self.lines) =
+            ((self.serving + 1) % self.nodes.len(), Duration::ZERO, None);
     }
 
     /// The stream is put back only with a statement, so a call that fails or is dropped leaves none half read.
-    async fn read(&mut self, node: Client) -> Result<Statement, Error> {
+    async fn read_unless_forked(&mut self) -> Result<Statement, Error> {
+        let node = self.nodes[self.serving].clone();
+        // Longer than a node that merely has no block takes to say why. The only node is never left.
+        let patience = (2 + self.overruns) * stall_time(node.chain());
+        let read =
+            timeout(if self.nodes.len() > 1 { patience } else { Duration::MAX }, self.read(node)).await;
+        self.overruns += u32::from(read.is_err());
+        let (statement, lines) =
+            read.map_err(|_| Error::Unreachable("it does not finish a statement".into()))??;
+        if !statement.postings.is_empty() {
+            self.lookout.ask(self.serving).await?;
+        }
+        (self.standing, self.lines, self.overruns) = (Some(statement.closing.clone()), lines, 0);
+        Ok(statement)
+    }
+
+    async fn read(&mut self, node: Client) -> Result<(Statement, Option<Lines>), Error> {
         let Some(opening) = self.standing.clone() else {
             let start = node.balances(&self.addresses, self.after).await?;
-            return Ok(Statement { opening: start.clone(), postings: Vec::new(), closing: start });
+            return Ok((Statement { opening: start.clone(), postings: Vec::new(), closing: start }, None));
         };
         let after = opening.height;
         let mut lines = match self.lines.take() {
@@ -65,8 +133,7 @@ impl Watch {
                         return Err(Error::nonsense("its balances are no later than the last"));
                     }
                     let opening = audit.close(&closing)?;
-                    self.lines = Some(lines);
-                    return Ok(Statement { opening, postings, closing });
+                    return Ok((Statement { opening, postings, closing }, Some(lines)));
                 }
                 AccountUpdate::Heartbeat if heard.elapsed() < stall_time(node.chain()) => {}
                 AccountUpdate::Heartbeat => return Err(stall(&node, after, heard.elapsed()).await),

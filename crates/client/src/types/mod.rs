@@ -22,7 +22,8 @@ pub use status::{
 };
 pub use tessel_protocol::BlockPage;
 pub use transfer::{
-    Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
+    Batch, BatchStatus, FailureRequest, ID_PREFIX_BYTES, Inclusion, MAX_BATCH_TRANSFERS, Outcome,
+    TransferStatus, Update,
 };
 pub use upgrades::{PendingChange, Upgrades};
 pub use utc::Utc;

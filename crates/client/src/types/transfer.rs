@@ -10,6 +10,8 @@ use crate::Problem;
 
 /// The most transfers in a [`Batch`], and the most inclusions in an [`Update`].
 pub const MAX_BATCH_TRANSFERS: usize = 1_000;
+/// What counts of an id in a look-up by `prefix`. Nobody can make another id start so, nor guess a key from so little.
+pub const ID_PREFIX_BYTES: usize = 12;
 
 /// Where a transfer stands. Only `finalized` means that it was paid.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

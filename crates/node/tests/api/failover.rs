@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::http::Uri;
+use axum::http::{StatusCode, Uri};
 use parking_lot::Mutex;
-use tessel_client::{Nodes, Patience};
+use tessel_client::{Client, Nodes, Patience};
 use tessel_protocol::SignedTransfer;
 
 use crate::*;
@@ -102,5 +102,57 @@ fn a_frozen_node_holds_up_neither_a_refusal_nor_a_proof_of_failure() {
         assert!(nodes.send(&replaced, never).await.unwrap().failure.is_some());
         let overdraft = stage.transfer(1, 0, |transfer| transfer.amount = u64::MAX / 2);
         assert_eq!(word(nodes.send(&overdraft, never).await.map(|it| it.outcome)), "insufficient_funds");
+    });
+}
+
+#[test]
+fn b622_a_first_node_that_is_behind_is_left_for_one_that_is_not() {
+    let (stale, stage) = (stage(), stage());
+    stale.core().finalize();
+    (0..5).for_each(|_| _ = stage.core().finalize());
+    stage.run(async {
+        let (payer, deadline) = (stage.payment(0, 0).transfer.from, Instant::now() + LONG);
+        let nodes = Nodes::new(&[&stale.url, &stage.url], stage.client.verifier()).unwrap();
+        nodes.next_nonce(payer, deadline).await.unwrap();
+        assert_eq!(nodes.home().endpoint().url(), stage.url);
+    });
+}
+
+/// The manual's proxy in front of a node that calls this transfer pending for ever, and when each batch came.
+async fn behind_a_proxy(stage: &Stage, signed: &SignedTransfer) -> (Client, Arc<Mutex<Vec<Instant>>>) {
+    let pending =
+        serde_json::json!({ "transfers": [saying(signed, serde_json::json!({ "status": "pending" }))] });
+    let batches = Arc::new(Mutex::new(Vec::new()));
+    let noted = Arc::clone(&batches);
+    let router = axum::Router::new().fallback(async move |uri: Uri, body: axum::body::Body| {
+        // As nginx does, it reads what it does not want, so that its answer is not lost to a reset.
+        tokio::spawn(axum::body::to_bytes(body, usize::MAX));
+        if uri.path() == "/v1/transfers/stream" {
+            let problem = tessel_client::Problem::new("unknown_route", "use /v1/transfers/batch", false);
+            return (StatusCode::NOT_FOUND, serde_json::json!(problem).to_string());
+        }
+        noted.lock().push(Instant::now());
+        (StatusCode::MULTI_STATUS, pending.to_string())
+    });
+    (Client::new(&liars::serve(router).await, stage.client.verifier().clone()).unwrap(), batches)
+}
+
+#[test]
+fn b624_a_pipeline_turns_to_batches_if_a_proxy_refuses_its_stream() {
+    let stage = stage();
+    stage.run(async {
+        let (client, _) = behind_a_proxy(&stage, &stage.payment(0, 0)).await;
+        assert!(client.pipeline().submit(stage.payment(0, 0)).accepted().await);
+    });
+}
+
+#[test]
+fn b784_a_pipeline_that_is_dropped_with_its_tickets_stops_sending() {
+    let stage = stage();
+    stage.run(async {
+        let (client, batches) = behind_a_proxy(&stage, &stage.payment(0, 0)).await;
+        let client = Client::new(&(client.endpoint().url() + "/?key"), client.verifier().clone()).unwrap();
+        assert!(client.pipeline().submit(stage.payment(0, 0)).accepted().await);
+        until(async || batches.lock().last().unwrap().elapsed() > Duration::from_secs(2)).await;
     });
 }

@@ -259,3 +259,41 @@ fn a_watch_leaves_a_node_that_hides_a_deposit_and_goes_on_with_no_gap_or_repeat(
         assert_eq!((listed(&next), next.closing.of(address(600)).balance), (vec![opening.transfer], 5));
     });
 }
+
+#[test]
+fn b612_a_date_does_not_cut_a_period_down_to_the_blocks_that_a_node_has() {
+    let stage = traded();
+    stage.run(async {
+        let period = Period { before: Some(Utc::now()), ..heights(1, BLOCKS + 5) };
+        assert_eq!(code(stage.client.statement(address(SHOP), period).await), "not_found");
+
+        // A load balancer gives the first request to a node that is at height 10.
+        let old =
+            json(&raw(&stage, &format!("/v1/balances?addresses={}&height=10", address(SHOP)), None).await.1);
+        let is_first = |uri: &str| uri.contains("/balances") && !uri.contains("height=");
+        let balancer =
+            liar(&stage, move |uri, answer| _ = is_first(uri).then(|| *answer = old.clone())).await;
+        let since = stage.client.balances(&[address(SHOP)], Some(Height(20))).await.unwrap().time;
+        let period = Period { since: Some(Utc(since)), ..heights(1, 25) };
+        let client = Client::new(&balancer, stage.client.verifier().clone()).unwrap();
+        let statement = client.statement(address(SHOP), period).await.unwrap();
+        assert_eq!(listed(&statement), expected(&stage, SHOP, 20, 25).await);
+    });
+}
+
+#[test]
+fn b781_a_watch_brings_no_transfer_once_another_node_can_prove_a_fork() {
+    let (stage, halted) = (traded(), stage());
+    halted.core().finalize();
+    halted.core().convict(0..3, 1..4);
+    stage.run(async {
+        let urls = [liar(&stage, |_, _| {}).await, halted.url.clone()];
+        let mut watch =
+            Nodes::new(&urls, stage.client.verifier()).unwrap().watch(&[address(SHOP)], Some(Height(25)));
+        // The first statement is empty.
+        _ = watch.next().await;
+        for _ in 0..3 {
+            assert!(matches!(watch.next().await, Err(Error::Forked(_))));
+        }
+    });
+}

@@ -89,6 +89,9 @@ pub async fn submit_batch(
 pub struct Place {
     /// Look only in the final block at this height. Any node can do that, however old the block.
     height: Option<Height>,
+    /// Find a final transfer by the first 24 digits of its id, with any others after them. `height` and `wait_ms` then
+    /// do not count. Use it for what may be a secret key, given by mistake.
+    prefix: Option<bool>,
 }
 
 /// Look a transfer up, and get its receipt.
@@ -106,9 +109,15 @@ pub async fn transfer(
     Extension(caller): Called,
     Path(id): Path<TransferId>,
     Query(wait): Query<Wait>,
-    Query(Place { height }): Query<Place>,
+    Query(Place { height, prefix }): Query<Place>,
 ) -> Result<Response, Rejection> {
     api.check_not_halted()?;
+    if prefix == Some(true) {
+        let search = move |api: &Api, tip: &_| api.search(tip, |history| history.find_by_prefix(tip, &id));
+        let absent = "this node holds no final transfer whose id starts so; it may still have been paid";
+        let proof = api.prove(&caller, search).await?.ok_or(Rejection::NotFound(absent))?;
+        return respond(&caller, proof.transfer.id(), Answer::Final(proof.into()));
+    }
     if let Some(height) = height {
         if height > api.node.tip().height {
             api.check_serving()?;
