@@ -271,6 +271,128 @@ test("after handovers the pages show the present members, the queue, and why eac
   await shows(page, "#details", /has left.*chose to leave/);
 });
 
+/** Opens a page to which the node's answers come changed. */
+async function staged(
+  t: TestContext,
+  path: string,
+  changes: Record<string, (real: any) => unknown>,
+): Promise<Page> {
+  const page = await open(t, "health");
+  for (const [name, change] of Object.entries(changes)) {
+    const json = change(await (await fetch(`${nodes[0]}/v1/${name}`)).json());
+    await page.route(`**/v1/${name}*`, (route) => route.fulfill({ json }));
+  }
+  await page.goto(`${nodes[0]}/${path}`);
+  return page;
+}
+
+test("b684 a round counts as missed only between two final blocks in a row", async (t) => {
+  const heights = [null, null, 50, null, 51, null, null, 54];
+  const page = await staged(t, "", {
+    status: (real) => ({
+      ...real,
+      height: 54,
+      round: 108,
+      finalized: { round: 107 },
+      justified: { round: 107 },
+    }),
+    rounds: ([real]) => heights.map((height, at) => ({ ...real, round: 100 + at, height })),
+  });
+  await shows(page, "#rounds", "final");
+  const missed = await page.$$eval("#history .missed", (all) => all.map((it) => it.getAttribute("title")));
+  assert.deepEqual(missed, ["round 103: no block"]);
+  assert.equal(await page.locator("#rounds .pill", { hasText: "no block" }).count(), 1);
+});
+
+test("b685 b767 a validator whose number has another holder keeps its links and its name", async (t) => {
+  const genesis = (await (await fetch(`${nodes[0]}/v1/genesis`)).json()) as any;
+  const [number, old] = [header.proposer, genesis.validators[header.proposer]];
+  const validator = { ...old, name: "newcomer", vote_key: "ab".repeat(48) };
+  const terms = { left: [number], seated: [{ number, validator }], parameters: genesis };
+  const page = await staged(t, `block/${header.height}`, {
+    handovers: () => ({ handovers: [{ finality: { header }, terms }] }),
+    status: (real) => ({ ...real, epoch: 1, round: header.round + 1 }),
+    rounds: ([real]) => [{ ...real, round: header.round, height: header.height, proposer: number }],
+  });
+  const isOfTheLeaver = () => shows(page, "#details", RegExp(`has left.*${old.vote_key}`));
+  await page.click(`dd a:has-text("${old.name}")`);
+  await isOfTheLeaver();
+  await page.goto(`${nodes[0]}/`);
+  await shows(page, "#rounds", old.name);
+  await page.fill("#query", old.name);
+  await page.press("#query", "Enter");
+  await isOfTheLeaver();
+});
+
+test("b686 a statement shows the whole of a tag, however narrow the screen", async (t) => {
+  const tag = "18446744073709551615";
+  await client.send(Wallet.dev(4).sign({ ...payment, nonce: "0", amount: String(AMOUNT), tag }), { signal });
+  for (const width of [320, 600, 1320]) {
+    const page = await open(t, `account/${Wallet.dev(4).address}`, { viewport: { width, height: 800 } });
+    await shows(page, "#statement", tag);
+    const cut = await page.$$eval(
+      "td.number, .scrolling, html",
+      (all) => all.filter((it) => it.scrollWidth > it.clientWidth).length,
+    );
+    assert.equal(cut, 0, `at ${width} px`);
+  }
+});
+
+test("b687 b767 a node that is behind says so, and does not call its votes counted", async (t) => {
+  const page = await staged(t, "", {
+    status: (real) => ({
+      ...real,
+      phase: "running",
+      slot: real.final_slot + 4,
+      known_round: real.finalized.round + 9,
+    }),
+    validators: (real) => ({ ...real, own_votes: "counted" }),
+  });
+  await shows(page, "#notice", "This node is behind");
+  await shows(page, "#own-state", "no quorum");
+});
+
+test("b767 a proof says which block it is of, and a replaced transfer where its payment is", async (t) => {
+  const genesis = await (await fetch(`${nodes[0]}/v1/genesis`)).json();
+  const page = await staged(t, `account/${payment.to}`, {
+    handovers: () => ({
+      handovers: [{ finality: { header }, terms: { left: [], seated: [], parameters: genesis } }],
+    }),
+    status: (real) => ({ ...real, epoch: 1 }),
+    [`transfers/${id}`]: () => ({ status: "refused", code: "nonce_used", message: "another is final" }),
+  });
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.click("text=Download the proof"),
+  ]);
+  const { height } = JSON.parse(readFileSync(await download.path(), "utf8")).finality.header;
+  await shows(page, "#details", `the proof as of block ${height.toLocaleString("en")}`);
+  await page.goto(`${nodes[0]}/transfer/${id}`);
+  await shows(page, "#details", /under another id.*sender's account/);
+});
+
+test("behind a proxy's path every request and link stays under it, and a pruned block says so", async (t) => {
+  const [page, root] = [await open(t, "health"), `${nodes[0]}/chain/`];
+  await page.route("**", async (route) => {
+    const url = route.request().url();
+    if (!url.startsWith(root)) return route.abort();
+    const answer = await fetch(url.replace("/chain/", "/"), {
+      headers: { accept: route.request().headers().accept ?? "*/*" },
+    });
+    if (url.includes("/summary"))
+      return route.fulfill({ json: { ...((await answer.json()) as object), transfers: null } });
+    return route.fulfill({ body: await answer.text(), contentType: answer.headers.get("content-type")! });
+  });
+  await page.goto(`${root}block/${header.height}`);
+  await shows(page, "#details", "no longer holds them");
+  const links = await page.$$eval("#details a", (all) => all.map((it) => it.getAttribute("href")!));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.deepEqual(
+    links.filter((link) => !link.startsWith(root)),
+    [],
+  );
+});
+
 test("when the chain stands, the front page says who is silent", async (t) => {
   const page = await open(t, "");
   const tasks = `/proc/${devnet.pid}/task`;

@@ -13,6 +13,7 @@
 //! data/forget-below     the eras below this height are given up, by `tessel history forget`
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! data/store/archive    if it is there, the store is never pruned
+//! data/store/draft      keeps a release that cannot read the store from starting
 //! data/store/imported   the heights that `tessel history import` has put back, which are not pruned
 //! data/store/eras/owner the store that a linked folder of eras belongs to
 //! ```
@@ -29,6 +30,7 @@ use tessel_network::directory::Announcement;
 use tessel_protocol::{Chain, ChainId, Hash, Height, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
+use tessel_store::fs::{Fs, OsFs};
 use tessel_store::{Batch, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
@@ -344,6 +346,7 @@ impl Config {
     /// The same for the node itself, which can fetch again what damage has cost.
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
+        self.wait_for_eras()?;
         self.place_eras()?;
         let forgotten = self.remove_forgotten(chain)?;
         let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
@@ -356,7 +359,15 @@ impl Config {
             }
             keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
         };
-        open().with_context(|| format!("cannot open {}", path.display()))
+        let store = open().with_context(|| format!("cannot open {}", path.display()))?;
+        // Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a
+        // folder of this name, so a file stops them.
+        let bar = path.join("draft");
+        if !bar.is_file() {
+            OsFs.remove_folder(&bar)?;
+            files::create(&bar, b"", files::PUBLIC)?;
+        }
+        Ok(store)
     }
 
     /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::files::{ERAS, Folder};
+use bytes::Bytes;
+
+use crate::files::{DAMAGED, ERAS, Extent, Folder, Reader};
 use crate::fs::{Draft, if_found};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
@@ -89,7 +91,7 @@ impl Store {
                     moved(place, draft.size());
                     // Rot is copied as it is, and whoever reads the body finds it.
                     for extent in place.extents() {
-                        draft.push(source.read(extent.offset, extent.length as usize)?)?;
+                        draft.push(self.salvage(&source, segment, extent)?)?;
                     }
                 }
                 draft.finish()?;
@@ -99,6 +101,24 @@ impl Store {
         Ok(moves)
     }
 
+    /// A piece of a segment. A bad sector would fail every fold, so it is copied as zeros, which read as rot.
+    fn salvage(&self, source: &Reader, segment: u64, extent: Extent) -> Result<Bytes, StoreError> {
+        let read = || source.read(extent.offset, extent.length as usize);
+        let is_bad = |read: &Result<Bytes, StoreError>| matches!(read, Err(error @ StoreError::Io(_)) if error.is_damage());
+        let first = read();
+        if !is_bad(&first) || !is_bad(&read()) {
+            return first;
+        }
+        // The disk may yet give it, and it may be the last copy.
+        let aside = self.shared.folder.inner(DAMAGED);
+        aside.fs.create_folder(&aside.path)?;
+        if aside.fs.link(&self.shared.log.folder.numbered(segment), &aside.numbered(segment)).is_ok() {
+            aside.fs.sync_folder(&aside.path)?;
+            tracing::warn!(segment, "a body in the store's log cannot be read; check the store's own disk");
+        }
+        Ok(vec![0; extent.length as usize].into())
+    }
+
     fn write_packs(&self, folded: &mut Recent) -> Result<(), StoreError> {
         let manifest = &mut folded.manifest;
         // The anchor's pack and the one before it keep all that they have.
@@ -106,6 +126,7 @@ impl Store {
         let newly_thin = manifest.thinned..anchor.saturating_sub(1).max(manifest.thinned);
         let listed = manifest.packs.overlapping(&newly_thin).cloned().flatten();
         let mut numbers = BTreeSet::from_iter(listed.filter(|number| newly_thin.contains(number)));
+        numbers.extend(self.shared.packs.unmended().filter(|number| manifest.packs.contains(number)));
         numbers.extend(folded.items.keys().map(|&key| pack_of(key)));
         let mut items =
             std::mem::take(&mut folded.items).into_iter().map(|(key, (item, _))| (key, item)).peekable();

@@ -28,6 +28,8 @@ pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Re
             break;
         }
         log.fs.rename(&log.numbered(segment), &aside.numbered(segment))?;
+        // An earlier healing may have linked the two, and a rename between links to one file does nothing.
+        log.fs.remove(&log.numbered(segment))?;
     }
     [&aside, log].iter().try_for_each(|folder| folder.fs.sync_folder(&folder.path))?;
     let kept_in = aside.path.display();

@@ -248,10 +248,14 @@ impl Store {
         self.confirmed_height
     }
 
-    /// How many more bytes the store's own disk can take, and the one that its eras are on.
-    pub fn room(&self) -> Result<[u64; 2], StoreError> {
-        let Folder { fs, path } = &self.shared.folder;
-        Ok([fs.room(path)?, fs.room(&path.join(ERAS))?])
+    /// How many more bytes the store's own disk can take.
+    pub fn room(&self) -> Result<u64, StoreError> {
+        Ok(self.shared.folder.fs.room(&self.shared.folder.path)?)
+    }
+
+    /// The same for the disk that its eras are on. If that hangs, so does this.
+    pub fn room_for_eras(&self) -> Result<u64, StoreError> {
+        Ok(self.shared.folder.fs.room(&self.shared.folder.path.join(ERAS))?)
     }
 
     pub(crate) fn recent(&self) -> RwLockReadGuard<'_, Recent> {

@@ -355,7 +355,10 @@ fn a_node_does_not_go_back_for_a_snapshot_or_a_body_that_only_failed_to_be_read(
         if is_once {
             data.fail(0, move |call, path| call == Call::Open && path.starts_with(folder));
         }
-        assert!(matches!(data.world.load(&store), Err(StoreError::Io(_))));
+        match data.world.load(&store) {
+            Ok(state) => assert!(is_once && state.summary() == data.blocks[5].state.summary()),
+            Err(error) => assert!(!is_once && matches!(error, StoreError::Io(_))),
+        }
         data.disk.set_hook(|_, _| Ok(()));
         assert_eq!(data.heights(), (6, Height(6)));
     }
@@ -504,4 +507,77 @@ fn an_older_file_of_evidence_does_not_hide_what_the_store_holds() {
     save(Evidence::new(&data.world.chain));
     data.undoing(EVIDENCE, || save(data.fork(9)));
     assert_eq!(data.open().unwrap().evidence().unwrap(), Some(data.fork(9)));
+}
+
+impl Data {
+    /// Each call that `is_meant` picks fails, as on a bad sector.
+    fn fail_always(&self, is_meant: impl Fn(Call, &Path) -> bool + Send + Sync + 'static) {
+        let error = || Err(io::Error::from_raw_os_error(EIO));
+        self.disk.set_hook(move |call, path| if is_meant(call, path) { error() } else { Ok(()) });
+    }
+}
+
+#[test]
+fn b762_a_snapshot_that_cannot_be_read_gives_way_to_the_older_one() {
+    let data = Data::with(8);
+    let newest = files_in(&data.disk, "data/store/snapshots").pop().unwrap().0;
+    data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path == newest);
+    assert_eq!(data.heights(), (8, Height(8)));
+}
+
+#[test]
+fn b762_a_body_that_cannot_be_read_holds_up_no_fold_and_counts_as_lost() {
+    let data = Data::with(8);
+    let (store, segment, length) = (data.open().unwrap(), data.segment(), data.blocks[0].body.len());
+    data.fail_always(move |call, path| match call {
+        Call::Link => path.starts_with("data/store/eras"),
+        _ => call == Call::Read(length) && path == segment,
+    });
+    write(&store, |_| ()).unwrap();
+    assert!(!store.reads_back(Height(1)).unwrap() && store.lost().contains(&Height(1)));
+    assert_eq!(files_in(&data.disk, "data/store/damaged").len(), 1);
+}
+
+#[test]
+fn b762_a_pack_that_cannot_be_mended_in_place_is_written_anew() {
+    let data = Data::with(3);
+    write(&data.open().unwrap(), |_| ()).unwrap();
+    let (pack, whole) = data.contents("data/store/headers").remove(0);
+    flip(&data.disk, &pack, 100);
+    let bad = pack.clone();
+    data.fail_always(move |call, path| matches!(call, Call::Write(_)) && path == bad);
+    let store = data.open().unwrap();
+    store.final_header(Height(1)).unwrap().unwrap();
+    // A write that fails here has written its first half.
+    flip(&data.disk, &pack, 100);
+    write(&store, |_| ()).unwrap();
+    assert!(content(&data.disk, &pack) == whole);
+}
+
+/// Peers have those blocks, but a read that fails is never a reason to go back.
+#[test]
+fn known_b768_a_bad_sector_in_the_log_fails_every_start() {
+    let data = Data::with(3);
+    data.commit(3..4);
+    let segment = data.segment();
+    data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path == segment);
+    assert!((0..5).all(|_| data.open_with(HEALING).is_err()));
+}
+
+#[test]
+fn b764_a_segment_is_set_aside_even_if_an_earlier_healing_has_linked_it_there() {
+    let data = Data::with(3);
+    let (broken, later) = (data.segment(), Path::new("data/store/log/000000000007"));
+    data.disk.create(later).unwrap();
+    data.disk.link(later, "data/store/damaged/000000000007".as_ref()).unwrap();
+    flip(&data.disk, &broken, 8 * fronts(&content(&data.disk, &broken))[2].start);
+    data.open_with(HEALING).unwrap();
+    assert!(data.disk.open(later).is_err());
+}
+
+#[test]
+fn known_b253_a_start_needs_the_disk_of_eras() {
+    let data = Data::with(3);
+    data.fail_always(|_, path| path.starts_with("data/store/eras"));
+    assert!(data.open_with(HEALING).is_err());
 }

@@ -106,7 +106,7 @@ fn b761_an_exported_file_that_was_cut_short_is_found_and_written_anew() {
 /// A snapshot follows the payment, so that no start needs its block.
 #[test]
 fn b635_b641_a_body_that_has_rotted_or_gone_is_not_listed_and_keeps_no_other_from_being_exported() {
-    let paid = Paid::new(270);
+    let paid = Paid::new(330);
     let shell = &paid.shell;
     for (home, options) in [("rotted", ""), ("short", "--quick")] {
         paid.copy("-RL", home);
@@ -121,7 +121,9 @@ fn b635_b641_a_body_that_has_rotted_or_gone_is_not_listed_and_keeps_no_other_fro
         let files = stamps(&shell.path(&format!("{home}.saved"))).into_keys().skip(1);
         let files = Vec::from_iter(files.map(|path| path.display().to_string())).join(" ");
         let sound = shell.json(&format!("history import --check --home v0 {files}"))["sound"].take();
-        assert_eq!(sound.as_array().unwrap().last(), listed["held"].as_array().unwrap().last());
+        let newest = sound.as_array().unwrap().last().unwrap();
+        assert!(newest[0].as_u64() <= listed["held"].as_array().unwrap().last().unwrap()[0].as_u64());
+        assert_eq!(newest[1], listed["height"]);
     }
 }
 
@@ -148,4 +150,23 @@ fn b638_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
     assert!(first[0] == 1 && first[1].as_u64() >= Some(64), "{first}");
     shell.ok("history forget --home f --below 65 --yes");
     crate::shell::until(|| follow_until("height", 0)[0] != 1);
+}
+
+#[test]
+fn b766_a_copy_of_a_home_exports_no_history_while_the_original_can_sign() {
+    let paid = Paid::new(0);
+    paid.copy("-a", "copy");
+    let node = paid.run_until(|_| true);
+    paid.shell.fails("signer export --home copy history.json", "is a copy");
+    assert!(!paid.shell.path("history.json").exists());
+    node.stop(Signal::SIGTERM);
+    paid.shell.ok("signer export --home v0 history.json");
+}
+
+/// This is the first step that release bc055182 takes to make a store.
+#[test]
+fn b765_a_release_that_cannot_read_the_store_cannot_make_another_beside_it() {
+    let paid = Paid::new(0);
+    let draft = paid.shell.path("v0/data/store/draft");
+    assert!(draft.exists() && fs::remove_dir_all(draft).is_err());
 }

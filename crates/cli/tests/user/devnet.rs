@@ -343,3 +343,16 @@ fn send_pays_though_its_first_node_makes_up_a_nonce_or_proves_an_old_one() {
         assert_eq!(shell.json(&send)["transfer"]["nonce"], nonce);
     }
 }
+
+#[test]
+fn b678_a_devnet_resumes_without_a_validator_that_has_left() {
+    let shell = Shell::new();
+    let (mut devnet, nodes) = start(&shell, "--validators 5 --wallets 2 --slot-ms 1000 --epoch-slots 4");
+    shell.ok(&format!("validator claim --home net/validator-0 --owner dev:1 --node {}", nodes[1]));
+    shell.ok(&format!("validator leave --owner dev:1 --node {}", nodes[1]));
+    devnet.wait_until(|| nodes.iter().all(|node| shell.status(node).1["validators"] == 4));
+    assert!(devnet.stop(Signal::SIGINT).success());
+    let (devnet, resumed) = start(&shell, "");
+    assert_eq!(resumed, nodes[1..]);
+    assert!(devnet.stop(Signal::SIGINT).success());
+}

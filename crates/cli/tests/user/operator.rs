@@ -1,12 +1,15 @@
 //! What a running validator tells its operator, and what becomes of it if nobody listens.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::Signal;
+use tessel_client::{Endpoint, RoundSummary};
 use tessel_node::devnet::free_addresses;
 use tessel_node::{Keys, founding::read_chain};
 use tessel_protocol::{Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, fixture};
+use tokio::runtime::Runtime;
 
 use crate::founding::found;
 use crate::shell::{Shell, until};
@@ -69,4 +72,36 @@ fn b184_a_validator_whose_seat_a_copy_has_taken_is_told_where_that_runs() {
         .wait_until(|| shell.status(&url(3)).1["seat_trouble"].to_string().contains(&elsewhere.to_string()));
     until(|| original.errors().contains("its seat is taken"));
     assert!(shell.status(&url(4)).1["seat_trouble"].is_null());
+}
+
+#[test]
+fn b684_b687_neither_a_restart_nor_a_pause_is_shown_as_the_chains_fault() {
+    let (shell, addresses) = (Shell::new(), free_addresses(4).unwrap());
+    found(&shell, &addresses, -5);
+    let (url, start) =
+        (format!("http://{}", addresses[0]), |number| shell.start(&format!("node --home v{number}")));
+    let (runtime, endpoint) = (Runtime::new().unwrap(), Endpoint::new(&url).unwrap());
+    let rounds = || runtime.block_on(endpoint.get::<Vec<RoundSummary>>("/v1/rounds")).unwrap_or_default();
+    let last_final = || rounds().into_iter().rfind(|it| it.height.is_some());
+    let (mut node, _others) = (start(0), [1, 2, 3].map(start));
+    node.wait_until(|| last_final().is_some_and(|it| it.round.0 > 20));
+    let before = rounds();
+    node.stop(Signal::SIGTERM);
+
+    let mut node = start(0);
+    node.wait_until(|| last_final().is_some());
+    for after in rounds() {
+        let was_final = before.iter().find(|it| it.round == after.round).and_then(|it| it.height);
+        assert!(was_final.is_none() || after.height == was_final, "{after:?}");
+    }
+
+    node.wait_until(|| shell.status(&url).0 == 0);
+    let (chain, paused) = (read_chain(&shell.path("net/genesis.json")).unwrap(), tessel_node::now());
+    node.signal(Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_secs(6));
+    node.signal(Signal::SIGCONT);
+    let begins_after = |it: &RoundSummary, ms| it.beat.is_some_and(|beat| chain.time_of(beat) > paused + ms);
+    node.wait_until(|| last_final().is_some_and(|it| begins_after(&it, 5_000)));
+    let missed = rounds().into_iter().filter(|it| begins_after(it, 2_000) && !begins_after(it, 5_000));
+    assert_eq!(Vec::from_iter(missed.filter(|it| it.finalized_ms.or(it.proposed_ms).is_some())), []);
 }

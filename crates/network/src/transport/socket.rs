@@ -46,11 +46,13 @@ pub struct UdpWire {
     waited_in_vain: Option<Instant>,
     /// When a train last failed. An old kernel, an interface or a path with a small MTU may refuse them.
     train_refused: Option<Instant>,
+    has_trains: bool,
 }
 
 impl UdpWire {
     pub fn new(socket: Arc<UdpSocket>) -> Self {
         Self {
+            has_trains: system::has_trains(&socket),
             socket,
             spare: None,
             spare_port: 0,
@@ -108,6 +110,11 @@ impl UdpWire {
         }
     }
 
+    fn longest_train(&self) -> usize {
+        let may_try = self.has_trains && self.train_refused.is_none_or(|at| at.elapsed() >= IMPATIENCE);
+        if may_try { TRAIN_DATAGRAMS } else { 1 }
+    }
+
     fn renew_spare(&mut self) -> io::Result<&UdpSocket> {
         self.spare = None;
         let mut address = self.socket.local_addr()?;
@@ -128,8 +135,7 @@ impl Wire for UdpWire {
         // Any validator may have named these addresses, so they never take the first socket's room.
         let unproved: Vec<_> = batch.extract_if(.., |datagram| datagram.is_unproved).collect();
         self.send_all(&Vec::from_iter(unproved.chunks(1)), Self::send_spare);
-        let has_trains = system::HAS_TRAINS && self.train_refused.is_none_or(|at| at.elapsed() >= IMPATIENCE);
-        self.send_all(&trains(&mut batch, if has_trains { TRAIN_DATAGRAMS } else { 1 }), Self::send_proved);
+        self.send_all(&trains(&mut batch, self.longest_train()), Self::send_proved);
     }
 }
 
@@ -145,4 +151,20 @@ fn trains(batch: &mut [Datagram], longest: usize) -> Vec<Train<'_>> {
 
 fn is_full(sent: &io::Result<usize>) -> bool {
     sent.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixDatagram;
+
+    use super::*;
+
+    /// A Unix socket acts as an old kernel does: it passes over the length to cut at, and has no such option.
+    #[test]
+    fn b763_no_train_goes_to_a_socket_that_would_not_cut_it() {
+        let old = UdpSocket::from(OwnedFd::from(UnixDatagram::unbound().unwrap()));
+        let sockets = [old, UdpSocket::bind("127.0.0.1:0").unwrap()];
+        assert_eq!(sockets.map(|it| UdpWire::new(it.into()).longest_train()), [1, TRAIN_DATAGRAMS]);
+    }
 }

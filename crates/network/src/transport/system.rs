@@ -17,12 +17,15 @@ mod linux {
     use std::{net::UdpSocket, os::fd::AsRawFd};
 
     use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg};
-    use nix::sys::socket::{SockaddrStorage, recvmmsg, sendmmsg, setsockopt, sockopt};
+    use nix::sys::socket::{SockaddrStorage, getsockopt, recvmmsg, sendmmsg, setsockopt, sockopt};
 
     use super::Filled;
     use crate::transport::socket::Train;
 
-    pub const HAS_TRAINS: bool = true;
+    /// A kernel before 4.18 would not refuse a train, but send it as one long datagram, which no peer can read.
+    pub fn has_trains(socket: &UdpSocket) -> bool {
+        getsockopt(socket, sockopt::UdpGsoSegment).is_ok()
+    }
 
     /// Root may pass the system's cap. An old kernel joins no datagrams, and so refuses the second.
     pub fn prepare_to_receive(socket: &UdpSocket, bytes: usize) {
@@ -78,7 +81,9 @@ mod portable {
     use super::Filled;
     use crate::transport::socket::Train;
 
-    pub const HAS_TRAINS: bool = false;
+    pub fn has_trains(_: &UdpSocket) -> bool {
+        false
+    }
 
     pub fn prepare_to_receive(_: &UdpSocket, _: usize) {}
 

@@ -1,8 +1,7 @@
 //! Metrics for Prometheus. `deploy/alerts.yml` has rules that use them.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use axum::http::StatusCode;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
@@ -15,9 +14,9 @@ use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
 use tessel_replica::{Event, keeper_count};
 use tessel_store::Heights;
 
-use super::forecast::Forecast;
+use super::disk::{Disk, Room};
 use super::mailbox::Answer;
-use super::{Api, Rejection, lock, status};
+use super::{Api, Rejection, status};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
@@ -37,7 +36,7 @@ pub struct Metrics {
     /// Apart from `requests`, whose series begin at 1, so that Prometheus sees no rise at the first.
     failures: Counter,
     /// Of the store's own disk, and of the one that its eras are on.
-    forecasts: Mutex<[Forecast; 2]>,
+    disks: [Disk; 2],
 }
 
 impl Metrics {
@@ -64,7 +63,7 @@ impl Metrics {
                 Histogram::new(FINALITY_BUCKETS),
             ),
             registry,
-            forecasts: Mutex::default(),
+            disks: Default::default(),
         }
     }
 
@@ -98,8 +97,14 @@ impl Metrics {
         counter.inc();
     }
 
-    pub fn render(&self, api: &Api) -> Result<String, Rejection> {
-        let (now, mut text) = (readings(api)?, String::new());
+    pub async fn render(&self, api: &Api) -> Result<String, Rejection> {
+        let [own, eras] = [(); 2].map(|()| api.node.store().clone());
+        let rooms = futures_util::future::join(
+            self.disks[0].room(move || own.room().ok()),
+            self.disks[1].room(move || eras.room_for_eras().ok()),
+        );
+        let (rooms, mut now, mut text) = (rooms.await, readings(api)?, String::new());
+        add_disks(&mut now, rooms.into());
         let encoded = encode_registry(&mut text, &now)
             .and_then(|()| encode_registry(&mut text, &self.registry))
             .and_then(|()| encode_eof(&mut text));
@@ -154,7 +159,6 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     registry.register("phase", "1 for the phase that the node is in", phases);
     add_attendance(&mut registry, api);
     add_history(&mut registry, api);
-    add_disks(&mut registry, api);
     let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
     for (name, quota) in [("connections", &all.connections), ("waiting", &all.seats), ("buffers", &all.bytes)]
     {
@@ -194,14 +198,12 @@ fn add_history(registry: &mut Registry, api: &Api) {
 }
 
 /// A disk that does not answer has no series, so that the other metrics still come.
-fn add_disks(registry: &mut Registry, api: &Api) {
-    let Ok(rooms) = api.node.store().room() else { return };
+fn add_disks(registry: &mut Registry, rooms: [Option<Room>; 2]) {
     let (free, days) = (Labelled::<Gauge>::default(), Labelled::<Gauge<f64, AtomicU64>>::default());
-    for ((disk, room), forecast) in
-        ["store", "eras"].into_iter().zip(rooms).zip(&mut *lock(&api.metrics.forecasts))
-    {
-        free.get_or_create(&[("disk", disk)]).set(room.try_into().unwrap_or(i64::MAX));
-        days.get_or_create(&[("disk", disk)]).set(forecast.days_left(Instant::now(), room));
+    for (disk, room) in ["store", "eras"].into_iter().zip(rooms) {
+        let Some(Room { free_bytes, days_left }) = room else { continue };
+        free.get_or_create(&[("disk", disk)]).set(free_bytes.try_into().unwrap_or(i64::MAX));
+        days.get_or_create(&[("disk", disk)]).set(days_left);
     }
     registry.register("disk_free_bytes", "Free room on the disk of the store, and on that of its eras", free);
     registry.register("disk_days_left", "Days until it is full, at the rate of the last day", days);

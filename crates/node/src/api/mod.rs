@@ -18,6 +18,7 @@
 mod address;
 mod callers;
 mod desk;
+mod disk;
 mod errands;
 mod extract;
 mod forecast;

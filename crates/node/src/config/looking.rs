@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tessel_protocol::Chain;
-use tessel_signer::{FileId, FileMedium, Medium, Memory, Reflection, Signer, SignerError};
+use tessel_signer::{FileId, FileMedium, Loss, Medium, Memory, Reflection, Signer, SignerError};
 use tessel_store::Store;
 use tessel_store::fs::if_found;
 
@@ -26,19 +26,26 @@ impl Config {
     /// Locks the signing record, and shows it as a start would find it. What it saves is dropped, so the caller gets
     /// no signer that could sign a vote.
     pub fn look_at_signer<T>(&self, chain: &Arc<Chain>, look: impl FnOnce(&Signer) -> T) -> Result<T> {
-        let path = self.record_path();
-        let medium = || {
-            let file = if_found(File::open(&path))?;
-            match file.as_ref().map(File::try_lock) {
-                Some(Err(TryLockError::WouldBlock)) => Err(SignerError::Locked(path.clone()).into()),
-                Some(Err(TryLockError::Error(error))) => Err(error.into()),
-                _ => Ok(Unwritten(file.map(FileMedium::of_locked))),
-            }
-        };
         let memory = |owner| Ok(self.find_memory(owner).ok().map(|it| Box::new(Unwritten(it)) as _));
-        let mut signer = self.signer_on(chain, medium, memory)?;
+        let mut signer = self.signer_on(chain, || self.unwritten_record(), memory)?;
         self.adopt_unused_copy(&mut signer)?;
         Ok(look(&signer))
+    }
+
+    /// Whether the signing record was copied here and has not been used since, even if a mirror vouches for it.
+    pub fn has_copied_record(&self, chain: &Arc<Chain>) -> Result<bool> {
+        let mut signer = self.signer_on(chain, || self.unwritten_record(), |_| Ok(None))?;
+        self.adopt_unused_copy(&mut signer)?;
+        Ok(signer.loss() == Some(Loss::Copied))
+    }
+
+    fn unwritten_record(&self) -> Result<Unwritten<Option<FileMedium>>> {
+        let file = if_found(File::open(self.record_path()))?;
+        match file.as_ref().map(File::try_lock) {
+            Some(Err(TryLockError::WouldBlock)) => Err(SignerError::Locked(self.record_path()).into()),
+            Some(Err(TryLockError::Error(error))) => Err(error.into()),
+            _ => Ok(Unwritten(file.map(FileMedium::of_locked))),
+        }
     }
 }
 

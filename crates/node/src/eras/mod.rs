@@ -13,6 +13,9 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_store::StoreError;
@@ -25,6 +28,8 @@ const ERAS: &str = "eras";
 /// A link to where they are being copied, and what `eras` was until the copy was whole.
 const NEXT: &str = "eras.next";
 const PREVIOUS: &str = "eras.previous";
+/// Enough for a disk to spin up, or to be mounted on demand.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 impl Config {
     /// Moves the eras to where the config says, and finishes or undoes any move that was cut short. With no setting they
@@ -61,6 +66,15 @@ impl Config {
             tracing::warn!("cannot mark the folder of eras as this store's: {error:#}");
         }
         Ok(())
+    }
+
+    /// A start cannot do without the disk of eras. If that hangs, the node ends with an error that names it.
+    pub(crate) fn wait_for_eras(&self) -> Result<()> {
+        let folders = [self.store_path().join(ERAS)].into_iter().filter(|it| it.is_symlink());
+        // No cache answers this call. What follows reports any error of it.
+        folders
+            .chain(self.eras.clone())
+            .try_for_each(|folder| within(LONGEST_WAIT, folder, |it| _ = OsFs.room(it)))
     }
 
     fn disk_of_eras(&self) -> Result<Option<PathBuf>> {
@@ -107,6 +121,15 @@ impl Config {
         }
         self.check_eras_are_in_place()
     }
+}
+
+fn within(longest: Duration, folder: PathBuf, ask: fn(&Path)) -> Result<()> {
+    let ((sender, answer), asked) = (mpsc::channel(), folder.clone());
+    thread::Builder::new().name("eras".into()).spawn(move || {
+        ask(&asked);
+        sender.send(())
+    })?;
+    answer.recv_timeout(longest).map_err(|_| StoreError::Hung(folder).into())
 }
 
 /// `None` unless this is a link that leads somewhere.

@@ -1,7 +1,6 @@
 //! Moves of the eras, and copies of a store that has moved them.
 
 use std::process::Command;
-use std::time::Duration;
 
 use tempfile::TempDir;
 
@@ -158,4 +157,14 @@ fn b760_eras_that_a_disk_was_mounted_over_are_not_called_lost() {
     let name = OsFs.list(&covered).unwrap().remove(0);
     copy(&covered.join(&name), &disk.join(&name)).unwrap();
     assert_eq!(place(&config, Some(&disk)).unwrap(), before);
+}
+
+/// Opening a pipe that nobody writes to hangs, as a dead mount does.
+#[test]
+fn b253_a_start_gives_up_on_a_disk_that_does_not_answer_and_names_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let pipe = folder.path().join("hung");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let error = within(Duration::from_millis(50), pipe, |it| _ = File::open(it)).unwrap_err();
+    assert!(error.to_string().contains("hung does not end"), "{error}");
 }

@@ -39,7 +39,7 @@ pub struct Stage {
 }
 
 pub struct Core {
-    disk: Arc<MemoryFs>,
+    pub disk: Arc<MemoryFs>,
     chain: Arc<Chain>,
     store: Store,
     pool: Pool,

@@ -10,7 +10,7 @@ use super::census::Census;
 use super::stock::{covers, within, without};
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::era::Era;
+use crate::era::{Era, keeper_count};
 use crate::interface::{Lack, Output, Step};
 use crate::notice::Notice;
 
@@ -23,6 +23,7 @@ const LONGEST_REST_SLOTS: u32 = 150;
 const CENSUS_SLOTS: u32 = 64;
 /// One era's copies are counted in so many slots.
 const COUNTING_SLOTS: u32 = 4;
+const RECOUNTED_ERAS: usize = 4;
 
 /// An era that still has a body missing or to spare, after a census.
 pub(super) struct Rest {
@@ -145,10 +146,20 @@ impl History {
         cx.notify(Notice::Spare(era.heights()));
     }
 
-    /// Goes round the eras that are complete, from one drawn at random.
+    /// Goes round the eras that are complete, from one drawn at random. Those with few copies are counted again each
+    /// time, since their keepers may only have been out of reach, and an alert is on until then.
     fn count_next(&mut self, cx: &mut Context, present: Era) {
         let (limits, first) = (cx.limits, Era::of(&cx.limits, self.stock.floor()));
         if first < present && cx.peers.me().is_some() && cx.turn().0.is_multiple_of(COUNTING_SLOTS) {
+            let is_few = |copies: u16| 2 * usize::from(copies) <= keeper_count(&cx.chain);
+            let scarce =
+                self.status.copies.iter().filter(|(_, copies)| is_few(**copies)).take(RECOUNTED_ERAS);
+            let scarce = Vec::from_iter(scarce.map(|(start, _)| Era::of(&limits, *start)));
+            scarce.iter().for_each(|era| self.open_census(cx, *era));
+            // Otherwise a long outage would leave more of them than can soon be counted again.
+            if scarce.len() == RECOUNTED_ERAS {
+                return;
+            }
             let next =
                 self.counted.map(Era::next).unwrap_or_else(|| Era::of(&limits, any_before(cx, present)));
             let era = *self.counted.insert(if (first..present).contains(&next) { next } else { first });

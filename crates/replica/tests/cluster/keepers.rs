@@ -98,6 +98,17 @@ fn a_validator_counts_the_copies_of_each_era_and_sees_them_fall() {
     assert!(cluster.run_until(2 * MINUTE_MS, |it| it.status(0).history.fewest_copies() == Some(2)));
 }
 
+#[test]
+fn b645_copies_that_were_only_out_of_reach_soon_count_again() {
+    let (mut cluster, _, _) = pruned();
+    cluster.run(MINUTE_MS);
+    cluster.link = Box::new(|_, _, _| false);
+    cluster.run(3 * MINUTE_MS);
+    assert!(cluster.status(0).history.fewest_copies() < Some(2));
+    cluster.link = Box::new(|_, _, _| true);
+    assert!(cluster.run_until(MINUTE_MS, |it| it.status(0).history.fewest_copies() >= Some(2)));
+}
+
 /// B251.
 #[test]
 fn a_keeper_whose_files_have_just_been_deleted_does_not_say_that_it_holds_those_blocks() {

@@ -16,7 +16,7 @@ const SECTOR_BYTES: u64 = 512;
 /// What a [hook](MemoryFs::set_hook) is told of each call, with the path.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Call {
-    /// An open, or the listing of a folder.
+    /// An open, the listing of a folder, or a question about its room.
     Open,
     /// Of this many bytes.
     Read(usize),
@@ -232,6 +232,10 @@ impl Fs for MemoryFs {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         ask(&self.hook, Call::Name, to)?;
+        // As in POSIX.
+        if self.inode(from).ok().zip(self.inode(to).ok()).is_some_and(|(a, b)| Arc::ptr_eq(&a, &b)) {
+            return Ok(());
+        }
         let mut names = self.names.lock();
         let inode = names.now.remove(from).ok_or(ErrorKind::NotFound)?;
         names.now.insert(to.into(), inode);
@@ -273,7 +277,8 @@ impl Fs for MemoryFs {
         Ok(())
     }
 
-    fn room(&self, _: &Path) -> io::Result<u64> {
+    fn room(&self, folder: &Path) -> io::Result<u64> {
+        ask(&self.hook, Call::Open, folder)?;
         Ok(self.room.lock().unwrap_or(u64::MAX))
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -54,6 +55,8 @@ impl Row {
 pub(crate) struct Pack {
     reader: Reader,
     table: Table,
+    /// Whether a piece could not be written back, so that only a new file mends it.
+    pub(super) is_unmended: AtomicBool,
 }
 
 impl Pack {
@@ -65,12 +68,13 @@ impl Pack {
             let table = unseal(&sealed).and_then(|it| borsh::from_slice::<Table>(it).ok());
             Ok((table.filter(|table| table.number == number).ok_or_else(|| reader.broken(offset))?, sealed))
         };
+        let is_unmended = AtomicBool::default();
         let (table, _) = read(0).or_else(|error: StoreError| {
             let last = reader.file.size()?.saturating_sub(TABLE_BYTES as u64);
             let copy = if error.is_damage() { read(last).ok() } else { None };
-            copy.inspect(|(_, sealed)| mend(&reader, 0, sealed, &error)).ok_or(error)
+            copy.inspect(|(_, sealed)| mend(&reader, 0, sealed, &error, &is_unmended)).ok_or(error)
         })?;
-        Ok(Self { reader, table })
+        Ok(Self { reader, table, is_unmended })
     }
 
     /// Writes a pack of these pages, in place of any with its number.
@@ -128,7 +132,9 @@ impl Pack {
         match self.reader.checked(extent) {
             Err(error) if error.is_damage() => {
                 let rebuilt = self.rebuild(page).ok().filter(|it| Extent::of(it, extent.offset) == extent);
-                rebuilt.inspect(|piece| mend(&self.reader, extent.offset, piece, &error)).ok_or(error)
+                rebuilt
+                    .inspect(|piece| mend(&self.reader, extent.offset, piece, &error, &self.is_unmended))
+                    .ok_or(error)
             }
             piece => piece,
         }
@@ -153,11 +159,11 @@ fn xor(sum: &mut Vec<u8>, piece: &[u8]) {
     sum.iter_mut().zip(piece).for_each(|(sum, byte)| *sum ^= byte);
 }
 
-/// Writes back what should be there. If that fails or is lost, the next read mends it again.
-fn mend(reader: &Reader, offset: u64, piece: &Bytes, error: &StoreError) {
-    reader.file.write(offset, std::slice::from_ref(piece)).ok();
-    tracing::warn!(
-        cause = error.cause(),
-        "a file of headers was damaged, and has been mended; check the disk"
-    );
+/// Writes back what should be there. If that is lost, the next read mends it again. It fails on a bad sector, since the
+/// kernel must first read the rest of that.
+fn mend(reader: &Reader, offset: u64, piece: &Bytes, error: &StoreError, is_unmended: &AtomicBool) {
+    let has_failed = reader.file.write(offset, std::slice::from_ref(piece)).is_err();
+    is_unmended.fetch_or(has_failed, Relaxed);
+    let outcome = if has_failed { "could not be mended in place" } else { "has been mended" };
+    tracing::warn!(cause = error.cause(), "a file of headers was damaged, and {outcome}; check the disk");
 }

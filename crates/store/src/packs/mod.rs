@@ -7,6 +7,7 @@ mod file;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -79,6 +80,12 @@ impl Packs {
             cache.packs.truncate(CACHED_PACKS);
         }
         Ok(pack)
+    }
+
+    /// The open packs that the next fold should write anew.
+    pub fn unmended(&self) -> impl Iterator<Item = u64> {
+        let open = self.cache.lock().packs.clone().into_iter();
+        open.filter(|(_, pack)| pack.is_unmended.load(Relaxed)).map(|(number, _)| number)
     }
 
     /// An open pack that has this height.

@@ -20,8 +20,8 @@ impl Store {
     ) -> Result<State, StoreError> {
         let state = match self.load_at_once(chain) {
             Ok(Some(state)) => state,
-            Ok(None) | Err(StoreError::Damaged(_)) => self.load_in_steps(chain, genesis)?,
-            Err(error) => return Err(error),
+            Err(error) if !error.is_damage() => return Err(error),
+            _ => self.load_in_steps(chain, genesis)?,
         };
         if self.shared.options.heals {
             self.drop_damaged_newest()?;
@@ -90,8 +90,10 @@ impl Store {
         let (_turn, mut damage) = (self.shared.snapshots.turn.lock(), None);
         for saved in self.shelf().snapshots.iter().rev() {
             match self.load(chain, saved, &*self.applied_header(saved.height)?, saved.height) {
-                Err(error @ StoreError::Damaged(_)) => {
-                    self.shared.snapshots.suspect(damage.get_or_insert(error))
+                // An older one loses nothing. But if none serves, a read that failed is no reason to go back.
+                Err(error) if error.is_damage() => {
+                    self.shared.snapshots.suspect(&error);
+                    damage = damage.filter(|_| matches!(error, StoreError::Damaged(_))).or(Some(error));
                 }
                 state => return Ok(Some((saved.height, state?))),
             }

@@ -58,8 +58,10 @@ export const code = (text) => element("code", "", text);
 export const small = (...children) => element("small", "", ...children);
 export const link = (path, ...children) => Object.assign(element("a", "", ...children), { href: urlOf(path) });
 export const blockLink = (height) => link(`block/${height}`, count(height));
+/** A number is given out again, so the page of a validator that has left goes by its key too. */
+export const validatorPath = (i, entry) => `validator/${i}${entry && entry.vote_key !== known.validators[i]?.vote_key ? `?key=${encodeURIComponent(entry.vote_key)}` : ""}`;
 /** The number comes first, since a name can imitate another. */
-export const validatorLink = (i, members) => link(`validator/${i}`, element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i, members)));
+export const validatorLink = (i, members) => link(validatorPath(i, members?.[i]), element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i, members)));
 
 export function pill(text, tone) {
   const made = element("span", "pill", text);
@@ -94,7 +96,7 @@ export function draw(parent, children) {
 /** A square for each validator, which leads to its page. */
 export function grid(classOf, members = known.validators) {
   const size = members.flat().length;
-  const cell = (_, i) => Object.assign(link(`validator/${i}`, size <= 64 ? String(i) : ""), {
+  const cell = (entry, i) => Object.assign(link(validatorPath(i, entry), size <= 64 ? String(i) : ""), {
     className: classOf(i), title: `#${i} ${nameOf(i, members)}`, tabIndex: size <= 64 ? 0 : -1,
   });
   const made = element("div", size > 200 ? "grid dense" : "grid", ...members.flatMap(cell));

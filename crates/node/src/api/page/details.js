@@ -2,7 +2,7 @@
 
 import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf, numbered } from "./common.js";
 import { lastSeen, pill, presencePill, signed, small, standingPill, table, tamed, timeOf, units, urlOf, validatorLink } from "./common.js";
-import { forSaving, leaverOf, settingOf } from "./epochs.js";
+import { forSaving, leavers, settingOf } from "./epochs.js";
 import { SEARCHED_BLOCKS, heightOf, pathFor } from "./search.js";
 import { exitOf, seatTables } from "./seats.js";
 
@@ -26,11 +26,11 @@ function when(beat, status) {
 }
 
 /** The page checks no signature, so it offers the file that does not need the node's word. */
-function proofCard(noun, href, file) {
+function proofCard(noun, href, file, ...more) {
   const button = Object.assign(element("a", "button", `Download the ${noun}`), { href, download: file });
   return card("", ["Check it yourself"],
     text(`This page shows the node's word. Anyone who has the chain's genesis can check the ${noun} offline.`),
-    text(button), text(element("code", "command", `tessel verify ${file} --genesis genesis.json`)));
+    text(button, ...more), text(element("code", "command", `tessel verify ${file} --genesis genesis.json`)));
 }
 
 const sentence = (message) => `${tamed(message, 300).replace(/^./, (first) => first.toUpperCase())}.`;
@@ -107,6 +107,8 @@ async function transfer(id, status) {
   const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
   if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
   if (answer.code === "not_found") return unknownTransfer(id, status);
+  if (answer.code === "nonce_used") return problem("Transfer", answer, text(element("b", "", "This payment may have been made under another id, so do not pay it again."),
+    " One that is hurried gets a new id. The page of the sender's account lists the transfer that has its nonce."));
   if (!answer.receipt) return problem("Transfer", answer, mayBePaid());
   const { transfer, finality: { header } } = answer.receipt;
   proofFile ??= await forSaving(answer.receipt);
@@ -156,7 +158,7 @@ async function transfersCard(address, status) {
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
 }
 
-/** The balance and the nonce that `proofFile` is for. */
+/** The account that `proofFile` is for, and its block. */
 let proved = null;
 async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
@@ -164,7 +166,11 @@ async function account(address, status) {
   const { balance, nonce } = answer.account;
   const isUsed = balance !== "0" || nonce !== "0";
   const route = `v1/accounts/${answer.account.address}/proof`;
-  if (isUsed && status.epoch > 0 && proved !== `${balance} ${nonce}`) [proofFile, proved] = [await forSaving(await get(route)), `${balance} ${nonce}`];
+  if (isUsed && status.epoch > 0 && (proved?.balance !== balance || proved.nonce !== nonce)) {
+    const proof = await get(route);
+    [proofFile, proved] = [await forSaving(proof), { ...proof.account, height: proof.finality.header.height }];
+  }
+  const age = proved ? [" as of block ", blockLink(proved.height)] : [" as of the latest block"];
   return [
     title("Account"),
     card(isUsed ? "" : "wide", null, facts({
@@ -173,14 +179,14 @@ async function account(address, status) {
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
-    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`)] : []),
+    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
     await transfersCard(answer.account.address, status),
   ];
 }
 
-async function leaver(i) {
-  const { entry, epoch } = leaverOf(i) ?? {};
-  if (!entry) return missing("Validator", "no validator has had that number");
+async function leaver(i, key) {
+  const { entry, epoch } = leavers().find((it) => it.number === i && (!key || it.entry.vote_key === key)) ?? {};
+  if (!entry) return missing("Validator", `no validator has had that number${key ? " and key" : ""}`);
   const departure = (await ask("v1/seats")).registry?.departed.find((it) => it.vote_key === entry.vote_key);
   return [
     title([element("span", "quiet", `#${i} `), element("bdi", "", tamed(entry.name))], pill("has left", "")),
@@ -192,7 +198,8 @@ async function validator(number, status) {
   const i = /^\d+$/.test(number) ? Number(number) : -1;
   const { validators, certificates } = known.attendance;
   const [it, entry] = [validators.find((it) => it.validator === i), known.validators[i]];
-  if (!it || !entry) return leaver(i);
+  const key = new URLSearchParams(location.search).get("key");
+  if (!it || !entry || (key && key !== entry.vote_key)) return leaver(i, key);
   const rounds = await get("v1/rounds");
   const charge = known.evidence?.charges.find((charge) => charge.culprits.includes(i));
   const offence = charge?.offence.kind === "votes" ? "It signed votes that conflict. " : "It signed two blocks for one round. ";

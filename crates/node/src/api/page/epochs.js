@@ -36,10 +36,17 @@ export async function settingOf(header, status) {
   return { ...status, members: validators, blocks_per_slot: parameters.blocks_per_slot };
 }
 
-/** The last holder of a number that is vacant, and the first epoch without it. */
-export function leaverOf(number) {
-  const last = handovers.findLastIndex(({ terms }) => terms.left.includes(number));
-  return last < 0 ? undefined : { entry: epochOf(last).validators[number], epoch: last + 1 };
+/** The validators of the epoch that has this round. */
+export const membersIn = (round) => epochOf(handovers.findLastIndex(({ finality }) => finality.header.round < round) + 1).validators;
+
+/** Each that has left, with the first epoch without it. The latest come first. */
+export function leavers() {
+  const [validators, all] = [[...(genesis?.validators ?? [])], []];
+  handovers.forEach(({ terms }, closed) => {
+    all.push(...terms.left.map((number) => ({ number, entry: validators[number], epoch: closed + 1 })));
+    for (const seat of terms.seated) validators[seat.number] = seat.validator;
+  });
+  return all.reverse();
 }
 
 /** A proof's URL, with the handovers that lead to it, so that it can be checked with only the genesis. */

@@ -72,7 +72,7 @@ function drawValidators(status, { validators }) {
 function drawOwnVotes(status, { own_votes, certificates, validators }) {
   $("own-card").hidden = own_votes === null;
   if (own_votes === null) return;
-  const [words, tone, meaning] = OWN_VOTES[own_votes];
+  const [words, tone, meaning] = OWN_VOTES[isStalled(status) && ["counted", "late"].includes(own_votes) ? "no_quorum" : own_votes];
   draw($("own-state"), [pill(words, tone)]);
   $("own-note").textContent = meaning
     ?? `It signed ${validators.find((it) => it.validator === status.validator)?.signed ?? 0} of the last ${certificates} certificates. Each holds only the first quorum of votes.`;
@@ -89,8 +89,8 @@ export async function overview(status) {
   if (listed !== known.attendance) {
     drawSeats(status, await ask("v1/seats"));
     drawValidators(status, (listed = known.attendance));
-    drawOwnVotes(status, listed);
   }
+  drawOwnVotes(status, listed);
   $("overview").hidden = false;
   return count(status.height);
 }

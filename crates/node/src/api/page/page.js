@@ -27,13 +27,14 @@ function drawHeader(status) {
 function stallOf(status) {
   const slots = slotsSinceFinal(status);
   const since = `Nothing has been final for ${count(slots)} slots (${span(slots * status.slot_ms)}).`;
+  if (status.known_round > status.finalized.round && !lacksQuorum(status)) return `This node is behind. Its last block is ${span(slots * status.slot_ms)} old, and the chain has later ones.`;
   if (status.validator === null) return `${since} This follower is cut off, or the chain has stalled. A validator's page says who is missing.`;
   const silent = those("silent");
   const voting = `${count(those("voting").length)} of ${count(status.validators)} are voting, and ${count(status.quorum)} are needed`;
   const cause = known.attendance.own_votes === "unheard" ? "No peer answers this node, so it may be the one that is cut off."
     : lacksQuorum(status) ? `Only ${voting}.`
     : status.detail ? `${voting}, but ${status.detail}.`
-    : `${voting}, so leaders are failing or the network is slow.`;
+    : `${voting}, so this node has fallen behind, or else leaders are failing or the network is slow. Another node's page tells which.`;
   const names = silent.slice(0, NAMED_SILENT).flatMap((i, place) => [place > 0 ? ", " : " Silent: ", validatorLink(i)]);
   return [`${since} ${cause}`, ...names, silent.length > NAMED_SILENT ? ` and ${count(silent.length - NAMED_SILENT)} more` : ""];
 }

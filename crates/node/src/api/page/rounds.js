@@ -1,6 +1,7 @@
 // The front page's card on the latest rounds. Its rows stand still for long enough to be read and clicked.
 
 import { $, beatMs, blockLink, count, draw, duration, element, pill, small, timeOf, validatorLink } from "./common.js";
+import { membersIn } from "./epochs.js";
 
 const SHOWN_ROWS = 11;
 const HISTORY_ROUNDS = 48;
@@ -60,8 +61,10 @@ export function drawRounds(status, rounds) {
   const byNumber = new Map(rounds.map((round) => [round.round, round]));
   const newest = status.phase === "halted" ? (rounds.at(-1)?.round ?? status.finalized.round) : status.round;
   const downFrom = (top, length) => Array.from({ length }, (_, i) => top - i);
-  // Rounds from before this node's records begin are left out, and not shown as missed.
-  const recorded = (number) => number >= Math.max(1, rounds[0]?.round ?? status.round);
+  // Only two final blocks in a row show that the rounds between them have none. Others that this node missed are left out.
+  const finals = [{ round: 0, height: 0 }, ...rounds.filter((it) => it.height !== null), { round: status.finalized.round, height: status.height }];
+  const isEmpty = (number) => finals.find((it) => it.round > number)?.height === finals.findLast((it) => it.round < number)?.height + 1;
+  const recorded = (number) => (number > status.finalized.round ? number >= (rounds[0]?.round ?? status.round) : byNumber.get(number)?.height != null || isEmpty(number));
   const latest = (round) => Math.max(round?.proposed_ms ?? 0, round?.justified_ms ?? 0, round?.finalized_ms ?? 0);
   const worst = (numbers) => Math.max(1, ...numbers.map((number) => latest(byNumber.get(number))));
 
@@ -74,14 +77,14 @@ export function drawRounds(status, rounds) {
       element("td", "", count(number)),
       element("td", "", stateOf(number, round, status)),
       element("td", "", round?.height == null ? "" : blockLink(round.height)),
-      element("td", "", round?.proposer == null ? "" : validatorLink(round.proposer)),
+      element("td", "", round?.proposer == null ? "" : validatorLink(round.proposer, membersIn(round.round))),
       element("td", "number", round?.transfers == null ? "" : count(round.transfers)),
       element("td", "", trackOf(number, round, status, worst(rows), left)));
   }));
 
   const history = downFrom(status.finalized.round, HISTORY_ROUNDS).reverse();
   const tallest = worst(history);
-  $("history-title").textContent = `From each beat's start until final, in the last ${HISTORY_ROUNDS} rounds, up to ${duration(tallest)}`;
+  $("history-title").textContent = `From each beat's start until final at this node, in the last ${HISTORY_ROUNDS} rounds, up to ${duration(tallest)}`;
   draw($("history"), history.map((number) => {
     const round = byNumber.get(number);
     if (!recorded(number) || (round?.height != null && round.finalized_ms === null)) return element("i", "absent");

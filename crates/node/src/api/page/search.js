@@ -1,6 +1,7 @@
 // From what somebody has typed or pasted to the page that it names.
 
-import { ask, known, nameOf } from "./common.js";
+import { ask, known, tamed, validatorPath } from "./common.js";
+import { leavers } from "./epochs.js";
 
 /** Nodes keep no index of blocks' hashes, so only the latest are looked through. */
 export const SEARCHED_BLOCKS = 1024;
@@ -17,9 +18,9 @@ export function pathFor(query) {
   if (/^\d[\d,_]*$/.test(plain)) return `block/${plain.replace(/\D/g, "")}`;
   const [, number] = /^\s*#\s*(\d+)(\s|$)/.exec(query) ?? [];
   if (number) return `validator/${number}`;
-  const exact = known.validators.findIndex((entry) => entry?.name === query);
-  const named = exact >= 0 ? exact : known.validators.findIndex((entry, i) => entry && squeezed(nameOf(i)) === plain);
-  return named >= 0 ? `validator/${named}` : undefined;
+  const all = [...known.validators.flatMap((entry, number) => ({ number, entry })), ...leavers()];
+  const named = all.find(({ entry }) => entry.name === query) ?? all.find(({ entry }) => squeezed(tamed(entry.name)) === plain);
+  return named && validatorPath(named.number, named.entry);
 }
 
 /** The height of the block with this hash, if it is among the latest. Each header has its parent's. */

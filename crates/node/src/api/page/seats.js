@@ -1,6 +1,6 @@
 // The front page's card on the epoch: when it ends, who waits to join or to leave, and who has left.
 
-import { $, count, draw, element, known, link, numbered, pill, small, span, table, tamed, validatorLink } from "./common.js";
+import { $, count, draw, element, known, link, numbered, pill, small, span, table, tamed, validatorLink, validatorPath } from "./common.js";
 
 const SHOWN_ROWS = 6;
 
@@ -33,7 +33,7 @@ const riskOf = ({ convicted, missed }) => (convicted ? pill("convicted", "bad") 
 export function seatTables({ registry }, most = Infinity) {
   const atRisk = registry.seats.filter((it) => it.convicted || it.missed > 0).map((it) => [validatorLink(it.number), riskOf(it), ""]);
   const departed = registry.departed.toReversed().map((it) =>
-    [link(`validator/${it.number}`, element("span", "quiet", `#${it.number} `), named(it)), exitOf(it), count(it.epoch)]);
+    [link(validatorPath(it.number, it), element("span", "quiet", `#${it.number} `), named(it)), exitOf(it), count(it.epoch)]);
   const listing = (id, headings, rows, none) => element("div", "",
     rows.length > 0 ? table(id, headings, rows.slice(0, most)) : small(none),
     ...(rows.length > most ? [small(link("validators", `and ${count(rows.length - most)} more`))] : []));
