@@ -74,6 +74,9 @@ pub struct Receipt {
     /// Save the receipt, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// The --journal that `tessel send` had, if that ran with another home. It notes there that you have seen the end.
+    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
+    journal: Option<PathBuf>,
 }
 
 impl Receipt {
@@ -135,7 +138,7 @@ impl Receipt {
         let printout = explain::outcome(text, json!({ "id": self.id }), &outcome);
         let Outcome::Finalized { receipt } = outcome else { return Ok(printout) };
         // An equal `send` is now a new payment, and no repeat of this one.
-        let journal = std::env::var_os(JOURNAL_VARIABLE).map(PathBuf::from);
+        let journal = self.journal.clone();
         Ok(printout.once_printed(move || Journal::learn(&receipt.transfer, journal)))
     }
 }

@@ -3,14 +3,15 @@
 //! ```text
 //! batches/NUMBER-SLOT-FIRST-LAST   tries, with their last valid slot and their nonces, synced before any is sent
 //! paid/NONCE-HASH                  receipts
+//! unshown/NUMBER-SLOT-FIRST-LAST   an empty file, until a command has told its user how that batch ended
 //! ```
 //!
 //! A file is the number of its ids, the start of each, and then its records, in Borsh. Both parts have checksums, and a
-//! search reads only the first part of most files. An id gets a new try only once it is proved that its last can never be
-//! paid. So of an id's tries in batches, only the one in the highest-numbered file matters.
+//! search reads only the first part of most files. All of an id's tries count, and not only its last, since
+//! commands that saw different places may each have signed one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::File;
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
 use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -22,10 +23,13 @@ use rayon::prelude::*;
 use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Slot, Transfer, Wallet, encode};
 use tessel_store::fs::{CHECKSUM_BYTES, seal, unseal};
 
-use super::{Journal, OPEN, SETTLED, Terms, claim, name_of, names_in};
+use super::accounted::nonces_of;
+use super::tries::name_of;
+use super::{Journal, Terms, Try, claim, names_in};
 
 const BATCHES: &str = "batches";
 const PAID: &str = "paid";
+const UNSHOWN: &str = "unshown";
 
 type Start = [u8; 8];
 type Tries = Vec<(Hash, SignedTransfer)>;
@@ -43,7 +47,7 @@ struct Label {
 pub struct BatchSigner<'a> {
     journal: &'a Journal,
     labels: Vec<Label>,
-    /// The tries that are in no batch, by the names that they have while open.
+    /// The tries that are in no batch, by their names.
     singles: HashSet<PathBuf>,
 }
 
@@ -62,32 +66,77 @@ impl Label {
 impl Journal {
     pub fn batch_signer(&self) -> Result<BatchSigner<'_>> {
         let labels = self.files_in(BATCHES)?.keys().filter_map(|name| Label::of(name)).collect();
-        let singles = self.files_in(OPEN)?.into_keys().chain(self.files_in(SETTLED)?.into_keys());
-        Ok(BatchSigner {
-            journal: self,
-            labels,
-            singles: singles.map(|name| Path::new(OPEN).join(name)).collect(),
+        Ok(BatchSigner { journal: self, labels, singles: self.single_names()? })
+    }
+
+    pub fn batched_tries(&self, ids: &HashSet<Hash>) -> Result<Vec<Try>> {
+        let mut found = Vec::new();
+        self.each_batched(ids, |id, signed| found.push(Try::of_id(id, signed))).map(|()| found)
+    }
+
+    pub(super) fn each_batched(
+        &self,
+        ids: &HashSet<Hash>,
+        mut take: impl FnMut(Hash, SignedTransfer),
+    ) -> Result<()> {
+        self.search(BATCHES, ids, |tries: Tries| {
+            tries.into_iter().filter(|(id, _)| ids.contains(id)).for_each(|(id, signed)| take(id, signed));
+            Ok(())
         })
     }
 
-    /// The latest try in a batch, for each of these ids that has any.
-    pub fn batched_tries(&self, ids: &HashSet<Hash>) -> Result<HashMap<Hash, SignedTransfer>> {
-        let mut found = HashMap::new();
-        self.search(BATCHES, ids, |tries: Tries| {
-            found.extend(tries.into_iter().filter(|(id, _)| ids.contains(id)));
-            Ok(())
-        })?;
-        Ok(found)
+    /// The tries with these terms in batches whose end no command has shown.
+    pub fn unshown_tries(&self, terms: Terms) -> Result<Vec<Try>> {
+        let (unshown, accounted, mut found) = (self.files_in(UNSHOWN)?, self.accounted()?, Vec::new());
+        // Earlier releases marked no batch, so theirs count as shown if they have receipts.
+        let mut unmarked = HashSet::new();
+        for (name, path) in self.files_in(BATCHES)? {
+            let is_marked = unshown.contains_key(&name);
+            let has_gap =
+                |it: Label| accounted.gaps(&(*it.nonces.start()..it.nonces.end() + 1)).next().is_some();
+            if is_marked || Label::of(&name).is_some_and(has_gap) {
+                for (id, signed) in read::<Tries>(&path, |_| true)?.unwrap_or_default() {
+                    if Terms::of(&signed.transfer) == terms && self.receipt(id)?.is_none() {
+                        unmarked.extend((!is_marked).then_some(id));
+                        found.push((id, signed));
+                    }
+                }
+            }
+        }
+        let mut paid = HashSet::new();
+        if !unmarked.is_empty() {
+            self.batched_receipts(&unmarked, |id, _| {
+                paid.insert(id);
+                Ok(())
+            })?;
+        }
+        Ok(found
+            .into_iter()
+            .filter(|(id, _)| !paid.contains(id))
+            .map(|(id, it)| Try::of_id(id, it))
+            .collect())
     }
 
-    pub(super) fn batched_terms(&self, ids: &HashSet<Hash>) -> Result<HashMap<Hash, Terms>> {
-        let mut found = HashMap::new();
-        self.search(BATCHES, ids, |tries: Tries| {
-            let wanted = tries.iter().filter(|(id, _)| ids.contains(id));
-            found.extend(wanted.map(|(id, signed)| (*id, Terms::of(&signed.transfer))));
-            Ok(())
-        })?;
-        Ok(found)
+    /// It needs no sync, since a batch whose nonces are not accounted for counts as marked.
+    fn mark_unshown(&self, batch: &Path) -> Result<()> {
+        self.paths(Path::new(UNSHOWN)).try_for_each(|folder| {
+            let mark = folder.join(batch.file_name().unwrap_or_default());
+            let made = fs::create_dir_all(&folder).and_then(|()| fs::write(&mark, []));
+            made.with_context(|| format!("cannot create {}", mark.display()))
+        })
+    }
+
+    /// The user has been told how all of these ids ended.
+    pub fn mark_shown<'a>(&self, ids: impl Iterator<Item = &'a Hash>) -> Result<()> {
+        let (starts, batches) = (HashSet::<Start>::from_iter(ids.map(start_of)), self.files_in(BATCHES)?);
+        for name in self.files_in(UNSHOWN)?.into_keys() {
+            if let Some(path) = batches.get(&name)
+                && read::<Tries>(path, |start| !starts.contains(start))?.is_none()
+            {
+                self.paths(&Path::new(UNSHOWN).join(name)).for_each(|mark| _ = fs::remove_file(mark));
+            }
+        }
+        Ok(())
     }
 
     /// The start of every id that the journal has.
@@ -117,18 +166,45 @@ impl Journal {
         })
     }
 
-    /// The id for which a batch has this very transfer.
-    pub(super) fn batched_owner(&self, transfer: &Transfer) -> Result<Option<Hash>> {
-        let nonce = transfer.nonce..=transfer.nonce;
+    pub(super) fn batched_try(&self, transfer: &Transfer) -> Result<Option<Try>> {
+        let mut found = None;
+        self.locate(vec![*transfer], |_, one| found = Some(one)).map(|_| found)
+    }
+
+    /// Syncs in every place the batches that have any of these transfers, and returns the other transfers.
+    pub(super) fn secure_batches(&self, transfers: Vec<Transfer>) -> Result<Vec<Transfer>> {
+        let mut names = HashSet::new();
+        let others = self.locate(transfers, |name, _| _ = names.insert(name.to_owned()))?;
+        for name in names {
+            self.spread(&Path::new(BATCHES).join(&name))?;
+            self.mark_unshown(&name)?;
+        }
+        Ok(others)
+    }
+
+    /// Gives `take` each of these very transfers that a batch has, with the batch's name. Returns the others.
+    fn locate(&self, transfers: Vec<Transfer>, mut take: impl FnMut(&Path, Try)) -> Result<Vec<Transfer>> {
+        let (mut left, key) = (BTreeMap::<_, Vec<_>>::new(), |it: &Transfer| (it.last_valid_slot, it.nonce));
+        transfers
+            .into_iter()
+            .for_each(|it| left.entry(key(&it)).or_insert_with(|| Vec::with_capacity(1)).push(it));
         for (name, path) in self.files_in(BATCHES)? {
-            if Label::of(&name).is_some_and(|label| label.meets(transfer.last_valid_slot, &nonce))
-                && let Some(tries) = read::<Tries>(&path, |_| true)?
-                && let Some((id, _)) = tries.iter().find(|(_, signed)| signed.transfer == *transfer)
-            {
-                return Ok(Some(*id));
+            let Some(Label { slot, nonces, .. }) = Label::of(&name).filter(|it| !it.nonces.is_empty()) else {
+                continue;
+            };
+            if left.range((slot, *nonces.start())..=(slot, *nonces.end())).next().is_none() {
+                continue;
+            }
+            for (id, signed) in read::<Tries>(&path, |_| true)?.unwrap_or_default() {
+                if let Some(alike) =
+                    left.get_mut(&key(&signed.transfer)).filter(|it| it.contains(&signed.transfer))
+                {
+                    alike.retain(|it| *it != signed.transfer);
+                    take(&name, Try::of_id(id, signed));
+                }
             }
         }
-        Ok(None)
+        Ok(left.into_values().flatten().collect())
     }
 
     pub fn keep_batch(&self, paid: &[(Hash, Receipt)]) -> Result<()> {
@@ -138,11 +214,24 @@ impl Journal {
         let blocks: Receipts =
             blocks.map(|all| (Arc::clone(&all[0].1.finality), all.iter().map(record).collect())).collect();
         let name = format!("{:020}-{}", first.transfer.nonce, Hash::of("tessel/paid", &blocks));
-        self.write_records(&Path::new(PAID).join(name), paid.iter().map(|(id, _)| id), &blocks).map(drop)
+        self.write_records(&Path::new(PAID).join(name), paid.iter().map(|(id, _)| id), &blocks)?;
+        self.account_for(&nonces_of(paid.iter().map(|(_, receipt)| &receipt.transfer)))
+    }
+
+    pub(super) fn each_paid_in_batches(&self, mut take: impl FnMut(Hash, Transfer)) -> Result<()> {
+        self.read_all(PAID, |blocks: Receipts| {
+            blocks.into_iter().flat_map(|(_, paid)| paid).for_each(|(id, transfer, ..)| take(id, transfer))
+        })
+    }
+
+    pub(super) fn read_all<T: BorshDeserialize>(&self, part: &str, mut take: impl FnMut(T)) -> Result<()> {
+        self.files_in(part)?
+            .values()
+            .try_for_each(|path| read(path, |_| true).map(|it| it.map_or((), &mut take)))
     }
 
     /// Reads the files that may have any of the ids, in the order of their names.
-    fn search<T: BorshDeserialize>(
+    pub(super) fn search<T: BorshDeserialize>(
         &self,
         part: &str,
         ids: &HashSet<Hash>,
@@ -164,7 +253,7 @@ impl Journal {
         Ok(files)
     }
 
-    fn write_records<'a>(
+    pub(super) fn write_records<'a>(
         &self,
         name: &Path,
         ids: impl Iterator<Item = &'a Hash>,
@@ -186,8 +275,8 @@ impl BatchSigner<'_> {
         let is_free = |&slot: &Slot| {
             !self.labels.iter().any(|label| label.meets(slot, &nonces))
                 && (self.singles.is_empty()
-                    || drafts.iter().all(|(_, it)| !self.singles.contains(&name_of(OPEN, &dated(it, slot)))))
-                && claim::take(&dated(first, slot))
+                    || drafts.iter().all(|(_, it)| !self.singles.contains(&name_of("", &dated(it, slot)))))
+                && claim::take(&dated(first, slot), last.nonce)
         };
         let slot = (first.last_valid_slot.0..=u32::MAX)
             .map(Slot)
@@ -202,6 +291,7 @@ impl BatchSigner<'_> {
             is_new,
             "another command is writing to this journal, and its locks do not work; keep it on a local disk"
         );
+        self.journal.mark_unshown(&name)?;
         self.labels.push(Label { number, slot, nonces });
         Ok(tries.into_iter().map(|(_, signed)| signed).collect())
     }

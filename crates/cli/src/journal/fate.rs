@@ -4,6 +4,7 @@ use anyhow::Result;
 use tessel_client::{Outcome, Settlement};
 use tessel_protocol::{FailureReason, Receipt, Transfer};
 
+use super::accounted::Spender;
 use super::{Journal, Owner, Terms, Try};
 
 pub enum Fate {
@@ -19,6 +20,18 @@ pub enum Fate {
     Unknown,
 }
 
+impl Spender {
+    /// The fate of a try with its nonce. `None` if only a node's receipt can end that.
+    pub fn fate_of(&self, tried: &Transfer, owner: &Owner) -> Option<Fate> {
+        match self.id {
+            _ if self.transfer == *tried => None,
+            Some(id) => (*owner != Owner::Id(id)).then_some(Fate::Outrun),
+            None if Terms::of(&self.transfer) == Terms::of(tried) => Some(Fate::Matched(self.transfer)),
+            None => Some(Fate::Failed),
+        }
+    }
+}
+
 impl Journal {
     /// `tries` are all of the payment's. `owner` is the command that asks.
     pub fn fate(&self, answer: &Settlement, terms: Terms, tries: &[Try], owner: &Owner) -> Result<Fate> {
@@ -26,7 +39,9 @@ impl Journal {
             (Outcome::Finalized { receipt }, _) => Fate::Paid(receipt.clone()),
             (_, Some(FailureReason::Expired { .. })) => Fate::Failed,
             (_, Some(FailureReason::Replaced { rival })) => {
-                if tries.iter().any(|it| it.signed.transfer == rival.transfer) {
+                let noted = self.try_of(&rival.transfer)?;
+                let is_sibling = |it: &Try| noted.as_ref().is_some_and(|noted| noted.is_for_same_payment(it));
+                if tries.iter().any(|it| it.signed.transfer == rival.transfer || is_sibling(it)) {
                     Fate::Paid(rival.clone().into())
                 } else if *owner != Owner::Nonce && self.is_a_payment_apart(&rival.transfer)? {
                     Fate::Outrun

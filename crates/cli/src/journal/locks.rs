@@ -15,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Locks(Vec<File>);
 
 impl Locks {
-    /// Waits for each file in turn, and makes those that are missing.
+    /// Waits for each file in turn, and makes those that are missing. It takes all or none.
     pub async fn take(&mut self, paths: impl IntoIterator<Item = PathBuf>, deadline: Instant) -> Result<()> {
         self.wait(paths, deadline, File::try_lock).await
     }
@@ -31,9 +31,11 @@ impl Locks {
         deadline: Instant,
         try_lock: fn(&File) -> Result<(), TryLockError>,
     ) -> Result<()> {
+        let mut taken = Vec::new();
         for path in paths {
-            let lock =
-                File::open(&path).or_else(|_| OpenOptions::new().append(true).create(true).open(&path));
+            // NFS locks a file exclusively only if it is open for writing, which a key file may not allow.
+            let writable = OpenOptions::new().read(true).append(true).create(true).open(&path);
+            let lock = writable.or_else(|_| File::open(&path));
             let lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
             while let Err(error) = try_lock(&lock) {
                 match error {
@@ -45,11 +47,14 @@ impl Locks {
                             "another `tessel send` or `tessel pay` is still paying from this wallet; try again after it"
                         )
                     }
+                    // Such a key file, on NFS. The journal's own locks can be written, and still hold.
+                    TryLockError::Error(error) if error.raw_os_error() == Some(nix::libc::EBADF) => break,
                     TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
                 }
             }
-            self.0.push(lock);
+            taken.push(lock);
         }
+        self.0.extend(taken);
         Ok(())
     }
 }

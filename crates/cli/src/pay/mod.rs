@@ -1,5 +1,6 @@
 //! Paying each row of a file once.
 
+mod books;
 mod columns;
 mod orders;
 mod payroll;
@@ -15,18 +16,18 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tessel_client::Nodes;
 use tessel_node::files::{self, Draft};
-use tessel_protocol::{Address, Receipt};
+use tessel_protocol::Receipt;
 
 use crate::journal::{Journal, Places};
 use crate::printout::{Format, Printout};
 use crate::remote::{Remote, diagnose};
-use crate::send::{JOURNAL_VARIABLE, lock_of};
+use crate::send::{Books, JOURNAL_VARIABLE};
 use crate::wallet::Named;
 use orders::Order;
 use payroll::Payroll;
-use plan::{Planner, Proved};
+use plan::Planner;
 use progress::Progress;
-use sending::Sender;
+use sending::{Rest, Sender};
 
 /// Pay each row of a CSV file once, and verify every receipt.
 ///
@@ -36,7 +37,8 @@ use sending::Sender;
 /// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left. An id is
 /// paid once, whichever file or `tessel send --id` names it, so never use one for another payment.
 ///
-/// That rests on the journal of `tessel send`. Commands that do not share it know nothing of each other.
+/// That rests on the journal of `tessel send`. If the wallet has made a payment that the journal lacks, and a row is
+/// equal to it, nothing is paid.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The payments, up to a million.
@@ -50,6 +52,8 @@ pub struct Arguments {
     /// Keep the journal in this folder alone. [default: KEY_FILE.signed and ~/.local/state/tessel]
     #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
     journal: Option<PathBuf>,
+    #[command(flatten)]
+    books: Books,
     /// The most to burn for one row. [default: ten times the fee for paying a new account]
     #[arg(long)]
     max_fee: Option<u64>,
@@ -77,37 +81,43 @@ impl Arguments {
             let entries = orders::read(&self.file, chain)?;
             self.receipts.as_deref().map(begin_receipts).transpose()?;
             let places = Places { chain: chain.id(), wallet: payer.address() };
-            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), false)?;
-            journal.take_turn(lock_of(&from, &places), Instant::now() + patience).await?;
+            let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;
+            journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
             anyhow::Ok((orders::identify(entries, &self.file, &journal)?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
         let (payroll, planner) =
             (Payroll::load(&orders, &journal).context(UNSENT)?, Planner::new(self.max_fee));
-        if self.check {
-            return Ok(diagnose(check(&payroll, planner, &nodes, payer.address()).await, nodes.home())
-                .await?
-                .on(chain));
+        let (earlier, began, only_checks) = (payroll.paid(), Instant::now(), self.check);
+        if !only_checks {
+            format.progress(&format!(
+                "{} Paying the other {}...",
+                describe(&payroll),
+                orders.len() - earlier
+            ));
         }
-
-        let (earlier, began) = (payroll.paid(), Instant::now());
-        format.progress(&format!("{} Paying the other {}...", describe(&payroll), orders.len() - earlier));
-        let progress = Progress::new(earlier, orders.len(), format);
-        let mut sender =
-            Sender { payroll, planner, signer: journal.batch_signer().context(UNSENT)?, payer, progress };
+        let progress = Progress::new(earlier, orders.len(), if only_checks { Format::Json } else { format });
+        let (signer, reconciled) = (journal.batch_signer().context(UNSENT)?, self.books.reconciled);
+        let mut sender = Sender { payroll, planner, signer, payer, progress, reconciled, only_checks };
         let ended = sender.run(&nodes, patience).await;
         let Sender { mut payroll, progress, .. } = sender;
         drop(progress);
-        diagnose(ended.and(payroll.note_receipts()), nodes.home()).await.with_context(|| {
+        let noted = payroll.note_receipts();
+        let ended = diagnose(ended.and_then(|rest| noted.map(|()| rest)), nodes.home()).await;
+        if only_checks {
+            return Ok(report_check(&payroll, ended?).on(chain));
+        }
+        ended.with_context(|| {
             let (paid, rows, open) = (payroll.paid(), orders.len(), payroll.unpaid().filter(|(_, tries)| !tries.is_empty()).count());
             let open = if open > 0 { format!(", and {open} more may yet be") } else { String::new() };
-            format!("{paid} of {rows} rows are paid{open}; run this command again to finish, which pays none twice")
+            format!("{paid} of {rows} rows are paid{open}, by this journal; run this command again to finish, which pays none twice")
         })?;
         if let Some(path) = self.receipts.as_deref().filter(|_| payroll.paid() == orders.len()) {
             write_receipts(path, &payroll, &nodes, patience).await.context("every row is paid")?;
         }
-        Ok(report(&payroll, earlier, began.elapsed()).on(chain))
+        let printout = report(&payroll, earlier, began.elapsed()).on(chain);
+        Ok(printout.once_printed(move || journal.mark_shown(orders.iter().map(|order| &order.id))))
     }
 }
 
@@ -120,42 +130,42 @@ fn describe(payroll: &Payroll) -> String {
     format!("Rows in the file: {rows}, for {total} units. Known to be paid already: {paid}.")
 }
 
-async fn check(
-    payroll: &Payroll<'_>,
-    mut planner: Planner,
-    nodes: &Nodes,
-    payer: Address,
-) -> Result<Printout> {
-    let payer = Proved::at(nodes.home(), payer).await?;
-    let (cost, balance) = (planner.plan(nodes.home(), payroll, &payer).await?.cost, payer.account.balance);
+fn report_check(payroll: &Payroll, Rest { cost, balance }: Rest) -> Printout {
     let orders = payroll.orders.iter().map(|order| {
         let mut json = json!(order.terms);
         json["id"] = order.name.clone().into();
         json
     });
-    Ok(Printout::new(
+    let funds = balance.map(|balance| format!(", of the wallet's {balance}")).unwrap_or_default();
+    Printout::new(
         format!(
-            "{} The rest cost {cost} with fees, of the wallet's {balance}. Nothing was sent.",
-            describe(payroll)
+            "{} The rest cost {cost} with fees{funds}. Nothing was sent.{}",
+            describe(payroll),
+            held_back(payroll)
         ),
         json!({ "orders": Vec::from_iter(orders), "paid": payroll.paid(), "cost": cost.to_string() }),
-    ))
+    )
+    .exit_with(payroll.doubtful().next().is_some().into())
 }
 
-fn report(payroll: &Payroll, earlier: usize, took: Duration) -> Printout {
-    let (rows, paid, seconds) = (payroll.orders.len(), payroll.paid(), took.as_secs_f64());
-    let mut text = format!(
-        "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.",
-        paid - earlier
-    );
-    for (order, rival) in payroll.doubtful() {
-        text += &format!(
+fn held_back(payroll: &Payroll) -> String {
+    String::from_iter(payroll.doubtful().map(|(order, rival)| {
+        format!(
             "\nLine {} was held back: transfer {}, which is not in this journal, has PAID that payee that amount with \
              its nonce. If that was this payment, delete the row. If not, pay it with `tessel send --id --again`.",
             order.line,
             rival.id()
-        );
-    }
+        )
+    }))
+}
+
+fn report(payroll: &Payroll, earlier: usize, took: Duration) -> Printout {
+    let (rows, paid, seconds) = (payroll.orders.len(), payroll.paid(), took.as_secs_f64());
+    let text = format!(
+        "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.{}",
+        paid - earlier,
+        held_back(payroll)
+    );
     let doubtful = Vec::from_iter(
         payroll.doubtful().map(|(order, rival)| json!({ "id": order.name, "rival": rival.id() })),
     );

@@ -16,7 +16,7 @@ const RECEIPTS_PER_FILE: usize = 2_000;
 
 pub struct Payroll<'a> {
     pub orders: &'a [Order],
-    journal: &'a Journal,
+    pub journal: &'a Journal,
     states: Vec<State>,
     /// The ids that `tessel send` has worked on.
     singles: HashSet<Hash>,
@@ -55,10 +55,7 @@ impl<'a> Payroll<'a> {
             paid.insert(id);
             agree(&id, Terms::of(&receipt.transfer))
         })?;
-        let batched = journal
-            .batched_tries(&(&ids - &paid))?
-            .into_iter()
-            .map(|(id, signed)| Try { signed, owner: Owner::Id(id) });
+        let batched = journal.batched_tries(&(&ids - &paid))?;
         for one in journal.open_tries()?.into_iter().chain(batched) {
             if let Owner::Id(id) = one.owner
                 && ids.contains(&id)
@@ -72,7 +69,22 @@ impl<'a> Payroll<'a> {
             false => State::Unpaid(tries.remove(&order.id).unwrap_or_default()),
         };
         let states = orders.iter().map(state).collect();
-        Ok(Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce })
+        let mut payroll =
+            Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce };
+        payroll.take_up_tries().map(|()| payroll)
+    }
+
+    /// Drops the earlier tries that the journal shows to have failed, and makes the others safe to send.
+    fn take_up_tries(&mut self) -> Result<()> {
+        let tries = self.tries();
+        let spenders = self.journal.spenders(tries.iter().map(|(_, it)| it.transfer))?;
+        for (row, SignedTransfer { transfer, .. }) in tries {
+            let owner = Owner::Id(self.orders[row].id);
+            if let Some(fate) = spenders.get(&transfer.nonce).and_then(|it| it.fate_of(&transfer, &owner)) {
+                self.apply(row, &transfer, fate)?;
+            }
+        }
+        self.journal.secure(self.tries().into_iter().map(|(_, it)| it.transfer).collect()).map(drop)
     }
 
     pub fn paid(&self) -> usize {
@@ -107,7 +119,7 @@ impl<'a> Payroll<'a> {
     pub fn add_try(&mut self, row: usize, signed: SignedTransfer) {
         if let State::Unpaid(tries) = &mut self.states[row] {
             tries.reserve_exact(1);
-            tries.push(Try { signed, owner: Owner::Id(self.orders[row].id) });
+            tries.push(Try::of_id(self.orders[row].id, signed));
         }
     }
 
@@ -116,11 +128,18 @@ impl<'a> Payroll<'a> {
         let (Order { id, terms, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
             return Ok(true);
         };
-        match self.journal.fate(answer, *terms, tries, &Owner::Id(*id))? {
+        self.apply(row, transfer, self.journal.fate(answer, *terms, tries, &Owner::Id(*id))?)
+    }
+
+    fn apply(&mut self, row: usize, transfer: &Transfer, fate: Fate) -> Result<bool> {
+        let (Order { id, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
+            return Ok(true);
+        };
+        match fate {
             Fate::Paid(receipt) => {
                 self.next_nonce = self.next_nonce.max(receipt.transfer.nonce + 1);
                 if self.singles.contains(id) {
-                    self.journal.keep(&receipt)?;
+                    self.journal.keep(&receipt, &Owner::Id(*id))?;
                     tries.iter().try_for_each(|it| self.journal.settle(&it.signed.transfer))?;
                 }
                 (self.states[row], self.paid) = (State::Paid, self.paid + 1);

@@ -1,11 +1,14 @@
 //! What to send next, as of one proof of the payer's account.
 
 use std::collections::{HashSet, VecDeque};
+use std::future::ready;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tessel_client::{Client, Error, MAX_ADDRESSES};
-use tessel_protocol::{Account, Address, Chain, SignedTransfer, Slot};
+use tessel_protocol::{Account, Address, Chain, Header, Height, SignedTransfer, Slot, Transfer};
 
 use super::payroll::Payroll;
 use crate::fees;
@@ -17,6 +20,7 @@ pub struct Proved {
     pub chain: Chain,
     /// No later block can be of this slot or an earlier one.
     pub closed: Slot,
+    height: Height,
 }
 
 pub enum Step {
@@ -45,10 +49,26 @@ impl Proved {
     pub async fn at(node: &Client, address: Address) -> Result<Self, Error> {
         let Some(proof) = node.account_proof(address).await? else {
             let account = Account { address, balance: 0, nonce: 0 };
-            return Ok(Self { account, chain: node.chain_in(0).await?, closed: Slot(0) });
+            return Ok(Self { account, chain: node.chain_in(0).await?, closed: Slot(0), height: Height(0) });
         };
         let chain = node.chain_in(proof.finality.header.epoch()).await?;
-        Ok(Self { account: proof.account, closed: chain.slot_closed_by(proof.finality.header.beat), chain })
+        let Header { beat, height, .. } = proof.finality.header;
+        Ok(Self { account: proof.account, closed: chain.slot_closed_by(beat), height, chain })
+    }
+
+    /// The latest proof of the nodes that answer about as soon as the first.
+    pub async fn latest(nodes: &[Client], address: Address) -> Option<Self> {
+        const SECOND_OPINION: Duration = Duration::from_secs(1);
+        let asked = FuturesUnordered::from_iter(nodes.iter().map(|node| Self::at(node, address)));
+        let mut proofs = asked.filter_map(|answer| ready(answer.ok()));
+        let first = proofs.next().await?;
+        let later = |one: Self, other: Self| ready(if other.height > one.height { other } else { one });
+        Some(proofs.take_until(tokio::time::sleep(SECOND_OPINION)).fold(first, later).await)
+    }
+
+    /// Whether the payer's account, or the fees, have changed since.
+    pub fn is_outdated_by(&self, other: &Self) -> bool {
+        self.height < other.height && (self.account, self.chain.fees()) != (other.account, other.chain.fees())
     }
 }
 
@@ -66,11 +86,26 @@ impl Planner {
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
         let asked = node.endpoint().status().await?.fee_now.min(most);
 
-        let mut live = payroll.tries();
-        live.retain(|(_, signed)| signed.transfer.nonce >= payer.account.nonce);
+        let (mut live, mut cost) = (Vec::new(), 0);
+        for (row, tries) in payroll.unpaid() {
+            let unused =
+                tries.iter().map(|it| it.signed).filter(|it| it.transfer.nonce >= payer.account.nonce);
+            let Some(best) = unused.max_by_key(|it| (it.transfer.fee <= most, it.transfer.fee)) else {
+                continue;
+            };
+            let Transfer { amount, fee, nonce, last_valid_slot, .. } = best.transfer;
+            ensure!(
+                fee <= most,
+                "line {} was signed earlier with a fee of {fee}, over --max-fee; allow that, or wait until slot \
+                 {last_valid_slot} has passed",
+                payroll.orders[row].line
+            );
+            cost += u128::from(amount) + u128::from(fee);
+            // Of tries with different nonces, another may be paid or on its way. The row waits until one is left.
+            live.extend(tries.iter().all(|it| it.signed.transfer.nonce == nonce).then_some((row, best)));
+        }
+        live.sort_by_key(|(_, signed)| signed.transfer.nonce);
         live.dedup_by_key(|(_, signed)| signed.transfer.nonce);
-        let mut cost: u128 =
-            live.iter().map(|(_, it)| u128::from(it.transfer.amount) + u128::from(it.transfer.fee)).sum();
         // A payee's further rows wait until its account is open, so that only one burns the fee for that.
         let (mut opening, mut new) =
             (HashSet::<Address>::from_iter(live.iter().map(|(_, it)| it.transfer.to)), Vec::new());

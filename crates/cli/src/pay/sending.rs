@@ -13,8 +13,9 @@ use tessel_client::{Client, Error, Nodes, Outcome, Settlement, Ticket};
 use tessel_protocol::{SignedTransfer, Transfer, Wallet};
 use tokio::time::{sleep, timeout};
 
+use super::books;
 use super::payroll::Payroll;
-use super::plan::{Planner, Proved, Step};
+use super::plan::{Plan, Planner, Proved, Step};
 use super::progress::Progress;
 use crate::journal::{BatchSigner, Terms};
 use crate::send::present_slot;
@@ -36,38 +37,65 @@ pub struct Sender<'a> {
     pub signer: BatchSigner<'a>,
     pub payer: Wallet,
     pub progress: Progress,
+    pub reconciled: u64,
+    /// Whether to stop once it is known what the rest costs.
+    pub only_checks: bool,
+}
+
+/// What is left to pay.
+#[derive(Default)]
+pub struct Rest {
+    pub cost: u128,
+    /// The payer's, unless nothing is left.
+    pub balance: Option<u64>,
 }
 
 impl Sender<'_> {
-    /// Goes on until no row is left to pay, or none has been paid for `give_up`.
-    pub async fn run(&mut self, nodes: &Nodes, give_up: Duration) -> Result<()> {
-        let (mut nodes, mut last_paid) = (nodes.clients().to_vec(), Instant::now());
+    /// Goes on until no row is left to pay, or none has been paid for `give_up`. Returns what the rest costs.
+    pub async fn run(&mut self, all: &Nodes, give_up: Duration) -> Result<Rest> {
+        let (mut nodes, mut last_paid, mut latest) = (all.clients().to_vec(), Instant::now(), None);
+        if nodes.len() > 1 && self.payroll.unpaid().next().is_some() {
+            latest = within(give_up, Proved::latest(&nodes, self.payer.address())).await?;
+        }
         let (mut failures, mut refusals) = (0, 0);
         while self.payroll.unpaid().next().is_some() {
             let (before, left) = (self.payroll.paid(), give_up.saturating_sub(last_paid.elapsed()));
             let patience =
                 if nodes.len() > 1 { left.min(PATIENCE * (1 + failures / nodes.len() as u32)) } else { left };
-            let ended = self.pass(&nodes[0], patience).await;
+            let ended = self.pass(&nodes[0], all, latest.as_ref(), patience).await;
             if self.payroll.paid() > before {
                 (last_paid, failures, refusals) = (self.progress.last_change(), 0, 0);
             }
-            let Err(error) = ended else { continue };
-            let trouble: Error = error.downcast()?;
+            let error = match ended {
+                Ok(rest) if self.only_checks => return Ok(rest),
+                Ok(_) => continue,
+                Err(error) => error,
+            };
+            let Some(trouble) = error.downcast_ref::<Error>() else { return Err(error) };
             (failures, refusals) = (failures + 1, if trouble.is_passing() { 0 } else { refusals + 1 });
             if last_paid.elapsed() + PAUSE >= give_up || refusals >= nodes.len() {
-                return Err(trouble.into());
+                return Err(error);
             }
             self.progress.warn(format!("{}: {trouble}", nodes[0].endpoint().url()));
             nodes.rotate_left(1);
             sleep(PAUSE).await;
         }
-        Ok(())
+        Ok(Rest::default())
     }
 
     /// `Ok` only if it has settled a row. An error of the client's may be over by the next pass, and no other is.
-    async fn pass(&mut self, node: &Client, patience: Duration) -> Result<()> {
+    /// Returns what was left to pay before it sent anything.
+    async fn pass(
+        &mut self,
+        node: &Client,
+        all: &Nodes,
+        latest: Option<&Proved>,
+        patience: Duration,
+    ) -> Result<Rest> {
+        let began = Instant::now();
         let payer = within(patience, Proved::at(node, self.payer.address())).await??;
-        if payer.account.nonce < self.payroll.next_nonce {
+        if payer.account.nonce < self.payroll.next_nonce || latest.is_some_and(|it| payer.is_outdated_by(it))
+        {
             return Err(not_yet("the node is behind").into());
         }
         self.payroll.next_nonce = payer.account.nonce;
@@ -77,9 +105,22 @@ impl Sender<'_> {
             self.payroll.fail(*row, &signed.transfer)?;
         }
         let undecided = self.settle(node, &used, patience).await?;
-        let steps = self.planner.plan(node, &self.payroll, &payer).await?.steps;
-        if !steps.is_empty() || self.payroll.unpaid().next().is_none() {
-            return self.send(node, &payer, steps, patience).await;
+        self.payroll.note_receipts()?;
+        let deadline = began.max(self.progress.last_change()) + patience;
+        let left = || deadline.saturating_duration_since(Instant::now());
+        if self.payroll.unpaid().next().is_none() {
+            return Ok(Rest::default());
+        }
+        self.payroll.journal.audit(all, payer.account.nonce, self.reconciled, deadline).await?;
+        books::check_outside(&self.payroll, self.reconciled)?;
+        within(left(), books::check_unnamed(&self.payroll, node, &payer, self.reconciled)).await??;
+        let Plan { steps, cost } = within(left(), self.planner.plan(node, &self.payroll, &payer)).await??;
+        let rest = Rest { cost, balance: Some(payer.account.balance) };
+        if self.only_checks && undecided.is_none() {
+            return Ok(rest);
+        }
+        if !self.only_checks && !steps.is_empty() {
+            return self.send(node, &payer, steps, patience).await.map(|()| rest);
         }
         Err(undecided
             .unwrap_or_else(|| not_yet("the transfers that an earlier run signed must expire first"))

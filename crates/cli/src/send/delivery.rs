@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessel_client::{Nodes, Outcome, Settlement, Verifier};
+use tessel_client::{Client, Error, Nodes, Outcome, Problem, Settlement, Verifier};
 use tessel_protocol::{FailureProof, Receipt, SignedTransfer, Transfer};
 
 use crate::explain;
@@ -28,7 +28,7 @@ pub struct Delivery {
 /// What the nodes made of a transfer.
 pub struct Sent {
     pub transfer: Transfer,
-    pub answer: Result<Settlement, tessel_client::Error>,
+    pub answer: Result<Settlement, Error>,
     pub waited: Duration,
 }
 
@@ -38,6 +38,22 @@ impl Sent {
         let (id, nonce) = (transfer.id(), transfer.nonce);
         format.progress(&format!("Sending transfer {id} with nonce {nonce}, and waiting for finality..."));
         Self { transfer, answer: nodes.send(signed, deadline).await, waited: began.elapsed() }
+    }
+
+    /// Waits for a transfer that a node has already, and gives it to none.
+    pub async fn watch(nodes: &Nodes, transfer: Transfer, deadline: Instant) -> Self {
+        let look = async |node: &Client| {
+            let unknown =
+                || Outcome::Refused(Problem::new("not_found", "it does not have this transfer", false));
+            let outcome = node.transfer(transfer.id(), Duration::from_secs(1)).await?.unwrap_or_else(unknown);
+            match outcome {
+                Outcome::Pending => Err(Error::Node(Problem::new("pending", "it is not final yet", true))),
+                Outcome::Finalized { .. } => Ok(Settlement { outcome, failure: None }),
+                _ => Ok(Settlement { outcome, failure: node.failure(transfer, None).await.ok() }),
+            }
+        };
+        let began = Instant::now();
+        Self { transfer, answer: nodes.ask(deadline, look).await, waited: began.elapsed() }
     }
 }
 

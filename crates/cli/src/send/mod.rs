@@ -1,7 +1,9 @@
 //! Paying, and waiting for the receipt.
 
 mod delivery;
+mod others;
 mod payment;
+mod turn;
 
 use std::path::PathBuf;
 
@@ -9,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-use crate::journal::{self, Journal, Owner, Places, Terms, Wanted};
+use crate::journal::{self, Journal, Places, Terms};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named};
@@ -27,8 +29,8 @@ pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
 /// In a script, give each payment an --id. It is then paid once, however often the command is run. Without one,
 /// a command that repeats an undecided payment settles that, and makes no second unless you give --again.
 ///
-/// Both rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. Commands that share neither, as on
-/// two machines, know nothing of each other: give them one --journal, or each payment a --nonce of its own.
+/// Both rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. An --id is refused if the wallet
+/// has made an equal payment that this journal lacks. Commands on two machines need one --journal, or a --nonce each.
 ///
 /// Give several nodes, and it also calls the next as soon as one is down, silent, or slow to get it paid.
 #[derive(clap::Args)]
@@ -69,14 +71,27 @@ pub struct Arguments {
     /// Keep the journal in this folder alone, as for a key that is on a read-only disk.
     #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
     journal: Option<PathBuf>,
+    #[command(flatten)]
+    books: Books,
     /// [default: the payer's next]
     #[arg(long)]
     nonce: Option<u64>,
-    /// For how many slots the transfer stays valid.
-    #[arg(long, default_value_t = 150, value_name = "SLOTS")]
+    /// For how many slots the transfer stays valid. [default: 150 to 450]
+    // By chance, so that commands which share nothing are unlikely to sign one transfer, and both show its receipt.
+    #[arg(long, default_value_t = rand::random_range(150..=450), hide_default_value = true, value_name = "SLOTS")]
     valid_for: u32,
     #[command(flatten)]
     delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+pub struct Books {
+    /// You have made sure that none of the wallet's first N payments, of those that the journal lacks, was for an id
+    /// that this command names. A command that needs this says so, and gives N.
+    // It gains a way on after payments from elsewhere, or once a journal is lost. Off, since an id among them would be
+    // paid twice. Give it after comparing the wallet's history with your books. See journal/300.
+    #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "N")]
+    pub reconciled: u64,
 }
 
 impl Arguments {
@@ -109,38 +124,24 @@ impl Arguments {
             }
             let places = Places { chain: chain.id(), wallet: payer.address() };
             let is_optional = self.id.is_none() && self.nonce.is_some();
-            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), is_optional)?;
-            if self.nonce.is_none() {
-                journal.take_turn(lock_of(&from, &places), deadline).await?;
-            }
-            let owner = self.owner(&journal, terms)?;
-            if let Owner::Id(id) = owner {
-                journal.take_id(id, terms, deadline).await?;
-            }
-            anyhow::Ok((journal, owner))
+            let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), is_optional)?;
+            let turn = self.take_turn(&mut journal, terms, deadline, format).await?;
+            anyhow::Ok((journal, turn))
         };
-        let (journal, owner) = prepare.await.context("nothing was sent")?;
+        let (journal, turn::Turn { owner, hurried, is_held }) = prepare.await.context("nothing was sent")?;
         let payment = Payment {
             arguments: &self,
             payer,
             terms,
             owner,
+            hurried,
+            has_turn: is_held,
             journal,
             nodes: nodes.clone(),
             deadline,
             format,
         };
         crate::remote::diagnose(payment.make().await, nodes.home()).await
-    }
-
-    fn owner(&self, journal: &Journal, terms: Terms) -> Result<Owner> {
-        Ok(match (&self.id, self.nonce) {
-            (Some(name), _) => {
-                Owner::Id(journal.identify(&[Wanted { name, terms }], |_| "--id".into())?[0].0)
-            }
-            (None, Some(_)) => Owner::Nonce,
-            (None, None) => Owner::Plain,
-        })
     }
 }
 
@@ -149,12 +150,6 @@ fn payment_name(text: &str) -> Result<String> {
     let name = crate::table::trim(text);
     ensure!(!journal::plain(name).is_empty(), "it is empty");
     Ok(name.into())
-}
-
-/// A key file is its own lock. A development wallet has no file, so it gets an empty one.
-pub fn lock_of(wallet: &Named, places: &Places) -> PathBuf {
-    let empty = || places.within(&std::env::temp_dir()).with_extension("lock");
-    wallet.file().map_or_else(empty, PathBuf::from)
 }
 
 /// The slot from which a new transfer's life is counted. The chain may be ahead of the clock, as a proof then shows.

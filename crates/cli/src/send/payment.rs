@@ -3,29 +3,55 @@
 //! Every try is in the journal before it is sent. While any of a payment's tries could still be paid, a new one gets
 //! the same nonce, so that the chain pays one at most.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_client::Nodes;
-use tessel_protocol::{Receipt, Transfer, Wallet};
+use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
 
 use super::delivery::Sent;
 use super::{Arguments, present_slot};
-use crate::journal::{Fate, Journal, Owner, Terms, Try};
+use crate::journal::{Fate, Journal, Owner, Spender, Terms, Try, outside_advice};
 use crate::printout::{Format, Printout};
 use crate::{explain, fees};
 
-const AGAIN: &str = "to pay once more, give --again";
+pub const AGAIN: &str = "to pay once more, give --again";
 
 pub struct Payment<'a> {
     pub arguments: &'a Arguments,
     pub payer: Wallet,
     pub terms: Terms,
     pub owner: Owner,
+    pub hurried: Vec<Try>,
+    pub has_turn: bool,
     pub journal: Journal,
     pub nodes: Nodes,
     pub deadline: Instant,
     pub format: Format,
+}
+
+/// What is proved of some tries before any node is asked about them.
+pub struct Standing {
+    next_nonce: u64,
+    /// Of the block after which that was the payer's next nonce.
+    slot: Option<Slot>,
+    spenders: HashMap<u64, Spender>,
+}
+
+impl Standing {
+    /// Whether sending it could get it paid.
+    pub fn is_live(&self, one: &Try) -> bool {
+        one.signed.transfer.nonce >= self.next_nonce && self.fate_of(one).is_none()
+    }
+
+    pub fn fate_of(&self, Try { signed, owner, .. }: &Try) -> Option<Fate> {
+        let Transfer { nonce, last_valid_slot, .. } = signed.transfer;
+        match self.spenders.get(&nonce) {
+            Some(spender) => spender.fate_of(&signed.transfer, owner),
+            None => (nonce >= self.next_nonce && Some(last_valid_slot) < self.slot).then_some(Fate::Failed),
+        }
+    }
 }
 
 impl Payment<'_> {
@@ -40,23 +66,40 @@ impl Payment<'_> {
             receipt.verify(&chain).context("the journal's receipt for this --id is damaged")?;
             return self.paid(receipt, None);
         }
-        let equal =
-            self.journal.open_tries()?.into_iter().filter(|it| Terms::of(&it.signed.transfer) == self.terms);
-        let (mut own, others): (Vec<_>, Vec<_>) = equal.partition(|it| self.is_own(it));
-        for other in others.iter().filter(|it| self.may_repeat(it)) {
-            self.settle_first(other, &others).await?;
-        }
+        let mut equal = self.journal.open_tries()?;
+        equal.retain(|it| {
+            Terms::of(&it.signed.transfer) == self.terms
+                && self.hurried.iter().all(|own| own.signed != it.signed)
+        });
+        let (mut own, others): (Vec<_>, Vec<_>) =
+            equal.into_iter().partition(|it| self.arguments.is_own(it, &self.owner, &self.journal));
+        own.extend(self.hurried.iter().cloned());
+        self.settle_others(others).await?;
+        let given = self.arguments.nonce;
+        if own.is_empty() { self.try_anew(given, own).await } else { self.resume(own).await }
+    }
 
-        // A try that waits for want of a fee would never give way to a better one.
-        if let (Some(fee), Some(latest)) = (self.arguments.fee, own.first())
-            && own.iter().all(|it| it.signed.transfer.fee != fee)
-        {
-            own.insert(0, self.sign(self.draft(Some(latest.signed.transfer.nonce)).await?)?);
-        }
-        let mut refused = None;
-        for earlier in &own {
-            let sent = self.send(earlier, self.deadline).await;
-            match self.fate(&sent, &own)? {
+    /// Finds out what became of the payment's tries, and signs another only if that cannot pay it twice.
+    async fn resume(self, mut own: Vec<Try>) -> Result<Printout> {
+        let standing = self.standing(&own).await?;
+        // One whose nonce is used may have been paid, so none is sent before that is known.
+        own.sort_by_key(|it| standing.is_live(it));
+        let (first_live, mut refused) = (own.iter().position(|it| standing.is_live(it)), None);
+        for index in 0.. {
+            if Some(index) == first_live
+                && let Some(better) = self.prepare_to_resend(&own, &standing).await?
+            {
+                own.insert(index, better);
+            }
+            let Some(earlier) = own.get(index) else { break };
+            let (fate, sent) = match standing.fate_of(earlier) {
+                Some(fate) => (fate, None),
+                None => {
+                    let sent = self.resend(earlier).await?;
+                    (self.fate(&sent, &own)?, Some(sent))
+                }
+            };
+            match fate {
                 Fate::Paid(receipt) => return self.paid(*receipt, None),
                 Fate::Matched(rival) if !self.arguments.again => {
                     bail!(
@@ -65,9 +108,13 @@ impl Payment<'_> {
                         rival.id()
                     )
                 }
-                Fate::Failed | Fate::Outrun | Fate::Matched(_) => self.journal.settle(&sent.transfer)?,
-                Fate::Refused => refused = refused.or(Some(sent)),
-                Fate::Unknown => return self.report(sent),
+                Fate::Failed | Fate::Outrun | Fate::Matched(_) => {
+                    self.journal.settle(&earlier.signed.transfer)?
+                }
+                Fate::Refused if standing.is_live(earlier) => refused = refused.or(sent),
+                Fate::Refused | Fate::Unknown => {
+                    return self.report(sent.expect("only a node leaves it open"));
+                }
             }
         }
 
@@ -77,58 +124,83 @@ impl Payment<'_> {
         let present = draft.last_valid_slot - self.arguments.valid_for;
         let is_as_good =
             |it: &Transfer| (it.nonce, it.fee) == (draft.nonce, draft.fee) && it.last_valid_slot > present;
-        match own.iter().any(|it| is_as_good(&it.signed.transfer)) {
+        match own.iter().any(|it| is_as_good(&it.signed.transfer)) || !self.has_turn {
             true => self.report(refused),
             false => self.try_anew(Some(draft.nonce), own).await,
         }
     }
 
-    /// Without an id, only a command that comes soon after an equal one is taken for its repeat.
-    fn is_own(&self, earlier: &Try) -> bool {
-        earlier.owner == self.owner
-            && match self.owner {
-                Owner::Id(_) => true,
-                Owner::Nonce => false,
-                Owner::Plain => {
-                    !self.arguments.again && self.journal.renew_if_recent(&earlier.signed.transfer)
-                }
-            }
-    }
-
-    /// A nonce, or two ids, say which payment is meant.
-    fn may_repeat(&self, other: &Try) -> bool {
-        self.arguments.nonce.is_none() && !matches!((&self.owner, &other.owner), (Owner::Id(_), Owner::Id(_)))
-    }
-
-    /// Another command's equal payment may or may not be what the user means now. So unless it has failed, they must say.
-    async fn settle_first(&self, other: &Try, all: &[Try]) -> Result<()> {
-        let (again, transfer) = (self.arguments.again, other.signed.transfer);
-        let kept_for_later = self.deadline.saturating_duration_since(Instant::now()) / 2;
-        let sent = self.send(other, if again { self.deadline - kept_for_later } else { self.deadline }).await;
-        let of_its_payment = Vec::from_iter(all.iter().filter(|it| it.owner == other.owner).cloned());
-        let earlier = "nothing new was sent: an earlier command never learnt what became of an equal payment";
-        match self.fate(&sent, &of_its_payment)? {
-            Fate::Failed | Fate::Outrun => return self.journal.settle(&transfer),
-            Fate::Paid(receipt) if again => {
-                self.journal.keep(&receipt)?;
-                return self.journal.settle_nonce(&receipt.transfer);
-            }
-            Fate::Paid(receipt) => bail!("{earlier}, and {}; {AGAIN}", explain::paid(receipt.transfer.id())),
-            Fate::Matched(rival) => ensure!(again, "{earlier}, and {}; {AGAIN}", explain::paid(rival.id())),
-            Fate::Refused | Fate::Unknown => {
-                ensure!(again, "{earlier}, and {}", explain::undecided(&transfer, AGAIN))
-            }
+    /// Fails unless the live tries may be sent. Returns a new one to send first, if `--fee` asks for that.
+    async fn prepare_to_resend(&self, own: &[Try], standing: &Standing) -> Result<Option<Try>> {
+        let live = Vec::from_iter(own.iter().filter(|it| standing.is_live(it)).map(|it| it.signed.transfer));
+        let (nonce, fee) = (live[0].nonce, self.arguments.fee);
+        ensure!(
+            live.iter().all(|it| it.nonce == nonce),
+            "nothing new was sent: this payment has tries with different nonces, and either may be on its way; run \
+             this command again after slot {}",
+            live.iter().map(|it| it.last_valid_slot).min().unwrap_or_default()
+        );
+        self.check_books(standing.next_nonce, own).await?;
+        // A try that waits for want of a fee would never give way to a better one. Whoever has the turn may sign anew
+        // once its own try has expired, and only the payer's next nonce is sure to be taken into account then.
+        if fee.is_some_and(|fee| live.iter().all(|it| it.fee != fee))
+            && (self.has_turn || nonce == standing.next_nonce)
+        {
+            return self.sign(self.draft(Some(nonce)).await?, own).map(Some);
         }
-        // An id's own command must still find out.
-        if matches!(other.owner, Owner::Id(_)) { Ok(()) } else { self.journal.settle(&transfer) }
+        Ok(None)
+    }
+
+    pub async fn standing(&self, tries: &[Try]) -> Result<Standing> {
+        let asked = self.nodes.next_nonce(self.payer.address(), self.deadline).await;
+        let (next_nonce, slot) =
+            asked.with_context(|| explain::undecided(&tries[0].signed.transfer, "run this command again"))?;
+        let spenders = self.journal.spenders(tries.iter().map(|it| it.signed.transfer))?;
+        Ok(Standing { next_nonce, slot, spenders })
+    }
+
+    /// Fails if this id may have been paid before that nonce, by a command that had another journal.
+    async fn check_books(&self, next_nonce: u64, own: &[Try]) -> Result<()> {
+        let (Owner::Id(_), reconciled) = (&self.owner, self.arguments.books.reconciled) else {
+            return Ok(());
+        };
+        let audit = self.journal.audit(&self.nodes, next_nonce, reconciled, self.deadline);
+        audit.await.context("nothing new was sent")?;
+        let mut equal = self.journal.outside([self.terms].into_iter(), reconciled)?;
+        // --again is the answer about one that took a try's nonce.
+        equal.retain(|it| {
+            !self.arguments.again || own.iter().all(|own| own.signed.transfer.nonce != it.nonce)
+        });
+        let Some(latest) = equal.last() else { return Ok(()) };
+        bail!(
+            "nothing new was sent: transfer {}, which is not in this journal, has PAID this payee this amount, and may \
+             have been for this id. {}",
+            latest.id(),
+            outside_advice(latest)
+        )
     }
 
     async fn try_anew(self, nonce: Option<u64>, mut own: Vec<Try>) -> Result<Printout> {
+        ensure!(
+            self.has_turn,
+            "nothing new was sent: the transfer to be hurried has failed, and another command is paying from this \
+             wallet; run this one again only if that does not make the payment"
+        );
         let mut least_nonce = 0;
         loop {
             let draft = self.draft(nonce).await?;
-            let new = self.sign(Transfer { nonce: draft.nonce.max(least_nonce), ..draft })?;
-            let sent = self.send(&new, self.deadline).await;
+            let draft = Transfer { nonce: draft.nonce.max(least_nonce), ..draft };
+            if let Some(hurrier) = self.journal.hurrier_of(&own)? {
+                own.push(hurrier);
+                return Box::pin(self.resume(own)).await;
+            }
+            let next_nonce = match (nonce, &self.owner) {
+                (Some(_), Owner::Id(_)) => self.nodes.next_nonce(draft.from, self.deadline).await?.0,
+                _ => draft.nonce,
+            };
+            self.check_books(next_nonce, &own).await?;
+            let new = self.sign(draft, &own)?;
+            let sent = Sent::to(&self.nodes, &new.signed, self.deadline, self.format).await;
             own.push(new);
             match self.fate(&sent, &own)? {
                 Fate::Paid(receipt) if receipt.transfer != sent.transfer => return self.paid(*receipt, None),
@@ -150,7 +222,7 @@ impl Payment<'_> {
     }
 
     /// `tries` are all of the payment's.
-    fn fate(&self, sent: &Sent, tries: &[Try]) -> Result<Fate> {
+    pub fn fate(&self, sent: &Sent, tries: &[Try]) -> Result<Fate> {
         let Ok(answer) = &sent.answer else { return Ok(Fate::Unknown) };
         self.journal.fate(answer, self.terms, tries, &self.owner)
     }
@@ -177,18 +249,24 @@ impl Payment<'_> {
         Ok(Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag })
     }
 
-    fn sign(&self, transfer: Transfer) -> Result<Try> {
-        self.journal.sign(&self.payer, transfer, &self.owner).context("nothing was sent")
+    fn sign(&self, transfer: Transfer, own: &[Try]) -> Result<Try> {
+        self.journal.sign(&self.payer, transfer, &self.owner, own.last()).context("nothing was sent")
     }
 
-    async fn send(&self, one: &Try, deadline: Instant) -> Sent {
-        Sent::to(&self.nodes, &one.signed, deadline, self.format).await
+    /// One whose fee is more than this command may burn is only looked up.
+    async fn resend(&self, one: &Try) -> Result<Sent> {
+        let transfer = one.signed.transfer;
+        if transfer.fee > fees::ceiling(&self.nodes.home().verifier().latest(), self.arguments.max_fee) {
+            return Ok(Sent::watch(&self.nodes, transfer, self.deadline).await);
+        }
+        self.journal.note(one).context("nothing new was sent")?;
+        Ok(Sent::to(&self.nodes, &one.signed, self.deadline, self.format).await)
     }
 
     /// The try stays open until its receipt has been printed, so a command that is killed before that can be repeated.
     fn paid(self, receipt: Receipt, sent: Option<Sent>) -> Result<Printout> {
         let (transfer, delivery) = (receipt.transfer, &self.arguments.delivery);
-        self.journal.keep(&receipt).with_context(|| explain::paid(transfer.id()))?;
+        self.journal.keep(&receipt, &self.owner).with_context(|| explain::paid(transfer.id()))?;
         let printout = delivery.paid(receipt, self.nodes.home().verifier(), sent.map(|it| it.waited))?;
         let journal = self.journal;
         Ok(printout.once_printed(move || journal.settle_nonce(&transfer)))

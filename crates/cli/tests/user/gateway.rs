@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 
 use nix::sys::signal::Signal;
+use tessel_client::Problem;
 
 use crate::devnet;
 use crate::shell::{Background, Shell, until};
@@ -24,6 +25,8 @@ pub enum Transfers {
 pub struct State {
     pub node: String,
     pub transfers: Transfers,
+    /// Whether the node is to seem to have lost the blocks that show what took a nonce.
+    pub is_pruned: bool,
     /// Each request's head, as it came.
     pub heads: Vec<String>,
 }
@@ -59,9 +62,12 @@ pub struct Scene {
 
 impl Scene {
     pub fn with_wallets(wallets: u32) -> Self {
+        Self::on_devnet(&format!("--wallets {wallets} --slot-ms 400"))
+    }
+
+    pub fn on_devnet(options: &str) -> Self {
         let shell = Shell::new();
-        let (_devnet, mut nodes) =
-            devnet::start(&shell, &format!("--validators 1 --wallets {wallets} --slot-ms 400"));
+        let (_devnet, mut nodes) = devnet::start(&shell, &format!("--validators 1 {options}"));
         let node = nodes.remove(0);
         Self { _devnet, shell, gateway: Gateway::to(&node), node }
     }
@@ -105,6 +111,10 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     };
     if transfers == Transfers::Lost {
         return Ok(());
+    }
+    if path == "/v1/failures" && state.lock().unwrap().is_pruned {
+        let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));
+        return write!(client, "HTTP/1.1 410 Gone\r\nconnection: close\r\n\r\n{problem}");
     }
     let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
     let fields = format!(

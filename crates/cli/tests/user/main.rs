@@ -11,6 +11,7 @@ mod files;
 mod founding;
 mod gateway;
 mod history;
+mod journals;
 mod offline;
 mod once;
 mod operator;

@@ -12,7 +12,7 @@ use crate::shell::until;
 
 impl Scene {
     /// A payer with a key file, who reaches the chain through the gateway. The payee starts with 1,000,000,000.
-    fn with_payer() -> Self {
+    pub fn with_payer() -> Self {
         let scene = Self::with_wallets(2);
         let Self { shell, node, .. } = &scene;
         shell.ok("wallet new payer.key");
@@ -21,13 +21,13 @@ impl Scene {
     }
 
     /// Valid for a day, so that nothing expires unless a test wants it to.
-    fn send(&self, options: &str) -> String {
+    pub fn send(&self, options: &str) -> String {
         let life = if options.contains("--valid-for") { "" } else { "--valid-for 200000" };
         format!("send --node {} --from payer.key --to dev:1 --amount 100 {life} {options}", self.gateway.url)
     }
 
     /// Kills a command once the gateway has dealt with its transfer.
-    fn interrupt(&self, transfers: Transfers, line: &str) {
+    pub fn interrupt(&self, transfers: Transfers, line: &str) {
         let before = self.payments();
         self.kill_once_sent(transfers, line, "/v1/transfers", || self.payments() > before);
         // Its last requests may not have been taken in yet.
@@ -36,7 +36,7 @@ impl Scene {
     }
 
     /// How many payments of 100 the payee has had.
-    fn payments(&self) -> u64 {
+    pub fn payments(&self) -> u64 {
         let balance = self.shell.json(&format!("balance dev:1 --node {}", self.node));
         (balance["balance"].as_str().unwrap().parse::<u64>().unwrap() - 1_000_000_000) / 100
     }
@@ -168,7 +168,7 @@ fn an_equal_transfer_from_elsewhere_may_have_paid_an_id() {
     let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--id a"));
     for (paid, by_hand) in [(1, "--nonce 0 --journal elsewhere"), (3, "--nonce 2")] {
-        let send = format!("{send}{paid}");
+        let send = format!("{send}{paid} --reconciled {}", paid - 1);
         scene.interrupt(Transfers::Lost, &send);
         shell.ok(&scene.send(by_hand));
         shell.fails(&send, "has PAID this payee this amount");
@@ -203,13 +203,15 @@ fn notes_are_removed_once_they_are_old_and_an_ids_receipt_stays() {
     let (shell, kept) = (&scene.shell, scene.send("--id kept --valid-for 10"));
     // On a slow machine it may expire, and is then signed anew.
     until(|| shell.output(kept.split_whitespace(), []).status.success());
-    let id = shell.json(&kept)["id"].take();
-    let claim = format!("/tmp/tessel-signed-{}", id.as_str().unwrap());
-    assert!(Path::new(&claim).exists());
+    let paid = shell.json(&kept);
+    let (id, transfer) = (paid["id"].clone(), &paid["transfer"]);
+    let [chain, from] = ["chain", "from"].map(|field| transfer[field].as_str().unwrap());
+    let claim = format!("/tmp/tessel-signed-{chain:.16}-{from}-{}-0", transfer["last_valid_slot"]);
+    assert!(Path::new(&claim).is_symlink());
     scene.wait_until_expired(10);
     scene.let_a_day_pass();
     shell.ok(&scene.send(""));
-    assert!(!Path::new(&claim).exists());
+    assert!(!Path::new(&claim).is_symlink());
     assert!(scene.notes("settled").iter().all(|it| !it.to_str().unwrap().ends_with(id.as_str().unwrap())));
     assert_eq!((shell.json(&kept)["id"].take(), scene.payments()), (id, 2));
 }
@@ -226,7 +228,8 @@ fn nothing_is_sent_without_a_journal_that_can_be_read_and_written() {
     shell.write("stuck.key.signed", "");
     let stuck = scene.send("--id b").replace("payer.key", "stuck.key");
     shell.fails(&stuck, "--journal");
-    (0..2).for_each(|_| _ = shell.ok(&format!("TESSEL_JOURNAL=books {stuck}")));
+    shell.fails(&format!("TESSEL_JOURNAL=books {stuck}"), "not in this journal");
+    (0..2).for_each(|_| _ = shell.ok(&format!("TESSEL_JOURNAL=books {stuck} --reconciled 1")));
     assert_eq!(scene.payments(), 2);
 }
 

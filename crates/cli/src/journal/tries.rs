@@ -1,0 +1,271 @@
+//! The tries that have files of their own: signing them, finding them, and settling them.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tessel_node::files;
+use tessel_protocol::{Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
+
+use super::ids::{receipt_name, terms_name};
+use super::{Journal, Places, Terms, claim, names_in, places, read, unless_missing};
+use crate::home;
+
+pub const OPEN: &str = "open";
+pub const SETTLED: &str = "settled";
+/// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
+const RECENT: Duration = Duration::from_secs(3_600);
+/// How many settled tries one command looks at, to remove the old ones.
+const PRUNED_AT_ONCE: usize = 64;
+
+/// How a command keeps its payment apart from equal ones.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Owner {
+    /// It does not.
+    Plain,
+    /// By `--nonce`, which is also how another command's payment is tried again by hand.
+    Nonce,
+    /// By the hash of an `--id`.
+    Id(Hash),
+}
+
+/// One transfer that was signed for a payment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Try {
+    pub signed: SignedTransfer,
+    pub owner: Owner,
+    /// The payment's first try, if this is a later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first: Option<Box<TransferId>>,
+}
+
+impl Try {
+    pub fn of_id(id: Hash, signed: SignedTransfer) -> Self {
+        Self { signed, owner: Owner::Id(id), first: None }
+    }
+
+    fn first(&self) -> TransferId {
+        self.first.as_deref().copied().unwrap_or_else(|| self.signed.transfer.id())
+    }
+
+    pub fn is_for_same_payment(&self, other: &Self) -> bool {
+        self.owner == other.owner && (matches!(self.owner, Owner::Id(_)) || self.first() == other.first())
+    }
+}
+
+impl Journal {
+    /// For a command that has no key, and has shown its user that a transfer is paid.
+    pub fn learn(paid: &Transfer, chosen: Option<PathBuf>) -> Result<()> {
+        let places = Places { chain: paid.chain, wallet: paid.from };
+        let folders = chosen.into_iter().chain(home::folder()).map(|parent| places.within(&parent));
+        folders.chain(places::signpost(paid).and_then(|link| link.read_link().ok())).try_for_each(|folder| {
+            Self { is_optional: true, ..Self::in_folders(places, vec![folder]) }.learn_paid(paid)
+        })
+    }
+
+    /// Settles the tries with this transfer's nonce. Those of an id are left to its own command, which keeps the receipt.
+    pub fn learn_paid(&self, paid: &Transfer) -> Result<()> {
+        let tries = self.open_tries()?.into_iter().filter(|it| !matches!(it.owner, Owner::Id(_)));
+        tries
+            .map(|it| it.signed.transfer)
+            .filter(|it| it.nonce == paid.nonce)
+            .try_for_each(|it| self.settle(&it))
+    }
+
+    /// The tries whose fate is unknown, the latest first.
+    pub fn open_tries(&self) -> Result<Vec<Try>> {
+        let mut tries = BTreeMap::new();
+        for folder in &self.folders {
+            for name in self.unless_optional(names_in(&folder.join(OPEN), usize::MAX))? {
+                if !self.paths(&Path::new(SETTLED).join(&name)).any(|path| path.exists()) {
+                    let found = self.read_each::<Try>(&Path::new(OPEN).join(&name))?.pop();
+                    tries.extend(found.map(|it| (name, it)));
+                }
+            }
+        }
+        let mut tries = Vec::from_iter(tries.into_values());
+        tries.sort_by_key(|it| {
+            std::cmp::Reverse((it.signed.transfer.nonce, it.signed.transfer.last_valid_slot))
+        });
+        Ok(tries)
+    }
+
+    /// Whether a command has worked on this open try lately. If so, this one counts too.
+    pub fn renew_if_recent(&self, transfer: &Transfer) -> bool {
+        let name = name_of(OPEN, transfer);
+        let is_recent = self.paths(&name).any(|path| is_recent(&path));
+        for path in self.paths(&name).filter(|_| is_recent) {
+            _ = File::open(path).and_then(|file| file.set_modified(SystemTime::now()));
+        }
+        is_recent
+    }
+
+    /// Whether this transfer was signed here for a payment of its own, and so was no second try at another.
+    pub fn is_a_payment_apart(&self, transfer: &Transfer) -> Result<bool> {
+        Ok(self.try_of(transfer)?.is_some_and(|it| it.owner != Owner::Nonce))
+    }
+
+    pub(super) fn try_of(&self, transfer: &Transfer) -> Result<Option<Try>> {
+        match self.single(&name_of("", transfer))? {
+            Some(single) => Ok(Some(single)),
+            None => self.unless_optional(self.batched_try(transfer)),
+        }
+    }
+
+    fn single(&self, name: &Path) -> Result<Option<Try>> {
+        // In the order in which a try moves.
+        let [open, settled] = [OPEN, SETTLED].map(|part| self.read_each::<Try>(&Path::new(part).join(name)));
+        Ok(open?.pop().or(settled?.pop()))
+    }
+
+    /// The names of the open and the settled tries, without their folders.
+    pub(super) fn single_names(&self) -> Result<HashSet<PathBuf>> {
+        Ok(self.files_in(OPEN)?.into_keys().chain(self.files_in(SETTLED)?.into_keys()).collect())
+    }
+
+    /// A try, open or settled, by which another command has hurried one of a payment's `known` tries.
+    pub fn hurrier_of(&self, known: &[Try]) -> Result<Option<Try>> {
+        for one in known {
+            let Transfer { nonce, fee, .. } = one.signed.transfer;
+            for name in self.single_names()? {
+                if name.to_string_lossy().starts_with(&format!("{nonce}-"))
+                    && let Some(other) = self.single(&name)?
+                    && other.is_for_same_payment(one)
+                    && other.signed.transfer.fee > fee
+                    && known.iter().all(|it| it.signed != other.signed)
+                {
+                    return Ok(Some(other));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Syncs a try in every place, so that it may be sent. Returns whether none had it.
+    pub fn note(&self, one: &Try) -> Result<bool> {
+        self.add(&name_of(OPEN, &one.signed.transfer), one)
+    }
+
+    /// Syncs in every place which ids these transfers are for. Returns those that were not signed here.
+    pub fn secure(&self, transfers: Vec<Transfer>) -> Result<Vec<Transfer>> {
+        let (names, mut unknown) = (self.single_names()?, Vec::new());
+        for transfer in self.secure_batches(transfers)? {
+            let name = name_of("", &transfer);
+            match if names.contains(&name) { self.single(&name)? } else { None } {
+                Some(Try { owner: Owner::Id(id), .. }) => {
+                    let notes = [
+                        terms_name(id),
+                        receipt_name(id),
+                        name_of(SETTLED, &transfer),
+                        name_of(OPEN, &transfer),
+                    ];
+                    notes.iter().try_for_each(|it| self.spread(it))?
+                }
+                Some(_) => {}
+                None => unknown.push(transfer),
+            }
+        }
+        Ok(unknown)
+    }
+
+    /// Signs and notes `transfer`, with the first last valid slot that makes it one that nobody has signed. Later slots
+    /// come first, and earlier ones if there are none.
+    ///
+    /// A node that lags or lies can give two equal commands one nonce. If their slots agreed too, the transfer would be
+    /// paid once, and both would print its receipt.
+    pub fn sign(
+        &self,
+        payer: &Wallet,
+        transfer: Transfer,
+        owner: &Owner,
+        earlier: Option<&Try>,
+    ) -> Result<Try> {
+        let wanted = transfer.last_valid_slot.0;
+        for slot in (wanted..=u32::MAX).chain((0..wanted).rev()) {
+            let transfer = Transfer { last_valid_slot: Slot(slot), ..transfer };
+            if self.try_of(&transfer)?.is_some() || !claim::take(&transfer, transfer.nonce) {
+                continue;
+            }
+            let new = Try {
+                signed: payer.sign(transfer),
+                owner: owner.clone(),
+                first: earlier.map(|it| it.first().into()),
+            };
+            if self.note(&new)? {
+                if self.is_chosen && !matches!(owner, Owner::Id(_)) {
+                    places::put_signpost(&transfer, &self.folders[0]);
+                }
+                return Ok(new);
+            }
+        }
+        anyhow::bail!("this transfer has been signed for every slot")
+    }
+
+    /// For a try that has failed for good, or that its user has dealt with.
+    pub fn settle(&self, transfer: &Transfer) -> Result<()> {
+        for folder in &self.folders {
+            let [open, settled] = [OPEN, SETTLED].map(|part| folder.join(name_of(part, transfer)));
+            let settle = || {
+                if open.exists() {
+                    files::create_folder(files::folder_of(&settled))?;
+                    unless_missing(fs::rename(&open, &settled).and_then(|()| files::sync_name(&settled)))?;
+                }
+                anyhow::Ok(())
+            };
+            self.unless_optional(settle().with_context(|| format!("cannot move {}", open.display())))?;
+        }
+        _ = places::signpost(transfer).map(fs::remove_file);
+        Ok(())
+    }
+
+    /// Settles a paid transfer, and the tries that lost their nonce to it. An id whose
+    /// payment this may have been is left to its own command.
+    pub fn settle_nonce(&self, paid: &Transfer) -> Result<()> {
+        let is_apart = self.is_a_payment_apart(paid)?;
+        for Try { signed: SignedTransfer { transfer, .. }, owner, .. } in self.open_tries()? {
+            let is_in_doubt =
+                matches!(owner, Owner::Id(_)) && !is_apart && Terms::of(&transfer) == Terms::of(paid);
+            if transfer.nonce == paid.nonce && transfer != *paid && !is_in_doubt {
+                self.settle(&transfer)?;
+            }
+        }
+        self.settle(paid)
+    }
+
+    /// Removes settled tries that no command could sign again.
+    pub fn prune(&self, present: Slot) -> Result<()> {
+        for folder in self.folders.iter().map(|folder| folder.join(SETTLED)) {
+            let names = names_in(&folder, PRUNED_AT_ONCE)?.into_iter();
+            for path in names.map(|name| folder.join(name)).filter(|path| !is_recent(path)) {
+                let Some(Try { signed: SignedTransfer { transfer, .. }, owner, .. }) = read(&path)? else {
+                    continue;
+                };
+                if transfer.last_valid_slot >= present {
+                    continue;
+                }
+                // A place that loses an id's open try must have its receipt.
+                if let Owner::Id(id) = owner {
+                    self.spread(&receipt_name(id))?;
+                }
+                for path in self.paths(&name_of(OPEN, &transfer)).chain([path]) {
+                    unless_missing(fs::remove_file(path))?;
+                }
+                claim::give_up(&transfer);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn name_of(part: &str, transfer: &Transfer) -> PathBuf {
+    Path::new(part).join(format!("{}-{}", transfer.nonce, transfer.id()))
+}
+
+fn is_recent(path: &Path) -> bool {
+    let modified = path.metadata().and_then(|it| it.modified());
+    modified.is_ok_and(|time| time.elapsed().unwrap_or_default() < RECENT)
+}

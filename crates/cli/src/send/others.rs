@@ -1,0 +1,67 @@
+//! Other commands' equal payments, whose end nobody has seen.
+//!
+//! One of those may or may not be what the user means now. So unless it has failed, they must say.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+
+use super::delivery::Sent;
+use super::payment::{AGAIN, Payment, Standing};
+use crate::explain;
+use crate::journal::{Fate, Owner, Try};
+
+impl Payment<'_> {
+    /// `others` are the equal open tries that are not this payment's.
+    pub async fn settle_others(&self, mut others: Vec<Try>) -> Result<()> {
+        if self.owner == Owner::Plain {
+            others.extend(self.journal.unshown_tries(self.terms)?);
+        }
+        others.retain(|it| self.may_repeat(it));
+        if others.is_empty() {
+            return Ok(());
+        }
+        let standing = self.standing(&others).await?;
+        for other in &others {
+            self.settle_other(other, &others, &standing).await?;
+        }
+        Ok(())
+    }
+
+    /// A nonce, or two ids, say which payment is meant.
+    fn may_repeat(&self, other: &Try) -> bool {
+        self.arguments.nonce.is_none() && !matches!((&self.owner, &other.owner), (Owner::Id(_), Owner::Id(_)))
+    }
+
+    async fn settle_other(&self, other: &Try, all: &[Try], standing: &Standing) -> Result<()> {
+        let (again, transfer) = (self.arguments.again, other.signed.transfer);
+        let kept_for_later = self.deadline.saturating_duration_since(Instant::now()) / 2;
+        let deadline = if again { self.deadline - kept_for_later } else { self.deadline };
+        let fate = match standing.fate_of(other) {
+            Some(fate) => fate,
+            None => {
+                // A try that was refused, or never sent, would be paid if it were sent now.
+                let sent = match standing.is_live(other) {
+                    true => Sent::watch(&self.nodes, transfer, deadline).await,
+                    false => Sent::to(&self.nodes, &other.signed, deadline, self.format).await,
+                };
+                self.fate(&sent, &Vec::from_iter(all.iter().filter(|it| it.owner == other.owner).cloned()))?
+            }
+        };
+        let earlier = "nothing new was sent: an earlier command never learnt what became of an equal payment";
+        match fate {
+            Fate::Failed | Fate::Outrun => return self.journal.settle(&transfer),
+            Fate::Paid(receipt) if again => {
+                self.journal.keep(&receipt, &other.owner)?;
+                return self.journal.settle_nonce(&receipt.transfer);
+            }
+            Fate::Paid(receipt) => bail!("{earlier}, and {}; {AGAIN}", explain::paid(receipt.transfer.id())),
+            Fate::Matched(rival) => ensure!(again, "{earlier}, and {}; {AGAIN}", explain::paid(rival.id())),
+            Fate::Refused | Fate::Unknown => {
+                ensure!(again, "{earlier}, and {}", explain::undecided(&transfer, AGAIN))
+            }
+        }
+        // An id's own command must still find out.
+        if matches!(other.owner, Owner::Id(_)) { Ok(()) } else { self.journal.settle(&transfer) }
+    }
+}

@@ -1,0 +1,251 @@
+//! A journal that is new, old or incomplete pays no id twice, and commands heed each other's tries.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::gateway::{Scene, Transfers};
+use crate::shell::until;
+
+const OUTSIDE: &str = "which is not in this journal, has PAID";
+const HOME: &str = "home/.local/state/tessel";
+
+impl Scene {
+    /// Pays 100 for each id, as [`Scene::send`] does. The path makes it send batches.
+    fn pay(&self, ids: &str, options: &str) -> String {
+        let rows = ids.split(',').map(|id| format!("{id},dev:1,100\n"));
+        self.shell.write(ids, String::from_iter(rows));
+        format!("pay {ids} --node {}/a --from payer.key {options}", self.gateway.url)
+    }
+
+    fn interrupt_payroll(&self, transfers: Transfers, line: &str) {
+        let before = self.payments();
+        self.kill_once_sent(transfers, line, "/a/v1/transfers", || self.payments() > before);
+        assert!(self.shell.answers(&self.gateway.url));
+        self.gateway.state().transfers = Transfers::Passed;
+    }
+
+    /// The payer's journal in this folder.
+    fn place(&self, parent: &str) -> PathBuf {
+        let address = self.shell.ok("wallet address payer.key");
+        let mut all = self.shell.path(parent).read_dir().unwrap().map(|it| it.unwrap().path());
+        all.find(|it| it.to_str().unwrap().ends_with(&address)).unwrap()
+    }
+
+    /// The same command, with a new copy of the key.
+    fn with_copy(&self, name: &str, line: &str) -> String {
+        self.shell.write_secret(name, self.shell.read("payer.key"));
+        line.replace("payer.key", name)
+    }
+
+    fn posts(&self) -> usize {
+        self.gateway.state().heads.iter().filter(|it| it.starts_with("POST /v1/transfers")).count()
+    }
+}
+
+#[test]
+fn b603_a_try_that_one_place_lacks_is_written_there_before_it_is_sent() {
+    let scene = Scene::with_payer();
+    let (pay, send) = (scene.pay("a", ""), scene.send("--id b"));
+    scene.interrupt_payroll(Transfers::Lost, &pay);
+    fs::remove_dir_all(scene.place(HOME).join("batches")).unwrap();
+    scene.interrupt_payroll(Transfers::Unanswered, &pay);
+    scene.shell.ok(&scene.with_copy("copy.key", &pay));
+
+    scene.interrupt(Transfers::Lost, &send);
+    fs::remove_dir_all(scene.place(HOME).join("open")).unwrap();
+    scene.interrupt(Transfers::Unanswered, &send);
+    scene.shell.ok(&scene.with_copy("copy.key", &send));
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
+fn b603_an_id_that_each_place_signed_with_another_nonce_is_paid_once() {
+    let scene = Scene::with_payer();
+    scene.interrupt_payroll(Transfers::Lost, &scene.pay("c", ""));
+    scene.interrupt_payroll(Transfers::Lost, &scene.pay("c,a", ""));
+    fs::remove_dir_all(scene.place(HOME).join("batches")).unwrap();
+    scene.interrupt_payroll(Transfers::Unanswered, &scene.with_copy("copy.key", &scene.pay("a", "")));
+    scene.shell.ok(&scene.pay("a", ""));
+    assert_eq!(scene.payments(), 1);
+}
+
+#[test]
+fn b604_a_new_journal_pays_nothing_that_the_wallet_may_have_paid_until_its_user_has_looked() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let ids = Vec::from_iter((0..40).map(|it| it.to_string())).join(",");
+    shell.ok(&scene.pay(&ids, ""));
+    for line in [scene.pay("0,new", "--journal new"), scene.send("--id 1 --journal new --again")] {
+        shell.fails(&line, OUTSIDE);
+        shell.fails(&format!("{line} --reconciled 39"), "with --reconciled 40");
+    }
+    shell.fails(&scene.pay("0", "--journal new --check"), OUTSIDE);
+    shell.fails(&scene.pay("x", "--journal new --reconciled 41"), "show only 40 payments");
+    assert_eq!(scene.payments(), 40);
+    // No payment from outside is equal to the first of these.
+    shell.ok(&scene.send("--id tagged --tag 1 --journal new"));
+    shell.ok(&scene.pay("x", "--journal new --reconciled 40"));
+    shell.fails(&scene.pay("0", "--journal new"), OUTSIDE);
+    // Now it is the first journal that is out of date.
+    shell.fails(&scene.pay("x", ""), OUTSIDE);
+    assert_eq!(scene.payments(), 42);
+}
+
+#[test]
+fn b605_a_job_whose_journal_never_lasts_pays_its_id_once_even_at_a_node_that_has_pruned_it() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let job = |name: &str, options| {
+        format!("HOME={name} {}", scene.with_copy(&format!("{name}.key"), &scene.send(options)))
+    };
+    shell.ok(&job("first", "--id a"));
+    shell.fails(&job("second", "--id a"), OUTSIDE);
+    scene.gateway.state().is_pruned = true;
+    shell.fails(&job("third", "--id a"), "the journal lacks 1 of this wallet's payments");
+    assert_eq!(scene.payments(), 1);
+    shell.ok(&job("third", "--id b --reconciled 1"));
+    shell.ok(&job("third", "--id c"));
+}
+
+#[test]
+fn b606_a_run_whose_home_is_away_pays_no_row_again() {
+    let scene = Scene::with_payer();
+    let pay = scene.pay("a,b", "--genesis net/genesis.json");
+    scene.shell.ok(&pay);
+    scene.shell.fails(&format!("HOME=/dev/null {}", scene.with_copy("copy.key", &pay)), OUTSIDE);
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
+fn b607_a_batch_that_an_earlier_run_left_is_synced_before_it_is_sent() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let pay = scene.pay("a", "--journal books --genesis net/genesis.json");
+    scene.interrupt_payroll(Transfers::Lost, &pay);
+    let mut traced = std::process::Command::new("strace");
+    traced.args(["-fyo", "calls", "-e", "fsync,write,writev,sendto", env!("CARGO_BIN_EXE_tessel")]);
+    assert!(
+        traced.args(pay.split_whitespace()).current_dir(shell.path("")).output().unwrap().status.success()
+    );
+    let calls = shell.read("calls");
+    let (before, _) = calls.split_once("POST /a/v1/transfers").unwrap();
+    assert!(before.lines().any(|it| it.contains("fsync(") && it.contains("/batches>")), "{before}");
+}
+
+#[test]
+fn b608_payrolls_with_a_journal_each_never_sign_the_same_transfer() {
+    let scene @ Scene { shell, .. } = &Scene::on_devnet("--wallets 2 --slot-ms 4000");
+    let pay =
+        |month| format!("pay {month}.csv --from dev:0 --journal {month} --node {}/a", scene.gateway.url);
+    shell.write("jan.csv", "jan-1,dev:1,1\njan-2,dev:1,5\n");
+    shell.write("feb.csv", "feb-1,dev:1,2\nfeb-2,dev:1,5\n");
+    // Each signs with the nonces 0 and 1, nearly always within one slot.
+    for month in ["jan", "feb"] {
+        scene.kill_once_sent(Transfers::Lost, &pay(month), "/a/v1/transfers", || false);
+        assert!(shell.answers(&scene.gateway.url));
+    }
+    scene.gateway.state().transfers = Transfers::Passed;
+    shell.ok(&pay("jan"));
+    shell.fails(&pay("feb"), "Line 2 was held back");
+    assert_eq!(scene.paid(), [(1, 1), (2, 1), (5, 1)].into());
+}
+
+#[test]
+fn b609_send_and_pay_see_each_others_undecided_payments() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.interrupt_payroll(Transfers::Unanswered, &scene.pay("a", ""));
+    shell.fails(&scene.send(""), "was PAID");
+    // That another id's command has looked the row up does not mean that anybody has seen it.
+    shell.ok(&scene.send("--id other --tag 1"));
+    shell.fails(&scene.send(""), "was PAID");
+    shell.ok(&scene.pay("a", ""));
+    assert_eq!(scene.payments(), 2);
+
+    scene.interrupt(Transfers::Unanswered, &scene.send(""));
+    shell.fails(&scene.pay("b", ""), "line 1 is equal to a `tessel send`");
+    shell.ok(&scene.send(""));
+    shell.ok(&scene.pay("b", ""));
+    assert_eq!(scene.payments(), 4);
+}
+
+#[test]
+fn b601_a_higher_fee_hurries_a_command_that_is_still_waiting_and_pays_once() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let direct = |options: &str| scene.send(options).replace(&scene.gateway.url, &scene.node);
+    for (paid, id) in [(1, ""), (2, "--id a")] {
+        scene.gateway.state().transfers = Transfers::Lost;
+        let before = scene.posts();
+        let mut first = shell.start(&scene.send(id));
+        first.wait_until(|| scene.posts() > before);
+        // This one waits behind the first, and has nothing to hurry yet.
+        let queued = shell.start(&scene.send("--tag 1"));
+        until(|| queued.errors().contains("Waiting for another command"));
+        shell.fails(&direct("--tag 1 --fee 9"), "stop that one first");
+        drop(queued);
+
+        assert_eq!(shell.json(&direct(&format!("{id} --fee 9")))["transfer"]["fee"], "9");
+        scene.gateway.state().transfers = Transfers::Passed;
+        assert_eq!((first.end().code(), scene.payments()), (Some(0), paid));
+    }
+}
+
+#[test]
+fn b611_a_payment_that_was_looked_up_is_not_taken_for_the_next_in_a_journal_of_its_own() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let send = scene.send("--journal books");
+    for (paid, home, options) in [(2, "", ""), (4, "HOME=other", "--journal books")] {
+        scene.interrupt(Transfers::Unanswered, &send);
+        let note = scene.place("books").join("open").read_dir().unwrap().next().unwrap().unwrap().file_name();
+        let (_, id) = note.to_str().unwrap().split_once('-').unwrap();
+        shell.ok(&format!("{home} receipt {id} --node {} {options}", scene.node));
+        assert_eq!((shell.json(&send)["earlier"].as_bool(), scene.payments()), (Some(false), paid));
+    }
+}
+
+#[test]
+fn b613_a_check_counts_the_rows_whose_tries_have_failed() {
+    let scene = Scene::with_payer();
+    scene.interrupt_payroll(Transfers::Lost, &scene.pay("a,b", ""));
+    scene.shell.ok(&scene.pay("c", ""));
+    scene.shell.ok(&scene.send("--tag 1"));
+    assert_eq!(
+        (scene.shell.json(&scene.pay("a,b", "--check"))["cost"].as_str(), scene.payments()),
+        (Some("202"), 2)
+    );
+}
+
+#[test]
+fn b625_an_id_whose_nonce_a_payroll_took_is_paid_though_the_node_has_pruned_that() {
+    let scene = Scene::with_payer();
+    scene.shell.fails(&scene.send("--id a --fee 0"), "fee_too_low");
+    scene.shell.ok(&scene.pay("b", ""));
+    // Earlier releases kept only the receipts.
+    for place in [HOME, "payer.key.signed"] {
+        _ = fs::remove_dir_all(scene.place(place).join("accounted"));
+    }
+    scene.gateway.state().is_pruned = true;
+    scene.shell.ok(&scene.send("--id a"));
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
+fn b629_no_earlier_try_is_sent_with_a_fee_over_the_most() {
+    let scene = Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send("--id a --fee 100"));
+    scene.shell.fails(&scene.pay("a", "--max-fee 5"), "over --max-fee");
+    assert_eq!(scene.shell.json(&scene.send("--id a --max-fee 5"))["transfer"]["fee"], "1");
+}
+
+#[test]
+fn b629_a_key_in_a_named_pipe_pays() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    nix::unistd::mkfifo(&shell.path("pipe"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let command = shell.start(&scene.send("--journal books").replace("payer.key", "pipe"));
+    shell.write("pipe", shell.read("payer.key"));
+    assert!(command.end().success());
+}
+
+#[test]
+fn b704_again_pays_once_more_and_does_not_send_a_try_that_no_node_has() {
+    let scene = Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    scene.shell.ok(&scene.send("--again"));
+    assert_eq!(scene.payments(), 1);
+}
