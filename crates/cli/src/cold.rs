@@ -259,7 +259,7 @@ impl Submit {
     async fn run(self, format: Format) -> Result<Printout> {
         let signed: SignedTransfer = read_json(&self.signed, SMALL, "a signed transfer")?;
         self.delivery.check()?;
-        let nodes = self.remote.connect().await?;
+        let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         signed.verify(nodes.chain()).context("nothing was sent")?;
         let sent = Sent::to(&nodes, &signed, self.delivery.deadline(), format).await;
         diagnose(

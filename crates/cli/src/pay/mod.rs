@@ -74,7 +74,8 @@ impl Arguments {
     pub async fn run(self, format: Format) -> Result<Printout> {
         const UNSENT: &str = "nothing was sent";
         let from = Named::parse(&self.from).context("--from")?;
-        let (payer, nodes) = (from.open().context("--from")?, self.remote.connect().await?);
+        let (payer, nodes) =
+            (from.open().context("--from")?, self.remote.connect_within(self.timeout).await?);
         let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
         let prepare = async {
             from.check_on(chain)?;

@@ -16,7 +16,7 @@ use crate::saving::{self, save};
 pub struct Delivery {
     /// How long to wait for the receipt.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
-    timeout: u32,
+    pub timeout: u32,
     /// Save the receipt, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,

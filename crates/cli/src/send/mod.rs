@@ -111,7 +111,7 @@ impl Arguments {
             "--to: {to} is a key of low order, for which anyone can sign; check the address"
         );
         self.delivery.check()?;
-        let nodes = self.remote.connect().await?;
+        let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
         let terms = Terms { to, amount, tag };
         let prepare = async {

@@ -231,6 +231,11 @@ impl Payment<'_> {
     async fn draft(&self, nonce: Option<u64>) -> Result<Transfer> {
         let (Self { nodes, deadline, arguments, .. }, from) = (self, self.payer.address());
         let Terms { to, amount, tag } = self.terms;
+        // This comes first, since it leaves a stale node, whose fees may be old.
+        let (nonce, proved) = match nonce {
+            Some(nonce) => (nonce, nodes.proved_slot(from, *deadline).await),
+            None => nodes.next_nonce(from, *deadline).await?,
+        };
         // Asking for the fee may bring handovers, and with them other fees.
         let most = || fees::ceiling(&nodes.home().verifier().latest(), arguments.max_fee);
         let fee = match arguments.fee {
@@ -238,10 +243,6 @@ impl Payment<'_> {
             None => nodes.ask(*deadline, |client| client.fee_within(to, most())).await?,
         };
         ensure!(fee <= most(), "nothing was sent: this transfer needs a fee of {fee}, over --max-fee");
-        let (nonce, proved) = match nonce {
-            Some(nonce) => (nonce, nodes.proved_slot(from, *deadline).await),
-            None => nodes.next_nonce(from, *deadline).await?,
-        };
         let present = present_slot(nodes.chain(), proved);
         // What is left over costs only space.
         _ = self.journal.prune(present);

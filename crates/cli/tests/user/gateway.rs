@@ -27,6 +27,8 @@ pub struct State {
     pub transfers: Transfers,
     /// Whether the node is to seem to have lost the blocks that show what took a nonce.
     pub is_pruned: bool,
+    /// A path, and what is answered there in the node's place.
+    pub old_answer: Option<(String, String)>,
     /// Each request's head, as it came.
     pub heads: Vec<String>,
 }
@@ -115,6 +117,9 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     if path == "/v1/failures" && state.lock().unwrap().is_pruned {
         let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));
         return write!(client, "HTTP/1.1 410 Gone\r\nconnection: close\r\n\r\n{problem}");
+    }
+    if let Some((_, answer)) = state.lock().unwrap().old_answer.as_ref().filter(|(at, _)| at == path) {
+        return write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}");
     }
     let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
     let fields = format!(

@@ -1,6 +1,7 @@
 //! A journal that is new, old or incomplete pays no id twice, and commands heed each other's tries.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::PathBuf;
 
 use crate::gateway::{Scene, Transfers};
@@ -35,6 +36,15 @@ impl Scene {
     fn with_copy(&self, name: &str, line: &str) -> String {
         self.shell.write_secret(name, self.shell.read("payer.key"));
         line.replace("payer.key", name)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn on_odd_disks(&self, line: &str) -> String {
+        self.shell.write("disks.c", include_str!("disks.c"));
+        let mut compiler = std::process::Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o", "disks.so", "disks.c"]).current_dir(self.shell.path(""));
+        assert!(compiler.status().unwrap().success());
+        format!("LD_PRELOAD=./disks.so {line}")
     }
 
     fn posts(&self) -> usize {
@@ -114,19 +124,25 @@ fn b606_a_run_whose_home_is_away_pays_no_row_again() {
     assert_eq!(scene.payments(), 2);
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn b607_a_batch_that_an_earlier_run_left_is_synced_before_it_is_sent() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     let pay = scene.pay("a", "--journal books --genesis net/genesis.json");
     scene.interrupt_payroll(Transfers::Lost, &pay);
-    let mut traced = std::process::Command::new("strace");
-    traced.args(["-fyo", "calls", "-e", "fsync,write,writev,sendto", env!("CARGO_BIN_EXE_tessel")]);
-    assert!(
-        traced.args(pay.split_whitespace()).current_dir(shell.path("")).output().unwrap().status.success()
-    );
-    let calls = shell.read("calls");
-    let (before, _) = calls.split_once("POST /a/v1/transfers").unwrap();
-    assert!(before.lines().any(|it| it.contains("fsync(") && it.contains("/batches>")), "{before}");
+    let folder = scene.place("books").join("batches");
+    shell.fails(&format!("UNSYNCED={} {}", folder.display(), scene.on_odd_disks(&pay)), "cannot sync");
+    assert_eq!(scene.payments(), 0);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn b707_locks_work_where_they_need_a_file_that_is_open_for_writing() {
+    let scene = Scene::with_payer();
+    [scene.send("--id a"), scene.pay("a,b", "")]
+        .iter()
+        .for_each(|it| _ = scene.shell.ok(&scene.on_odd_disks(it)));
+    assert_eq!(scene.payments(), 2);
 }
 
 #[test]
@@ -248,4 +264,63 @@ fn b704_again_pays_once_more_and_does_not_send_a_try_that_no_node_has() {
     scene.interrupt(Transfers::Lost, &scene.send(""));
     scene.shell.ok(&scene.send("--again"));
     assert_eq!(scene.payments(), 1);
+}
+
+#[test]
+fn b622_pay_goes_by_the_node_that_has_seen_the_top_up() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    let proved = shell.json(&format!("balance payer.key --node {node} --proof proof.json"));
+    let path = format!("/v1/accounts/{}/proof", proved["address"].as_str().unwrap());
+    gateway.state().old_answer = Some((path, shell.read("proof.json")));
+    shell.ok(&format!("send --node {node} --from dev:0 --to payer.key --amount 900000"));
+    shell.write("large.csv", "a,dev:1,500000\n");
+    shell.ok(&format!("pay large.csv --from payer.key --node {},{node}", gateway.url));
+    assert_eq!(scene.payments(), 5_000);
+}
+
+#[test]
+fn b626_a_check_gives_up_by_its_own_timeout() {
+    let scene = Scene::with_payer();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let check = scene.pay("a", "--check --timeout 1 --genesis net/genesis.json");
+    let check = check.replace(&scene.gateway.url, &format!("http://{}", frozen.local_addr().unwrap()));
+    // The request's own limit is 30 s, and has other words.
+    scene.shell.fails(&check, "may have stalled");
+}
+
+/// The command cannot tell this from a repeat by someone who never learnt the end.
+#[test]
+fn known_b705_without_an_id_an_equal_order_is_taken_for_one_whose_end_was_learnt_elsewhere() {
+    let scene = Scene::with_payer();
+    scene.interrupt(Transfers::Unanswered, &scene.send(""));
+    scene.shell.ok(&scene.send(""));
+    assert_eq!(
+        scene.payments(),
+        1,
+        "B705 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
+/// Two machines' equal orders, signed with one nonce. Returns whether they are the same transfer.
+fn sign_alike_with_nothing_in_common(scene: &Scene, options: &str) -> bool {
+    let [one, other] = [(); 2].map(|()| {
+        let refused = scene
+            .shell
+            .exits(1, &scene.line(&format!("send --to dev:1 --amount 5 --fee 0 --json {options}")));
+        fs::remove_dir_all(scene.shell.path("journal")).unwrap();
+        let transfer = serde_json::from_str::<serde_json::Value>(&refused).unwrap()["transfer"].take();
+        _ = fs::remove_file(crate::once::claim_of(&transfer));
+        transfer
+    });
+    one == other
+}
+
+#[test]
+fn known_b706_commands_that_share_no_file_can_sign_one_transfer_though_seldom_by_default() {
+    let scene = Scene::on_devnet("--wallets 2 --slot-ms 4000");
+    assert!((0..10).filter(|_| sign_alike_with_nothing_in_common(&scene, "")).count() < 5);
+    assert!(
+        sign_alike_with_nothing_in_common(&scene, &format!("--valid-for {}", u32::MAX)),
+        "B706 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
 }

@@ -60,6 +60,12 @@ impl Scene {
     }
 }
 
+/// The first link in `/tmp` for this transfer's wallet and slot.
+pub fn claim_of(transfer: &Value) -> String {
+    let [chain, from] = ["chain", "from"].map(|field| transfer[field].as_str().unwrap());
+    format!("/tmp/tessel-signed-{chain:.16}-{from}-{}-0", transfer["last_valid_slot"])
+}
+
 fn within(folder: &Path) -> Vec<std::path::PathBuf> {
     fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }
@@ -204,9 +210,7 @@ fn notes_are_removed_once_they_are_old_and_an_ids_receipt_stays() {
     // On a slow machine it may expire, and is then signed anew.
     until(|| shell.output(kept.split_whitespace(), []).status.success());
     let paid = shell.json(&kept);
-    let (id, transfer) = (paid["id"].clone(), &paid["transfer"]);
-    let [chain, from] = ["chain", "from"].map(|field| transfer[field].as_str().unwrap());
-    let claim = format!("/tmp/tessel-signed-{chain:.16}-{from}-{}-0", transfer["last_valid_slot"]);
+    let (id, claim) = (paid["id"].clone(), claim_of(&paid["transfer"]));
     assert!(Path::new(&claim).is_symlink());
     scene.wait_until_expired(10);
     scene.let_a_day_pass();
