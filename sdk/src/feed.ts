@@ -2,13 +2,15 @@
 
 import type { Chain } from "./chain.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
-import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
+import { Inquest, checkNoConflict, checkOneBranch, endOf, forked, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, Evidence, FeedBlock, Finalization } from "./formats.js";
 import { epochOf, roleOf } from "./header.js";
 import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
 import { type FeedStep, checkFeedBlock, follows, originOf } from "./proofs.js";
+import type { Sighting } from "./sightings.js";
+import type { AccountStatement } from "./statements/audit.js";
 import { paced } from "./steps.js";
 import { Forked, Problem, Refusals } from "./trouble.js";
 
@@ -24,6 +26,14 @@ interface ForkStep {
   cursor: Cursor;
 }
 
+/** What later blocks are checked against. It moves on only with a page that is taken. */
+interface Proofs {
+  /** The block whose proof reaches furthest. A cursor holds only the end of its own, which may be nearer. */
+  furthest?: FeedBlock;
+  /** The ends in the first cursor, which are all that is left of their proofs, and which later blocks may not reach. */
+  inherited: Finalization[];
+}
+
 export class Feed {
   readonly #nodes: Nodes;
   readonly #waitMs: number;
@@ -33,10 +43,7 @@ export class Feed {
   readonly #lookout: Lookout;
   #refusals: Refusals;
   readonly #checkedHeaders = new Map<string, number>();
-  /** The block whose proof reaches furthest. A cursor holds only the end of its own, which may be nearer. */
-  #furthest: FeedBlock | undefined;
-  /** The ends in the first cursor, which are all that is left of their proofs, and which later blocks may not reach. */
-  #inherited: Finalization[] = [];
+  #proofs: Proofs = { inherited: [] };
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -53,47 +60,85 @@ export class Feed {
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep | ForkStep> {
     const lookout = this.#lookout;
-    this.#inherited = (cursor.ahead ?? []).concat(cursor.finalized_by ?? []);
+    this.#proofs = { inherited: (cursor.ahead ?? []).concat(cursor.finalized_by ?? []) };
     try {
       if (cursor.epoch) await this.#nodes.reachOrigin(cursor.epoch, this.#signal);
-      if (cursor.forks) cursor = await this.#reopen(cursor);
+      const { forks, ...unforked } = cursor;
+      this.#inquest = await this.#reopen(forks ?? [], cursor.height);
+      if (!this.#inquest) cursor = unforked;
       for (;;) {
-        const serving = this.#pacer.node;
-        lookout.check();
-        const steps = await this.#page(cursor, lookout.silenceOf(serving));
         if (this.#inquest) {
-          cursor = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
-          yield { cursor };
+          const stopped = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
+          if (stopped !== cursor) yield { cursor: (cursor = stopped) };
           await this.#inquire(this.#inquest);
         }
+        const serving = this.#pacer.node;
+        lookout.check();
+        const [steps, cameMs] = [await this.#page(cursor, lookout.silenceOf(serving)), Date.now()];
         for (const step of steps) {
-          await lookout.clear(step === steps[0] ? serving : undefined);
-          this.#signal?.throwIfAborted();
+          const finalMs = this.#finalBy(this.#lastTimeIn(step.block), cameMs);
+          await lookout.clear(finalMs, step === steps[0] ? serving : undefined);
           cursor = step.cursor;
           yield step;
         }
       }
     } catch (error) {
       if (!(error instanceof Forked)) throw error;
-      await this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
+      // Neither waits for the other: a node may hang, and the caller may not come back.
+      const handing = this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
       const stopped = withFork(cursor, (error.evidence as Evidence).epoch?.number ?? 0, []);
-      if (stopped !== cursor) yield { cursor: stopped };
+      try {
+        if (stopped !== cursor) yield { cursor: stopped };
+      } finally {
+        await handing;
+      }
       throw error;
     } finally {
       lookout.close();
     }
   }
 
-  /** Goes on searching for the culprits of the cursor's forks. It returns only if all their signers prove retired. */
-  async #reopen({ forks, ...cursor }: Cursor): Promise<Cursor> {
-    const { epochs } = this.#nodes;
-    await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
-    for (const { epoch, ends } of forks ?? []) {
-      const chain = await this.#nodes.until(this.#signal, (ask) => ask.reach(epoch));
-      if (!chain.isRetiredBy(epochs.latest))
-        await this.#inquire(new Inquest(chain, [...ends], cursor.height, 0));
+  /** Passes on statements of the blocks after `height`, until there is proof of a fork. */
+  async *guard(
+    statements: AsyncIterable<AccountStatement>,
+    height: number,
+  ): AsyncGenerator<AccountStatement> {
+    try {
+      const inquest = await this.#reopen([], height);
+      if (inquest) await this.#inquire(inquest);
+      for await (const statement of statements) {
+        await this.#lookout.clear(this.#finalBy(statement.closing.time, Date.now()));
+        yield statement;
+      }
+    } catch (error) {
+      if (error instanceof Forked) await this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
+      throw error;
+    } finally {
+      this.#lookout.close();
     }
-    return cursor;
+  }
+
+  /**
+   * Looks among a cursor's forks, and those that the client has seen, for one whose signers do not prove retired.
+   * Throws `Forked` if its culprits are known, and otherwise returns the search for them.
+   */
+  async #reopen(saved: Sighting[], height: number): Promise<Inquest | undefined> {
+    const forks = [...saved, ...this.#nodes.sightings.all()];
+    if (forks.length > 0) await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
+    let inquest: Inquest | undefined;
+    for (const fork of forks) {
+      const chain = await this.#nodes.until(this.#signal, (ask) => ask.reach(fork.epoch));
+      const isOfAnotherPast = (fork.evidence?.epoch?.origin ?? chain.origin.hash) !== chain.origin.hash;
+      if (chain.isRetiredBy(this.#nodes.epochs.latest)) this.#nodes.sightings.drop(fork);
+      else if (!fork.evidence) inquest ??= new Inquest(chain, [...fork.ends], height, 0);
+      else if (!isOfAnotherPast) throw forked(chain, fork.evidence);
+    }
+    return inquest;
+  }
+
+  #open(inquest: Inquest | undefined): void {
+    this.#inquest = inquest;
+    if (inquest) this.#nodes.sightings.add({ epoch: inquest.chain.epoch.number, ends: [...inquest.sides] });
   }
 
   /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
@@ -129,11 +174,15 @@ export class Feed {
   /** Gives one node a turn. Returns the verified blocks after `cursor` that it had, which may be none. */
   async #page(cursor: Cursor, silence: AbortSignal | undefined): Promise<FeedStep[]> {
     let startMs = performance.now();
-    const signal = silence ? AbortSignal.any([silence, this.#signal ?? silence]) : this.#signal;
+    // `AbortSignal.any` would leave an entry on the caller's signal for good.
+    const [over, ends] = [new AbortController(), [this.#signal, silence]];
+    const abort = () => over.abort(ends.find((end) => end?.aborted)?.reason);
+    for (const end of ends) end?.addEventListener("abort", abort);
+    if (ends.some((end) => end?.aborted)) abort();
     const attempt = async (ask: Ask) => {
       const verified = await this.#fetch(cursor, ask).catch(async (trouble) => {
         if (trouble instanceof Invalid)
-          this.#inquest = await this.#inquestIntoHandovers(ask).catch(() => undefined);
+          this.#open(await this.#inquestIntoHandovers(ask).catch(() => undefined));
         throw trouble;
       });
       if (verified.length === 0) return undefined;
@@ -141,7 +190,9 @@ export class Feed {
       this.#refusals = new Refusals(this.#nodes.urls);
       return verified;
     };
-    const turn = this.#nodes.once(this.#pacer.node, signal, attempt, this.#refusals);
+    const turn = this.#nodes
+      .once(this.#pacer.node, over.signal, attempt, this.#refusals)
+      .finally(() => ends.forEach((end) => end?.removeEventListener("abort", abort)));
     const steps = await turn.catch((error) => {
       if (error !== silence?.reason) throw error;
       // It rests as if it had been waited for.
@@ -167,6 +218,7 @@ export class Feed {
     if (blocks.length === 0)
       throw new Error(`it has no block after ${cursor.height}: it is behind, or the chain has stalled`);
     const steps: FeedStep[] = [];
+    let proofs = this.#proofs;
     for (const [at, json] of blocks.slice(0, PAGE_BLOCKS).entries()) {
       if (at % BLOCKS_TOGETHER === 0) await foresee(blocks.slice(at, at + BLOCKS_TOGETHER), ask);
       const step = await this.#verify(cursor.height + 1, json, ask);
@@ -174,25 +226,28 @@ export class Feed {
       // Even a block that follows can leave the branch through which the cursor became final.
       if (originOf(chain, cursor) === chain.origin.hash) {
         if (ours && !isSameEnd(ours, step.block))
-          checkNoConflict(chain, [ours, ...this.#inherited], step.block);
-        if (this.#furthest) checkOneBranch(chain, this.#furthest, step.block);
+          checkNoConflict(chain, [ours, ...proofs.inherited], step.block);
+        if (proofs.furthest) checkOneBranch(chain, proofs.furthest, step.block);
       }
       if (!follows(chain, step.block, cursor)) {
-        this.#inquest = this.#inquestInto(cursor, step.block);
+        this.#open(this.#inquestInto(cursor, step.block));
         return [];
       }
       if (roleOf(step.block.finality.header) === "closing") {
         // Votes under two origins never conflict, so nothing of the old epoch is kept.
-        [cursor, this.#furthest, this.#inherited] = [step.cursor, undefined, []];
+        [cursor, proofs] = [step.cursor, { inherited: [] }];
         this.#checkedHeaders.clear();
         steps.push(step);
         continue;
       }
-      if (!this.#furthest || reachOf(step.block) > reachOf(this.#furthest)) this.#furthest = step.block;
-      const ahead = this.#endsAfter(step.block);
+      if (!proofs.furthest || reachOf(step.block) > reachOf(proofs.furthest))
+        proofs = { ...proofs, furthest: step.block };
+      const ahead = endsAfter(step.block, proofs);
       cursor = ahead.length > 0 ? { ...step.cursor, ahead } : step.cursor;
       steps.push({ ...step, cursor });
     }
+    await this.#lookout.checkServer(this.#pacer.node);
+    this.#proofs = proofs;
     return steps;
   }
 
@@ -228,15 +283,14 @@ export class Feed {
     return this.#nodes.epochs.chainIn(epochOf(finality.header));
   }
 
-  /**
-   * The ends that a feed which starts anew must still hold. The furthest stands for all that this one has checked,
-   * since they are on its branch, so a node cannot make a cursor grow by more than two for each start:
-   * the old cursor's own end, and the furthest.
-   */
-  #endsAfter(block: FeedBlock): Finalization[] {
-    const { round } = block.finality.certificate.vote.target;
-    const ends = [...this.#inherited, endOf(this.#furthest ?? block)];
-    return ends.filter(({ finalize }) => finalize.vote.target.round > round);
+  /** By the chain's own dates, with a slot to spare for the votes and the clocks. */
+  #finalBy(made: Date, cameMs: number): number {
+    return Math.min(cameMs, made.getTime() + this.#nodes.chain.genesis.slot_ms);
+  }
+
+  #lastTimeIn(block: FeedBlock): Date {
+    const { header, descendants } = block.finality;
+    return this.#chainOf(block).timeOf((descendants.at(-1) ?? header).beat);
   }
 
   /** A true proof may hold any number of headers, so the signal and the lookout get a turn before each. */
@@ -247,6 +301,16 @@ export class Feed {
       this.#lookout.check();
     });
   }
+}
+
+/**
+ * The ends that a feed which starts anew must still hold. The furthest stands for all that this one has checked,
+ * since they are on its branch, so a node cannot make a cursor grow by more than two for each start:
+ * the old cursor's own end, and the furthest.
+ */
+function endsAfter(block: FeedBlock, { furthest = block, inherited }: Proofs): Finalization[] {
+  const { round } = block.finality.certificate.vote.target;
+  return [...inherited, endOf(furthest)].filter(({ finalize }) => finalize.vote.target.round > round);
 }
 
 function withFork(cursor: Cursor, epoch: number, ends: Finalization[]): Cursor {

@@ -3,7 +3,7 @@
 import { type Chain, entering } from "./chain.js";
 import { ensure, freeze, hash, outline, parse, u32 } from "./encoding.js";
 import { nextEpoch } from "./epoch.js";
-import { Handover, type Header, Terms } from "./formats.js";
+import { type Finality, Handover, type Header, Terms } from "./formats.js";
 import { checkpointOf, epochOf } from "./header.js";
 import { verifyFinality } from "./proofs.js";
 import { breathe } from "./steps.js";
@@ -29,6 +29,12 @@ export function verifyHandover(chain: Chain, json: unknown): Chain {
 /** A proof of the chain's epoch as it is saved, so that it verifies with nothing but the genesis. */
 export function withHandovers<Proof extends object>(chain: Chain, proof: Proof): Proof {
   return chain.epoch.number === 0 ? proof : { ...proof, handovers: chain.handovers };
+}
+
+/** A proof as it travels and as a journal holds it. Its handovers would grow with the chain's age. */
+export function withoutHandovers<Proof extends object>(proof: Proof): Proof {
+  const { handovers: _, ...rest } = proof as Proof & { handovers?: unknown };
+  return rest as Proof;
 }
 
 type Get = (path: string) => Promise<Record<string, any>>;
@@ -66,9 +72,14 @@ export class Epochs {
     ensure(!chain.isRetiredBy(this.latest), `the keys of epoch ${chain.epoch.number} are retired`);
   }
 
+  /** The proof of the block that closed a header's epoch, if the client has reached the next. */
+  closeOf(header: Header): Finality | undefined {
+    return this.#chains[epochOf(header) + 1]?.handover?.finality;
+  }
+
   /** Whether a header claims to be later than the block that closed its epoch. */
   isAfterClose(header: Header | undefined): boolean {
-    const closing = header && this.#chains[epochOf(header) + 1]?.handover?.finality.header;
+    const closing = header && this.closeOf(header)?.header;
     return !!closing && (header.height > closing.height || header.beat > closing.beat);
   }
 

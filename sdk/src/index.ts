@@ -8,4 +8,5 @@ export { type Block, Blocked } from "./withdrawals/blocks.js";
 export type { Order } from "./withdrawals/facts.js";
 export { FolderJournal, type Journal, type Pruning } from "./withdrawals/journal.js";
 export { AlreadyPaid, Cancelled, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
+export { replaceFile } from "./platform/files.js";
 export { proxyFor } from "./platform/proxy.js";

@@ -8,6 +8,8 @@ import { legacyHookDecode } from "@exodus/bytes/encoding-lite.js";
 
 import { Chain, chainIdOf } from "./chain.js";
 import { parseJson } from "./json.js";
+import { notebookIn } from "./platform/notebook.js";
+import { notebooks } from "./sightings.js";
 
 export interface LoadOptions {
   /** The id of a chain that you, or someone you trust, has checked. Any other genesis is refused. */
@@ -16,7 +18,7 @@ export interface LoadOptions {
   checkedId?: string | undefined;
   /**
    * Where ids are noted once they have passed: by default `tessel/checked` in the user's cache. It is never
-   * beside the genesis, where a note could arrive along with the file.
+   * beside the genesis, where a note could arrive along with the file. A fork that a client verifies is noted there too.
    */
   notes?: string;
 }
@@ -50,10 +52,17 @@ function read(
   const notes = () => options.notes ?? join(cache(), "tessel", "checked");
   const id = chainIdOf(json);
   const checkedId = options.checkedId ?? (isNoted(notes(), id) ? id : undefined);
+  const withNotebook = (chain: Chain) => {
+    notebooks.set(
+      chain,
+      notebookIn(() => join(notes(), `${id}.forks`)),
+    );
+    return chain;
+  };
   return [
     json,
-    checkedId === undefined ? undefined : new Chain(json, { checkedId }),
-    (chain) => note(notes(), chain),
+    checkedId === undefined ? undefined : withNotebook(new Chain(json, { checkedId })),
+    (chain) => withNotebook(note(notes(), chain)),
   ];
 }
 

@@ -1,25 +1,34 @@
 // A node on one branch of a fork can serve it on time for ever, so a feed asks all its nodes for evidence before it
-// yields what one has served.
+// yields what one has served. A node has a whole turn to answer. One that lets it pass is still asked, and is not waited
+// for until it answers again, or it could stop any feed.
 
 import type { Nodes } from "./nodes.js";
 import type { Forked } from "./trouble.js";
 
-/** A node that takes longer than this is slow. It then rests, so it cannot hold up every page. */
-const PROMPT_MS = 500;
-/** A slow node rests for this multiple of the time that its answer took, which bounds its share of the feed's time. */
+/** No block waits longer for one answer, however patient the client is. */
+const MAX_TURN_MS = 10_000;
+/** Old blocks wait for a node for one turn, and beyond that for one part in this many of the time. */
 const REST_FACTOR = 8;
-/** A block waits for a node's answer for half a slot, or for this if that is longer. The question then stays open. */
+/** A node that says nothing for half a slot, or for this if that is longer, is no longer relied on for blocks. */
 const MIN_GRACE_MS = 1000;
 /** The blocks of one page share a round of answers for this long. */
 const FRESH_MS = 1000;
+/** One broken connection, or a moment's overload, must not hide a node's proof. */
+const RETRY_PAUSES_MS = [0, 100, 400];
 
 interface Watch {
-  /** When it may be asked next. */
-  dueMs: number;
-  /** Ends with the open question, or with its grace. Until then, no block may be yielded. */
-  hearing?: Promise<void>;
+  /** When the last question that has ended was put. */
+  askedMs: number;
+  /** When the time that it has cost will be made up for. */
+  repaidMs: number;
+  /** Whether it let its last turn pass. */
+  isMute?: boolean;
+  /** Why its last answer could not be read, and when that is to be told. */
+  failure?: { trouble: unknown; dueMs: number } | undefined;
+  /** Ends with the open question, or with its turn. */
+  hearing?: Promise<void> | undefined;
   /** Aborts if the grace ends with no word from this node, though another has answered. */
-  silence?: AbortSignal;
+  silence?: AbortSignal | undefined;
 }
 
 export class Lookout {
@@ -36,7 +45,7 @@ export class Lookout {
     this.#nodes = nodes;
     this.#timeoutMs = timeoutMs;
     this.#signal = signal;
-    this.#watches = nodes.urls.map(() => ({ dueMs: 0 }));
+    this.#watches = nodes.urls.map(() => ({ askedMs: -Infinity, repaidMs: 0 }));
     signal?.addEventListener("abort", this.close);
   }
 
@@ -45,24 +54,35 @@ export class Lookout {
     if (this.#fork) throw this.#fork;
     if (Date.now() < this.#askedMs + this.#nodes.chain.genesis.slot_ms) return;
     this.#askedMs = Date.now();
-    this.#askAll();
+    for (const node of this.#watches.keys()) void this.#ask(node);
+  }
+
+  /** For a node that has just served a page, and so has not halted and does not hang. Throws if its evidence is unreadable. */
+  async checkServer(node: number): Promise<void> {
+    const watch = this.#watches[node]!;
+    const isUnreadable = () => watch.failure && !watch.isMute;
+    watch.silence = undefined;
+    if (watch.askedMs === -Infinity || isUnreadable()) await this.#ask(node);
+    if (this.#fork) throw this.#fork;
+    if (isUnreadable()) throw unreadable(watch.failure!.trouble);
   }
 
   /**
-   * Asks every node that is not slow, and throws `Forked` if one proves a fork. Call it before each block, and for the
-   * first of a page name the node that has just `served` it. That one has not halted, and does not hang.
+   * Throws `Forked` if a node proves a fork. Call it before each block, with a time by which that was final. For the
+   * first of a page, name the node that has just `served` it.
    */
-  async clear(served: number | undefined): Promise<void> {
-    if (served !== undefined) delete this.#watches[served]!.silence;
-    if (served !== undefined || Date.now() >= this.#clearedMs + FRESH_MS) {
-      const hearAll = () => Promise.all(this.#watches.map(({ hearing }, node) => node !== served && hearing));
-      // A question that is open was asked too early to count.
-      await hearAll();
-      this.#askAll(served);
-      await hearAll();
+  async clear(finalMs: number, served?: number): Promise<void> {
+    const hear = async (watch: Watch, node: number) => {
+      // A question that is open was asked too early to count, unless the node is excused by its answer.
+      if (!this.#isExcused(watch, finalMs)) await watch.hearing;
+      if (!this.#isExcused(watch, finalMs)) await this.#ask(node);
+    };
+    if (served !== undefined || finalMs > this.#clearedMs || Date.now() >= this.#clearedMs + FRESH_MS) {
+      await Promise.all(this.#watches.map((watch, node) => node !== served && hear(watch, node)));
       this.#clearedMs = Date.now();
     }
     if (this.#fork) throw this.#fork;
+    this.#signal?.throwIfAborted();
   }
 
   /** Aborts when a node seems to hang. A request for blocks cannot tell, since it may be held until there is one. */
@@ -70,32 +90,64 @@ export class Lookout {
     return this.#watches[node]?.silence;
   }
 
-  #askAll(but?: number): void {
-    const startMs = Date.now();
-    for (const [node, watch] of this.#watches.entries()) {
-      if (node === but || watch.hearing || startMs < watch.dueMs) continue;
-      const question = this.#nodes.forkAt(node, this.#closed.signal, this.#timeoutMs).then((fork) => {
-        this.#fork ??= fork;
-        const tookMs = Date.now() - startMs;
-        this.#watches[node] = { dueMs: tookMs > PROMPT_MS ? Date.now() + REST_FACTOR * tookMs : 0 };
-      });
-      Object.assign(watch, this.#hearOut(question));
-    }
+  /** A slow node could keep a feed from ever catching up. So one answer of its own stands for all that was final before. */
+  #isExcused({ isMute, askedMs, repaidMs }: Watch, finalMs: number): boolean {
+    return isMute || (askedMs >= finalMs && repaidMs > Date.now() + REST_FACTOR * MAX_TURN_MS);
   }
 
-  #hearOut(question: Promise<void>): Pick<Watch, "hearing" | "silence"> {
-    const silence = new AbortController();
-    const graceMs = Math.max(this.#nodes.chain.genesis.slot_ms / 2, MIN_GRACE_MS);
-    const hearing = new Promise<void>((resolve) => {
-      const giveUp = () => {
-        if (this.#watches.some((watch) => !watch.hearing)) silence.abort();
+  /** Joins the open question, if there is one. */
+  #ask(node: number): Promise<void> {
+    const [watch, closed] = [this.#watches[node]!, this.#closed.signal];
+    if (closed.aborted) return Promise.resolve();
+    return (watch.hearing ??= new Promise((resolve) => {
+      const silence = new AbortController();
+      watch.silence = silence.signal;
+      const cancelGrace = afterInput(Math.max(this.#nodes.chain.genesis.slot_ms / 2, MIN_GRACE_MS), () => {
+        if (watch.silence && this.#watches.some(({ hearing }) => !hearing)) silence.abort();
+      });
+      const cancelTurn = afterInput(MAX_TURN_MS, () => ((watch.isMute = true), resolve()));
+      void this.#question(node).then(() => {
+        cancelGrace();
+        cancelTurn();
+        watch.hearing = watch.silence = undefined;
         resolve();
-      };
-      // This process may have been too busy to read an answer that came in time, so input gets a turn first.
-      const timer = setTimeout(() => setImmediate(giveUp), graceMs);
-      question.then(() => (clearTimeout(timer), resolve()));
-    });
-    return { hearing, silence: silence.signal };
+      });
+    }));
+  }
+
+  async #question(node: number): Promise<void> {
+    const [watch, closed, askedMs] = [this.#watches[node]!, this.#closed.signal, Date.now()];
+    const pausesMs = watch.failure ? [] : [...RETRY_PAUSES_MS];
+    // A timer may be a little early by this clock.
+    const isOver = () => Date.now() - askedMs >= 0.99 * Math.min(this.#timeoutMs, MAX_TURN_MS);
+    for (;;) {
+      try {
+        const fork = await this.#nodes.forkAt(node, closed, this.#timeoutMs);
+        this.#fork ??= fork;
+        // No other answer matters now.
+        if (fork) this.close();
+        watch.failure = undefined;
+        break;
+      } catch (trouble) {
+        if (closed.aborted) return;
+        if (pausesMs.length === 0 || isOver()) {
+          this.#noteFailure(node, trouble);
+          break;
+        }
+        await new Promise((resume) => setTimeout(resume, pausesMs.shift()));
+      }
+    }
+    const repaidMs = Math.max(watch.repaidMs, askedMs) + REST_FACTOR * (Date.now() - askedMs);
+    Object.assign(watch, { askedMs, repaidMs, isMute: isOver() });
+  }
+
+  /** The feed goes on without this node's word, which its user must know if that lasts. */
+  #noteFailure(node: number, trouble: unknown): void {
+    const [watch, nextMs] = [this.#watches[node]!, Date.now() + MAX_TURN_MS];
+    const dueMs = watch.failure?.dueMs ?? nextMs;
+    const isDue = Date.now() >= dueMs;
+    watch.failure = { trouble, dueMs: isDue ? nextMs : dueMs };
+    if (isDue) this.#nodes.onTrouble(this.#nodes.urls[node]!, unreadable(trouble));
   }
 
   /** Drops the open questions, which would keep the process alive. */
@@ -103,4 +155,14 @@ export class Lookout {
     this.#signal?.removeEventListener("abort", this.close);
     this.#closed.abort();
   };
+}
+
+function unreadable(cause: unknown): Error {
+  return new Error(`its evidence cannot be read, so it may know of a fork: ${cause}`, { cause });
+}
+
+/** A timer that lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
+function afterInput(ms: number, act: () => void): () => void {
+  let timer = setTimeout(() => (timer = setTimeout(act)), ms);
+  return () => clearTimeout(timer);
 }

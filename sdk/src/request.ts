@@ -13,8 +13,6 @@ import { Problem } from "./trouble.js";
 const MAX_ANSWER_BYTES = 32 << 20;
 /** Room for the proof of an account, a page of headers, or a block's summary. */
 const MAX_SHORT_BYTES = 1 << 20;
-/** Room for a charge against each of 1,200 validators. */
-const MAX_EVIDENCE_BYTES = 4 << 20;
 /** Half of this is room for a line of 1,000 entries. */
 const MAX_STREAM_BYTES = 4 << 20;
 const MAX_LINES = 10_000;
@@ -25,7 +23,6 @@ const UNAUTHORIZED = [401, 403];
 
 function maxBytesAt(path: string): number {
   if (path.startsWith(STREAM)) return MAX_STREAM_BYTES;
-  if (path === "/v1/evidence") return MAX_EVIDENCE_BYTES;
   return /^\/v1\/(accounts\/\w+\/proof|headers\/|blocks\/\d+\/summary)/.test(path)
     ? MAX_SHORT_BYTES
     : MAX_ANSWER_BYTES;

@@ -50,6 +50,10 @@ export function isAbridged(json: any): boolean {
   return json?.descendants?.length === 0 && json.certificate?.vote?.target?.round > json.header?.round;
 }
 
+function endsAt(run: Run, chain: Chain, { round, hash }: Checkpoint): boolean {
+  return run.chain === chain && run.end.round === round && run.end.hash === hash;
+}
+
 export class Runs {
   /** For each node, the last used first. */
   readonly #held = new Map<number, Run[]>();
@@ -59,8 +63,19 @@ export class Runs {
   /** Puts the descendants back, if this is an abridged proof. It is then still to be verified. */
   async complete(chain: Chain, node: number, get: Get, json: unknown): Promise<void> {
     if (!isAbridged(json)) return;
-    const finality = parse(Finality, json);
-    const [run, after] = [this.#runTo(chain, node, finality), finality.header.height];
+    const { header, certificate } = parse(Finality, json);
+    const { kind, target } = certificate.vote;
+    // The certificate is checked first, so that nothing is kept that is not final.
+    if (!this.#held.get(node)?.some((run) => endsAt(run, chain, target))) {
+      ensure(kind === "finalize", "the certificate does not finalize the last header");
+      chain.checkQuorum(certificate);
+    }
+    (json as Finality).descendants = await this.upTo(chain, node, get, header.height, target);
+  }
+
+  /** The headers above the height `after`, up to a checkpoint that is known to be final. */
+  async upTo(chain: Chain, node: number, get: Get, after: number, end: Checkpoint): Promise<Header[]> {
+    const run = this.#runTo(chain, node, end);
     while ((run.headers[0]?.height ?? Infinity) > after + 1) {
       // Another call's page may fail with that call's deadline, which is no reason for this one to.
       if (run.coming) await run.coming.catch(() => {});
@@ -68,20 +83,13 @@ export class Runs {
     }
     const descendants = run.headers.slice(after + 1 - run.headers[0]!.height);
     linked.set(Object.freeze(descendants) as Header[], chain);
-    (json as Finality).descendants = descendants;
+    return descendants;
   }
 
-  #runTo(chain: Chain, node: number, { certificate }: Finality): Run {
-    const { kind, target } = certificate.vote;
-    const fits = (run: Run) =>
-      run.chain === chain && run.end.round === target.round && run.end.hash === target.hash;
+  #runTo(chain: Chain, node: number, end: Checkpoint): Run {
+    const fits = (run: Run) => endsAt(run, chain, end);
     const held = this.#held.get(node) ?? [];
-    let run = held.find(fits);
-    if (!run) {
-      ensure(kind === "finalize", "the certificate does not finalize the last header");
-      chain.checkQuorum(certificate);
-      run = { chain, end: { ...target }, headers: [], usedMs: 0 };
-    }
+    const run = held.find(fits) ?? { chain, end: { ...end }, headers: [], usedMs: 0 };
     run.usedMs = performance.now();
     // It takes what other nodes have sent, and waits for none of them.
     for (const other of [...this.#held.values()].flat().filter(fits))

@@ -278,3 +278,68 @@ test("a client that is up to date takes no failure from retired keys, and a rece
     /are retired/,
   );
 });
+
+/** Twenty blocks that are final only through two which trail the last, and then two blocks of the next epoch. */
+function closedByTrailing(chain: Chain): ReturnType<typeof branch> {
+  const { blocks, handovers } = branch(chain, [...Array.from({ length: 20 }, (_, at) => at + 1), 21, 22], 20);
+  const [old, model] = [blocks.slice(0, 20), blocks[0]!.justification];
+  const headers = old.map(({ finality }) => finality.header);
+  for (let last = headers.at(-1)!; headers.length < 22; headers.push(last))
+    last = {
+      ...last,
+      extension: { ...last.extension!, role: { kind: "trailing" } },
+      body: { root: "0".repeat(64), bytes: 0 },
+      transfers: 0,
+      round: last.round + 1,
+      beat: last.beat + 1,
+      height: last.height + 1,
+      parent: checkpointOf(last),
+      parent_certificate: { ...model, vote: linkOf(last) },
+    };
+  const certificate = {
+    ...model,
+    vote: { kind: "finalize" as const, target: checkpointOf(headers.at(-1)!) },
+  };
+  for (const [at, block] of old.entries()) {
+    block.finality = { header: headers[at]!, descendants: headers.slice(at + 1), certificate };
+    block.justification = { ...model, vote: linkOf(headers.at(-1)!) };
+  }
+  return { blocks, handovers: [{ ...handovers[0]!, finality: old.at(-1)!.finality }] };
+}
+
+test("B659: a saved proof that ended in trailing headers is made whole, with no block's body", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const { blocks, handovers } = closedByTrailing(chain);
+  const url = await nodeWith(t, handovers, {
+    "/v1/headers/": (request: IncomingMessage) => ({
+      headers: blocks
+        .map(({ finality }) => finality.header)
+        .slice(query(request, "after"), parseInt(request.url!.split("/")[3]!)),
+    }),
+  });
+  for (const { finality } of [blocks[0]!, blocks[18]!, blocks[19]!]) {
+    const refused = new AbortController();
+    const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+    const whole = await new Client(chain, [url], { onTrouble }).whole(
+      { ...finality, descendants: [] },
+      refused,
+    );
+    assert.deepEqual(bare(whole), bare(finality));
+  }
+});
+
+test("B660: a page that is spoiled after a handover leaves nothing behind", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const { blocks, handovers } = closedByTrailing(chain);
+  let pages = 0;
+  const url = await nodeWith(t, handovers, {
+    "/v1/feed": () => ({ blocks: ++pages === 1 ? [...blocks, {}] : blocks }),
+  });
+  const refused = new AbortController();
+  const onTrouble = (_: string, why: any) => pages > 1 && why.name === "Invalid" && refused.abort(why);
+  for await (const { cursor } of new Client(chain, [url], { onTrouble }).blocks(chain.firstCursor, refused))
+    if (cursor.height === blocks.length) break;
+  assert.ok(pages > 1);
+});

@@ -10,6 +10,8 @@ import { Nodes } from "../src/nodes.js";
 import { node } from "./node.js";
 import { chain, pinned, walletOf } from "./pinned.js";
 
+const NO_EVIDENCE = { "/v1/evidence": { code: "not_found" } };
+
 test("a paid transfer is reported paid, whatever the first nodes say", async (t) => {
   const receipt = pinned("a tagged transfer");
   const urls = await Promise.all([
@@ -122,7 +124,10 @@ test("a feed that is behind stays with a node that gains on the clock", async (t
 test("a header's certificate is checked once, however many proofs it pads", async (t) => {
   const { blocks, lastHeader } = padded();
   const checks = t.mock.method(chain, "checkQuorum").mock;
-  assert.deepEqual(await heightsFrom(new Client(chain, [await node(t, { "/": { blocks } })])), [1, 2, 3]);
+  assert.deepEqual(
+    await heightsFrom(new Client(chain, [await node(t, { ...NO_EVIDENCE, "/": { blocks } })])),
+    [1, 2, 3],
+  );
   const repeats = checks.calls.filter((call) =>
     isDeepStrictEqual(call.arguments[0], lastHeader.parent_certificate),
   );
@@ -130,7 +135,7 @@ test("a header's certificate is checked once, however many proofs it pads", asyn
 });
 
 test("a feed ends when its signal aborts, within a page and within a long proof", async (t) => {
-  const client = new Client(chain, [await node(t, { "/": { blocks: padded().blocks } })]);
+  const client = new Client(chain, [await node(t, { ...NO_EVIDENCE, "/": { blocks: padded().blocks } })]);
   const [inPage, inProof] = [new AbortController(), new AbortController()];
   const feed = client.blocks(chain.firstCursor, inPage);
   await feed.next();

@@ -2,7 +2,7 @@
 
 import type { Client } from "../client.js";
 import type { Receipt } from "../formats.js";
-import { withHandovers } from "../handovers.js";
+import { withHandovers, withoutHandovers } from "../handovers.js";
 import { epochOf } from "../header.js";
 import { abridged } from "../runs.js";
 import type { Books } from "./books.js";
@@ -21,8 +21,7 @@ const byNonce = (receipts: Receipt[]): ByNonce =>
 
 /** A receipt as the journal holds it: without handovers, and without the headers of hours with no finality. */
 export function brief(receipt: Receipt): Receipt {
-  const { handovers: _, ...rest } = receipt as Receipt & { handovers?: unknown };
-  return { ...rest, finality: abridged(receipt.finality) };
+  return { ...withoutHandovers(receipt), finality: abridged(receipt.finality) };
 }
 
 export class Receipts {

@@ -1,0 +1,150 @@
+// Proof of a fork that is long, slow, unreadable or seen only once.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Chain, Client, Forked, Nodes, loadChain } from "../src/index.js";
+import { never, node, query } from "./node.js";
+import { chain, pinned, readVectors } from "./pinned.js";
+
+const NOT_FOUND = { code: "not_found", message: "", retry: true };
+const BUSY = { code: "busy", message: "", retry: true };
+const HANG_MS = 120_000;
+const fork = pinned("a fork by double vote");
+const quiet = { onTrouble() {} };
+const bounded = () => ({ signal: AbortSignal.timeout(HANG_MS) });
+
+/** A node of one branch, which gives one block to a page. */
+function unaware(t: TestContext, evidence: unknown = NOT_FOUND): Promise<string> {
+  const page = (request: IncomingMessage) => ({
+    blocks: [pinned("three blocks").blocks[query(request, "after")]],
+  });
+  return node(t, { "/v1/feed": page, "/v1/evidence": evidence, "/": NOT_FOUND });
+}
+
+test("B650: evidence is read beside megabytes of handovers, and handed in with only those that a node lacks", async (t) => {
+  const vectors = readVectors("vectors-handovers.json");
+  const { handovers, ...bare } = vectors.proofs.find(
+    (each: any) => each.about === "a fork among newcomers",
+  ).proof;
+  const many = Array(Math.ceil(5e6 / JSON.stringify(handovers[0]).length)).fill(handovers[0]);
+  const [current, behind] = [[] as unknown[], [] as any[]];
+  const urls = [
+    await node(t, {
+      "/v1/evidence": async (request: IncomingMessage) =>
+        request.method === "POST"
+          ? { halted: current.push(await json(request)) > 0 }
+          : { ...bare, handovers: many },
+      "/v1/handovers": (request: IncomingMessage) => ({
+        handovers: handovers.slice(query(request, "after")),
+      }),
+      "/": NOT_FOUND,
+    }),
+    await node(t, {
+      "/v1/evidence": async (request: IncomingMessage) => {
+        behind.push(await json(request));
+        return behind.at(-1).handovers ? { halted: true } : { code: "catching_up" };
+      },
+      "/v1/status": { epoch: handovers.length - 1 },
+      "/": NOT_FOUND,
+    }),
+  ];
+  const nodes = new Nodes(new Chain(vectors.genesis), urls, HANG_MS);
+  const found = await nodes.forkAt(0, t.signal, HANG_MS);
+  assert.ok(found instanceof Forked);
+  await nodes.handIn(found, undefined, HANG_MS);
+  assert.deepEqual([current, behind], [[bare], [bare, { ...bare, handovers: handovers.slice(-1) }]]);
+});
+
+test("B650: a feed takes no block from a node whose evidence it cannot read, and says so", async (t) => {
+  const ofAnUnknownEpoch = { ...fork, version: 4, epoch: { number: 1, origin: chain.id } };
+  for (const evidence of [BUSY, "no object", { ...fork, version: 99 }, ofAnUnknownEpoch]) {
+    const told = new AbortController();
+    const client = new Client(chain, [await unaware(t, evidence)], {
+      onTrouble: (_, why) => told.abort(why),
+    });
+    await assert.rejects(client.blocks(chain.firstCursor, told).next(), /its evidence cannot be read/);
+  }
+});
+
+test("B720: a running feed waits for a proof that is slow, or that fails to come once", async (t) => {
+  let asked = 0;
+  for (const prove of [() => sleep(2500, fork), () => (asked++ === 0 ? BUSY : fork)]) {
+    const witness: Record<string, unknown> = { "/v1/evidence": () => sleep(600, NOT_FOUND), "/": NOT_FOUND };
+    const feed = new Client(chain, [await unaware(t), await node(t, witness)], quiet).blocks(
+      chain.firstCursor,
+      bounded(),
+    );
+    t.after(() => feed.return(undefined));
+    await feed.next();
+    witness["/v1/evidence"] = prove;
+    await assert.rejects(feed.next(), Forked);
+  }
+});
+
+test("B720: a node that is always slow does not keep a feed from catching up", async (t) => {
+  let [nowMs, asked] = [chain.genesis.start + 3_600_000, 0];
+  t.mock.method(Date, "now", () => nowMs);
+  // It takes nearly its whole turn twice. The feed must then go on while its third question is open.
+  const slow = await node(t, { "/": () => (++asked > 2 ? sleep(5000, fork) : ((nowMs += 9000), NOT_FOUND)) });
+  const honest = await node(t, { "/v1/feed": pinned("three blocks"), "/": NOT_FOUND });
+  for await (const { cursor } of new Client(chain, [honest, slow], quiet).blocks(
+    chain.firstCursor,
+    bounded(),
+  )) {
+    nowMs += 2000;
+    if (cursor.height === 3) break;
+  }
+  assert.ok(asked >= 2);
+});
+
+test("known_b720: a feed goes on without a node that is silent for a whole turn", async (t) => {
+  const late = await node(t, { "/v1/evidence": () => sleep(HANG_MS, fork, { ref: false }), "/": NOT_FOUND });
+  const client = new Client(chain, [await unaware(t), late], { ...quiet, timeoutMs: 1000 });
+  const feed = client.blocks(chain.firstCursor, bounded());
+  t.after(() => feed.return(undefined));
+  await assert.rejects(assert.rejects(feed.next(), Forked), /Missing expected rejection/);
+});
+
+test("B721: the cursor of a fork is yielded before any node has taken the evidence", async (t) => {
+  const halted = await node(t, {
+    "/v1/evidence": ({ method }: IncomingMessage) => (method === "POST" ? never : fork),
+    "/": { code: "halted" },
+  });
+  const [saved, troubles] = [new AbortController(), [] as string[]];
+  const client = new Client(chain, [halted], { onTrouble: (_, why) => troubles.push(String(why)) });
+  let before: string | undefined;
+  const onFork = () => ((before = troubles.join()), saved.abort());
+  await assert.rejects(client.blocks(chain.firstCursor, { signal: saved.signal, onFork }).next(), Forked);
+  assert.doesNotMatch(before!, /no answer within/);
+});
+
+test("B721: a program that saw a fork and saved no cursor credits nothing, though the proof is gone", async (t) => {
+  const notes = mkdtempSync(join(tmpdir(), "tessel-forks-"));
+  t.after(() => rmSync(notes, { recursive: true }));
+  writeFileSync(join(notes, "genesis.json"), JSON.stringify(chain.genesis));
+  const witness: Record<string, unknown> = { "/v1/evidence": fork, "/": NOT_FOUND };
+  const urls = [await unaware(t), await node(t, witness)];
+  const start = () => new Client(loadChain(join(notes, "genesis.json"), { notes }), urls, quiet);
+  const running = new Client(chain, urls, quiet);
+  const isStopped = (client: Client) =>
+    assert.rejects(client.blocks(chain.firstCursor, bounded()).next(), Forked);
+  await Promise.all([running, start()].map(isStopped));
+  witness["/v1/evidence"] = NOT_FOUND;
+  await Promise.all([running, start()].map(isStopped));
+});
+
+test("B721: a node that has proved a fork cannot take that back by naming an epoch that it does not show", async (t) => {
+  const url = await node(t, {
+    "/v1/evidence": fork,
+    "/v1/status": { epoch: 7 },
+    "/": () => sleep(200, NOT_FOUND),
+  });
+  assert.ok((await new Nodes(chain, [url], HANG_MS).forkAt(0, t.signal, HANG_MS)) instanceof Forked);
+});
