@@ -26,7 +26,9 @@ abstract contract LightClient is Validators, Watchers {
     struct Standing {
         /// When its delay ends. 0 if no accepted block has it.
         uint64 dueFrom;
-        bool isVouched;
+        /// The generation of the watchers who last vouched for it, or 0. Only the present one's word counts, since a
+        /// user can check no other: an earlier roster may have been the deployer's, or have had its keys stolen.
+        uint64 vouchedIn;
     }
 
     /// What the contract has seen of an epoch.
@@ -104,7 +106,7 @@ abstract contract LightClient is Validators, Watchers {
     /// They sign the delay too, so one that waits for less than the contract's counts for nothing.
     function vouch(bytes32 root, uint256 count, bytes[] calldata signatures) external {
         checkWatchers("block", abi.encode(chain, delaySeconds, root, count), signatures);
-        standingOf[root][count].isVouched = true;
+        standingOf[root][count].vouchedIn = generation;
         emit Vouched(root, count);
     }
 
@@ -144,7 +146,7 @@ abstract contract LightClient is Validators, Watchers {
     function checkFinal(bytes32 id, uint256 index, uint256 count, bytes32[] calldata path) internal view {
         checkNotFrozen();
         Standing storage standing = standingOf[Tree.climb(id, index, count, path)][count];
-        (uint256 from, bool isVouched) = (standing.dueFrom, standing.isVouched);
+        (uint256 from, bool isVouched) = (standing.dueFrom, standing.vouchedIn == generation);
         require(from != 0, NotInAnAcceptedBlock());
         require(block.timestamp >= from, TooEarly());
         require(isVouched, NotVouched());

@@ -20,10 +20,11 @@ abstract contract Watchers {
 
     event WatchersNamed(uint256 indexed generation, Roster roster);
 
-    /// How many rosters there have been. A consent to the next is good only once.
-    uint256 public generation;
     Roster private current;
     mapping(address => uint256 generation) private namedIn;
+    /// How many rosters there have been. A consent to the next is good only once. It comes last, so that it shares a
+    /// word with `frozen`, which each payment reads too.
+    uint64 public generation;
 
     constructor(Roster memory first) {
         install(first);

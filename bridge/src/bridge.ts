@@ -13,7 +13,7 @@ import {
   isError,
 } from "ethers";
 import type { Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
-import type { Chain, Cursor, Evidence, Receipt, formats } from "tessel-sdk";
+import type { Chain, Cursor, Evidence, Receipt, Transfer, formats } from "tessel-sdk";
 import { chainOf, checkpointOf, roleOf, spelled } from "tessel-sdk";
 
 import { type Entry, acceptArguments, allegedFork, entriesOf, entryOf, freezeArguments } from "./calldata.js";
@@ -129,7 +129,9 @@ export class Bridge {
     const first = chain.inEpoch(epoch);
     const { data } = await creation(first, { ...terms, roster }, entriesOf(first.epoch));
     if (sent?.data !== data || created?.status !== 1 || !created.contractAddress)
-      throw new Error("that transaction did not create this contract for this genesis, vault and delay");
+      throw new Error(
+        "that transaction did not create this release's contract for this genesis, vault and delay",
+      );
     const bridge = new Bridge(chain, created.contractAddress, provider);
     const { watchers, threshold } = await bridge.roster();
     if (threshold !== terms.roster.threshold || watchers.join() !== terms.roster.watchers.join())
@@ -250,6 +252,10 @@ export class Bridge {
     return (await this.read<string>("hashAt", header.height)) === hash;
   }
 
+  isPaid({ from, nonce }: Transfer, blockTag: number): Promise<boolean> {
+    return this.read("isPaid", keyOf(from), nonce, { blockTag });
+  }
+
   pay(proof: Proof): Promise<TransactionReceipt> {
     return this.send("pay", ...payArguments(proof));
   }
@@ -281,7 +287,7 @@ export class Bridge {
   /** A final EVM block in which it is frozen, if there is one. A later freeze can be taken back by a reorganization. */
   async finalFreeze(): Promise<number | undefined> {
     if (!(await this.read("frozen"))) return undefined;
-    const blockTag = (await this.provider.getBlock("finalized").catch(() => undefined))?.number;
+    const blockTag = (await this.provider.getBlock("finalized"))?.number;
     if (blockTag === undefined || (await this.provider.getCode(this.address, blockTag)) === "0x")
       return undefined;
     return (await this.read("frozen", { blockTag })) ? blockTag : undefined;

@@ -21,11 +21,20 @@ const PAUSE_MS = 1000;
 const MINING_MS = 600_000;
 /** An offer of this many times the going fees is not waiting for its price, so it is sent again as it is. */
 const AMPLE = 4n;
+/** `maxFeePerGas` is only a limit, and is not paid. So it may go this high, to replace an earlier run's offer. */
+const AMPLE_LIMIT = 8n;
+/** Others' transactions can come between the estimate and the block. Each word that they clear costs 17,100 more. */
+const SPARE_GAS = 60_000n;
+/** EIP-7825. */
+const MAX_GAS = 2n ** 24n;
 /** After this many offers in a row that leave the node with nothing for their nonce, its error is final. */
 const MAX_REFUSALS = 3;
 const MAX_QUOTED_CHARS = 1000;
 
 type Fees = Partial<Record<"maxFeePerGas" | "maxPriorityFeePerGas" | "gasPrice", bigint>>;
+
+const min = (a: bigint, b: bigint): bigint => (a < b ? a : b);
+const max = (a: bigint, b: bigint): bigint => (a > b ? a : b);
 
 /** A transaction passed its trial, and failed once mined. Somebody else's came first. */
 export class Reverted extends Error {
@@ -73,14 +82,15 @@ export async function transact(
   resendMs = RESEND_MS,
 ): Promise<TransactionReceipt> {
   const [provider, deadlineMs] = [signer.provider as Provider, Date.now() + MINING_MS];
+  const hashes = new Set<string>();
   for (;;) {
     // The nonce comes first. Then an earlier attempt that is mined after the trial has used this very nonce.
     const nonce = await signer.getNonce("latest");
-    const gasLimit = await signer.estimateGas(request);
-    const hashes = new Set<string>();
+    const gas = await signer.estimateGas(request);
+    const gasLimit = max(gas, min(gas + SPARE_GAS, MAX_GAS));
     const receipt = await bid(signer, { ...request, nonce, gasLimit }, hashes, resendMs, deadlineMs)
       // If no offer has a receipt, another transaction used the nonce.
-      .then(() => poll(() => receiptAmong(provider, hashes), RECEIPT_MS))
+      .then((end) => poll(() => receiptAmong(provider, hashes), end === "used" ? RECEIPT_MS : 0))
       .catch((cause) => {
         if (hashes.size === 0) throw cause;
         const offers = [...hashes].join(", ");
@@ -93,14 +103,17 @@ export async function transact(
   }
 }
 
-/** Offers rising fees until a block has used the request's nonce. Adds the hash of each offer to `hashes`. */
+/**
+ * Offers rising fees until a block has used the request's nonce, or a reorganization has dropped an earlier one, behind
+ * which it would wait for ever. Adds the hash of each offer to `hashes`.
+ */
 async function bid(
   signer: Signer,
   request: TransactionRequest & { nonce: number },
   hashes: Set<string>,
   resendMs: number,
   deadlineMs: number,
-): Promise<void> {
+): Promise<"used" | "stranded"> {
   const provider = signer.provider as Provider;
   const isUsed = async (blockTag: "latest" | "pending") => (await signer.getNonce(blockTag)) > request.nonce;
   let fees: Fees = {};
@@ -121,8 +134,13 @@ async function bid(
     // There is nothing to outbid.
     if (!isHeld) fees = {};
     const waitMs = isHeld && !isOutbid ? resendMs : Math.min(PAUSE_MS, resendMs);
-    if (await poll(() => isUsed("latest").catch(() => false), waitMs)) return;
+    if (await poll(() => isUsed("latest").catch(() => false), waitMs)) return "used";
+    if (isHeld && (await signer.getNonce("pending")) < request.nonce) return "stranded";
   }
+  if (isOutbid)
+    throw new Error(
+      "EVM_RPC says that an earlier transaction of EVM_KEY offers more: wait for that one, or replace it",
+    );
   throw new Error(
     "a transaction was not mined in ten minutes: check EVM_RPC, and that EVM_KEY can pay for gas",
   );
@@ -134,24 +152,35 @@ async function goingFees(provider: Provider): Promise<Fees> {
   return gasPrice === null ? {} : { gasPrice };
 }
 
-/** A pool takes a replacement only if each of its fees is a tenth higher. These are an eighth higher, or the going ones. */
+/**
+ * A pool takes a replacement only if each of its fees is a tenth higher. These are an eighth higher, or the going
+ * ones, and none rises once it is ample.
+ */
 function raised(last: Fees, going: Fees, isOutbid: boolean): Fees {
-  const parts = Object.entries(going) as [keyof Fees, bigint][];
-  if (!isOutbid && parts.every(([name, fee]) => (last[name] ?? -1n) >= AMPLE * fee)) return last;
+  const { maxFeePerGas: limit = 0n } = going;
+  const mostOf = (name: keyof Fees, fee: bigint): bigint => {
+    if (name === "maxFeePerGas") return (isOutbid ? AMPLE_LIMIT : AMPLE) * fee;
+    // To follow the base fee takes a higher tip too. With the base fee, this one is under three times the going price.
+    return (last.maxFeePerGas ?? limit) < limit ? max(AMPLE * fee, limit) : AMPLE * fee;
+  };
   return Object.fromEntries(
-    parts.map(([name, fee]) => {
-      const least = last[name] === undefined ? 0n : last[name] + last[name] / 8n + 1n;
-      return [name, fee > least ? fee : least];
+    (Object.entries(going) as [keyof Fees, bigint][]).map(([name, fee]) => {
+      const before = last[name];
+      if (before === undefined) return [name, fee];
+      return [name, max(max(before, fee), min(before + before / 8n + 1n, mostOf(name, fee)))];
     }),
   );
 }
 
+/** One that was stranded may be mined after its successor, and then reverts. */
 async function receiptAmong(provider: Provider, hashes: Set<string>): Promise<TransactionReceipt | null> {
+  let failed: TransactionReceipt | null = null;
   for (const hash of hashes) {
     const receipt = await provider.getTransactionReceipt(hash);
-    if (receipt) return receipt;
+    if (receipt?.status === 1) return receipt;
+    failed ??= receipt;
   }
-  return null;
+  return failed;
 }
 
 /**

@@ -12,6 +12,8 @@ import {
   type Evidence,
   type FeedBlock,
   Forked,
+  Invalid,
+  Unavailable,
   chainOf,
   epochOf,
 } from "tessel-sdk";
@@ -19,7 +21,8 @@ import { type Transfer, type Tree, abridged, addressOf, isAbridged, transferId, 
 
 import { type Bridge, type Proof, Refused } from "./bridge.js";
 import { Reverted, wordsOf } from "./evm.js";
-import { follow } from "./follow.js";
+import { Astray, follow } from "./follow.js";
+import { Mints } from "./mints.js";
 import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
@@ -28,6 +31,8 @@ const PAUSE_MS = 1000;
 const REST_FACTOR = 8;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
+/** A deposit that fails rests twice as long each time, up to this. */
+const LONGEST_REST_MS = 600_000;
 
 export interface RelayOptions {
   file: string;
@@ -37,12 +42,21 @@ export interface RelayOptions {
   log: (line: string) => void;
 }
 
-/** Returns only once the bridge is frozen for good. A reorganization can take a freeze back before that. */
+/**
+ * Returns only once the bridge is frozen for good. A reorganization can take a freeze back before that. It throws only
+ * what no waiting can mend, and otherwise starts again from its file.
+ */
 export async function relay(bridge: Bridge, client: Client, options: RelayOptions): Promise<void> {
-  let evidence: Evidence | undefined;
-  for (; (await bridge.finalFreeze()) === undefined; await sleep(PAUSE_MS)) {
-    if (await bridge.read("frozen")) continue;
-    evidence ??= await carry(bridge, client, options);
+  for (let evidence: Evidence | undefined; ; await sleep(PAUSE_MS)) {
+    try {
+      if ((await bridge.finalFreeze()) !== undefined) return;
+      if (await bridge.read("frozen")) continue;
+      evidence ??= await carry(bridge, client, options);
+    } catch (error) {
+      if ([Astray, Invalid, Unavailable].some((kind) => error instanceof kind)) throw error;
+      options.log(`trying again: ${wordsOf(error)}`);
+      continue;
+    }
     // Whoever had the transaction that came first, the next round sees what it did.
     if (evidence)
       await prove(bridge, evidence).catch((trouble) => {
@@ -66,6 +80,9 @@ export async function prove(bridge: Bridge, evidence: Evidence): Promise<void> {
 }
 
 const isFrozen = (error: unknown) => error instanceof Refused && error.reason === "Frozen";
+/** Whether the trouble may be with one block or deposit alone, so that others must not wait for it. */
+const isSetback = (error: unknown) =>
+  error instanceof Reverted || (error instanceof Refused && !isFrozen(error));
 
 /** Carries deposits until the contract is frozen, or until the feed proves a fork. It returns that proof. */
 export async function carry(
@@ -81,7 +98,30 @@ export async function carry(
     (progress.unregistered ??= []).push(deposit);
   };
   const reviewed = new WeakSet<Proof>();
+  const [mints, rests] = [
+    new Mints(bridge, progress),
+    new WeakMap<Proof, { forMs: number; untilMs: number }>(),
+  ];
   let [dueMs, epoch] = [0, 0];
+  const serveLine = async () => {
+    for (let at = 0, next; performance.now() >= dueMs && (next = progress.waiting[at]); at++) {
+      const [startMs, rest] = [performance.now(), rests.get(next)];
+      if (rest && startMs < rest.untilMs) continue;
+      const outcome = await settle(bridge, client, next, options);
+      if (outcome === "unvouched") dueMs = startMs + REST_FACTOR * (performance.now() - startMs);
+      if (outcome === "later" || outcome === "unvouched") break;
+      if (outcome === "failed") {
+        const forMs = rest ? Math.min(2 * rest.forMs, LONGEST_REST_MS) : PAUSE_MS;
+        rests.set(next, { forMs, untilMs: performance.now() + forMs });
+        continue;
+      }
+      progress.waiting.splice(at--, 1);
+      if (outcome === "unregistered") setAside(next);
+      else progress.minted.push(next);
+    }
+  };
+  const onDropped = ({ transfer }: Proof) =>
+    log(`${transferId(transfer)} waits again: EVM_RPC no longer shows its mint`);
   const onFork = (cursor: Cursor) => saveProgress(file, { ...progress, cursor });
 
   try {
@@ -90,26 +130,22 @@ export async function carry(
         await follow(bridge, client.chainOf(block.finality.header), log);
         epoch = progress.cursor.epoch.number;
       }
+      // A reorganization drops accepted blocks too. Their delays must start again together, and not one after another.
+      if (await mints.review(onDropped)) await startDelays(bridge, client, progress.waiting);
       const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
       if (head) await review(bridge, client, progress, head, reviewed, options);
 
       const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
       const left = depositsIn(block, vault).filter((deposit) => !isWanted(deposit));
-      leave(file, left);
+      leave(file, progress, left);
       const deposits = [];
       for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
         if (await isRegistered(bridge, deposit)) deposits.push(deposit);
         else setAside(deposit);
       }
-      if (deposits.length > 0) await show(bridge, client, block);
+      if (deposits.length > 0) await startDelays(bridge, client, [block]);
       progress.waiting.push(...deposits);
-      for (let next; performance.now() >= dueMs && (next = progress.waiting[0]); progress.waiting.shift()) {
-        const startMs = performance.now();
-        const outcome = await settle(bridge, client, next, options);
-        if (outcome === "unvouched") dueMs = startMs + REST_FACTOR * (performance.now() - startMs);
-        if (outcome === "later" || outcome === "unvouched") break;
-        if (outcome === "unregistered") setAside(next);
-      }
+      await serveLine();
       progress.cursor = cursor;
       saveProgress(file, progress);
     }
@@ -180,16 +216,22 @@ async function review(
     reviewed.add(deposit);
     // By its number, since the next answer may come from a node that is further behind.
     if (await isRegistered(bridge, deposit, head.number)) {
-      await show(bridge, client, deposit);
+      await startDelays(bridge, client, [deposit]);
       progress.waiting.push(deposit);
     } else if (ageMs <= SKEW_MS) kept.push(deposit);
     else {
-      leave(file, [deposit.transfer]);
+      leave(file, progress, [deposit.transfer]);
       log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
     }
   }
   if (kept.length > 0) progress.unregistered = kept;
   else delete progress.unregistered;
+}
+
+/** A block that fails here is shown again in its deposit's turn. */
+async function startDelays(bridge: Bridge, client: Client, proofs: (Proof | FeedBlock)[]): Promise<void> {
+  for (const proof of new Map(proofs.map((each) => [each.finality.header.height, each])).values())
+    await show(bridge, client, proof).catch((error) => isSetback(error) || Promise.reject(error));
 }
 
 /** Has the contract accept the deposit's block, which starts its delay. */
@@ -206,7 +248,7 @@ async function settle(
   client: Client,
   deposit: Proof,
   { vouchers, log }: RelayOptions,
-): Promise<"paid" | "later" | "unvouched" | "unregistered"> {
+): Promise<"paid" | "later" | "failed" | "unvouched" | "unregistered"> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
     await show(bridge, client, deposit);
@@ -218,7 +260,6 @@ async function settle(
       log(`deposits wait: ${error.message}`);
       return "unvouched";
     }
-    if (error instanceof Reverted) return "later";
     // A reorganization has dropped the watchers' word, or they were replaced after they had given it.
     if (error instanceof Refused && ["NotVouched", "NotAWatcher", "TooFewWatchers"].includes(error.reason))
       return "later";
@@ -226,6 +267,8 @@ async function settle(
     if (error instanceof Refused && error.reason === "AlreadyPaid") return "paid";
     // The EVM node is behind, or a reorganization has dropped the registration. Others wait behind this one.
     if (error instanceof Refused && error.reason === "UnknownTag") return "unregistered";
-    throw error;
+    if (!isSetback(error)) throw error;
+    log(`cannot pay ${transferId(deposit.transfer)} now: ${wordsOf(error)}`);
+    return "failed";
   }
 }

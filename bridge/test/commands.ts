@@ -33,9 +33,10 @@ const usual = {
   EVM_KEY: funded(3).privateKey,
 };
 
-/** Rejects unless it exits 0. The error has `stdout` and `stderr` too. */
-export function command(args: string[], env: NodeJS.ProcessEnv) {
-  return promisify(execFile)(process.execPath, [CLI, ...args], { env: { ...usual, ...env } });
+/** Rejects unless it exits 0. The error has `stdout` and `stderr` too. In a `shell` line, the command is "$@". */
+export function command(args: string[], env: NodeJS.ProcessEnv, shell?: string) {
+  const [program, ...rest] = [...(shell ? ["sh", "-c", shell, "-"] : []), process.execPath, CLI, ...args];
+  return promisify(execFile)(program!, rest, { env: { ...usual, ...env } });
 }
 
 /** Serves until the test ends. Returns the URL. */

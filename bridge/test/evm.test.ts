@@ -6,7 +6,7 @@ import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Transaction, Wallet, ZeroHash, toQuantity } from "ethers";
+import { Transaction, type TransactionRequest, Wallet, ZeroHash, toBeHex, toQuantity } from "ethers";
 
 import { connect, transact } from "../src/evm.js";
 import { listen } from "./commands.js";
@@ -110,6 +110,65 @@ test("B120: a transaction whose nonce another has used takes the next", bounded,
   await provider.send("evm_mine", []);
   assert.equal((await (await sending).getTransaction()).nonce, 1);
 });
+
+/** A wallet that no other test uses. */
+async function fresh(number: number) {
+  const wallet = funded(number).connect(provider);
+  await provider.send("anvil_setBalance", [wallet.address, toQuantity(10n ** 24n)]);
+  await provider.send("evm_mine", []);
+  return wallet;
+}
+
+test("B617: fees stop rising though the node calls every offer underpriced", bounded, async (t) => {
+  const wallet = await fresh(50);
+  const [going, offers] = [await provider.getFeeData(), [] as Transaction[]];
+  const send = provider.broadcastTransaction.bind(provider);
+  t.mock.method(provider, "broadcastTransaction", (offer: string) =>
+    offers.push(Transaction.from(offer)) > 25
+      ? send(offer)
+      : Promise.reject({ code: "REPLACEMENT_UNDERPRICED" }),
+  );
+  const sending = transact(wallet, PAYMENT, 1);
+  await until(() => offers.length > 25);
+  await assertMinedOnce(wallet.address, sending);
+  assert.equal(offers[25]!.maxPriorityFeePerGas, 4n * going.maxPriorityFeePerGas!);
+  assert.equal(offers[25]!.maxFeePerGas, 8n * going.maxFeePerGas!);
+});
+
+test("B618: a transaction has gas for a word that is cleared after its estimate", bounded, async () => {
+  // A contract that sets its first word to 2.
+  const to = funded(23).address;
+  const setWord = (value: number) => provider.send("anvil_setStorageAt", [to, "0x0", toBeHex(value, 32)]);
+  await provider.send("anvil_setCode", [to, "0x60025f55"]);
+  await setWord(1);
+  const wallet = await fresh(51);
+  const sending = transact(wallet, { ...PAYMENT, to }, RESEND_MS);
+  await until(async () => (await pooled(wallet.address)).length > 0);
+  await setWord(0);
+  await assertMinedOnce(wallet.address, sending);
+});
+
+test(
+  "B619: a transaction does not wait behind a nonce that a reorganization has dropped",
+  bounded,
+  async (t) => {
+    const wallet = await fresh(52);
+    // As from just before the reorganization.
+    t.mock.method(wallet, "getNonce").mock.mockImplementationOnce(async () => 1);
+    let stranded = 0;
+    const [sign, send] = [wallet.signTransaction.bind(wallet), provider.broadcastTransaction.bind(provider)];
+    t.mock.method(wallet, "signTransaction", (request: TransactionRequest) => {
+      assert.ok(request.nonce === 0 || ++stranded < 10, "it keeps offering nonce 1");
+      return sign(request);
+    });
+    t.mock.method(
+      provider,
+      "broadcastTransaction",
+      async (offer: string) => Transaction.from(offer).nonce === 0 && send(offer),
+    );
+    await assertMinedOnce(wallet.address, transact(wallet, PAYMENT, RESEND_MS));
+  },
+);
 
 test("B145: a trial does not count what an earlier run left in the pool", bounded, async () => {
   // A contract that takes one call, and reverts every later one.

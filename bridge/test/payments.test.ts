@@ -8,10 +8,22 @@ import { Chain, type Evidence, type Header, type Receipt, Wallet, type formats }
 
 import { Bridge, creation } from "../src/bridge.js";
 import { acceptArguments, entriesOf, freezeArguments, keyOf } from "../src/calldata.js";
-import { startEvm } from "./evm.js";
+import { blockDigest, rosterDigest, rosterOf } from "../src/statements.js";
+import { funded, startEvm } from "./evm.js";
 import { Forge, VAULT, finalize, justify, noise, range, vectors } from "./forge.js";
 import { rustVerdict } from "./rust.js";
-import { RECIPIENT, ROSTER, Scene, credulous, entries, forge, outcome, termsWith } from "./scene.js";
+import {
+  RECIPIENT,
+  ROSTER,
+  Scene,
+  WATCHERS,
+  credulous,
+  entries,
+  forge,
+  outcome,
+  signedBy,
+  termsWith,
+} from "./scene.js";
 
 const evm = await startEvm();
 const beforeThePrecompiles = await startEvm("cancun");
@@ -213,4 +225,15 @@ test("`check` passes only the bridge of this genesis, these terms and this code"
 
 test("a chain without the precompiles enrolls nobody", async () => {
   assert.equal(await outcome(Scene.set(beforeThePrecompiles)), "PrecompileFailed");
+});
+
+test("B615: what replaced watchers vouched for is minted only once their successors have", async () => {
+  const scene = await Scene.set(evm);
+  const [{ bridge }, receipt, heir] = [scene, forge.receipt(scene.deposits()), funded(43)];
+  await scene.show(receipt.finality);
+  const next = rosterOf([heir.address]);
+  await bridge.send("replaceWatchers", next, signedBy(WATCHERS, rosterDigest(await bridge.site(), 1n, next)));
+  assert.equal(await outcome(bridge.pay(receipt)), "NotVouched");
+  await bridge.redeem(receipt, async (post, _, header) => signedBy([heir], blockDigest(post, header)));
+  assert.equal(await bridge.read("totalSupply"), 5n);
 });

@@ -8,7 +8,7 @@ import { test } from "node:test";
 
 import { type Client, Forked, type Header, abridged, checkpointOf, transferId } from "tessel-sdk";
 
-import { MAX_DESCENDANTS } from "../src/bridge.js";
+import { MAX_DESCENDANTS, type Proof } from "../src/bridge.js";
 import { freezeArguments } from "../src/calldata.js";
 import { loadProgress, unpaidIn } from "../src/progress.js";
 import { refundsAmong } from "../src/refunds.js";
@@ -19,6 +19,7 @@ import { finalize } from "./forge.js";
 import { forge, RECIPIENT, Scene, credulous, until } from "./scene.js";
 
 const evm = await startEvm();
+const proofOf = ({ transfer, index, path, finality }: Proof): Proof => ({ transfer, index, path, finality });
 
 test("a waiting deposit whose tag is no longer registered holds up no other", async (t) => {
   const [scene, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
@@ -59,6 +60,8 @@ test("a relayer with no file starts at the genesis, and saves each block's curso
     bridge: scene.bridge.address,
     cursor,
     waiting: [],
+    minted: transfers.map((_, index) => proofOf(forge.receipt(transfers, index))),
+    left: 0,
   });
 
   // At a fork the feed has a cursor to save, and no block.
@@ -105,7 +108,13 @@ test("B121: a tag that the EVM node does not know is given up only once that nod
   const leftInTheEnd = await run(3600);
   assert.equal(await bridge.read("balanceOf", owner), 10n);
   assert.deepEqual([leftWhileBehind, leftInTheEnd], [0, 1]);
-  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), { bridge: bridge.address, cursor, waiting: [] });
+  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), {
+    bridge: bridge.address,
+    cursor,
+    waiting: [],
+    minted: [proofOf(forge.receipt(block.transfers, 0, block.finality)), ...waiting],
+    left: 1,
+  });
 });
 
 test("B150: a tag that is not registered is looked up three times, however many blocks pass", async (t) => {

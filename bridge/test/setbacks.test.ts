@@ -1,0 +1,132 @@
+// The relayer and the list of refunds, when the EVM chain, its node or a file lets them down.
+
+import assert from "node:assert/strict";
+import { appendFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+
+import type { Client, Transfer } from "tessel-sdk";
+
+import { type Proof, Refused } from "../src/bridge.js";
+import { Reverted } from "../src/evm.js";
+import { carry, relay } from "../src/relay.js";
+import { command, listen, saved } from "./commands.js";
+import { finalizeAll, startEvm } from "./evm.js";
+import { Scene, credulous, forge, until } from "./scene.js";
+
+const evm = await startEvm();
+
+/** A bridge, and a relayer's file before a block of five deposits of 5. The first has the changes. */
+async function stage(changes: Partial<Transfer> = {}) {
+  const scene = await Scene.set(evm);
+  const [{ bridge }, transfers, cursor] = [scene, scene.deposits(changes), forge.chain.firstCursor];
+  const file = saved(bridge.address, JSON.stringify({ bridge: bridge.address, cursor, waiting: [] }));
+  const lines: string[] = [];
+  const options = {
+    file,
+    leastAmount: 1n,
+    vouchers: credulous,
+    log: (line: string) => void lines.push(line),
+  };
+  const feedOf = (block: unknown) => ({ blocks: () => [{ block, cursor }] }) as unknown as Client;
+  return {
+    bridge,
+    file,
+    lines,
+    options,
+    deposits: feedOf({ transfers, finality: forge.receipt(transfers).finality }),
+    nothing: feedOf({ transfers: [] }),
+    refunds: (env: NodeJS.ProcessEnv = {}, shell?: string) =>
+      command(["refunds", "--file", file], { EVM_RPC: evm.rpc, BRIDGE: bridge.address, ...env }, shell),
+  };
+}
+
+test("B722: a mint that a reorganization drops is made again, and forgotten only once it is final", async () => {
+  const { bridge, file, options, deposits, nothing } = await stage();
+  const before = await evm.provider.send("evm_snapshot", []);
+  await carry(bridge, deposits, options);
+  await evm.provider.send("evm_revert", [before]);
+  await carry(bridge, nothing, options);
+  assert.equal(await bridge.read("totalSupply"), 25n);
+  await finalizeAll(evm);
+  await carry(bridge, nothing, options);
+  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).minted, []);
+});
+
+test("B616: refunds lists the mints that were dropped before a freeze", async () => {
+  const { bridge, options, deposits, refunds } = await stage();
+  const before = await evm.provider.send("evm_snapshot", []);
+  await carry(bridge, deposits, options);
+  await evm.provider.send("evm_revert", [before]);
+  await bridge.freeze(forge.fork());
+  await finalizeAll(evm);
+  assert.equal((await refunds()).stdout.match(/^refund-.*,5$/gm)?.length, 5);
+});
+
+test("B616: refunds fails while a freeze is not shown to be final", async (t) => {
+  const { bridge, options, nothing, refunds } = await stage();
+  await carry(bridge, nothing, options);
+  await bridge.freeze(forge.fork());
+  await assert.rejects(refunds(), { stdout: "", stderr: /does not show that to be final/ });
+  await finalizeAll(evm);
+  const EVM_RPC = await listen(t, async (request, response) => {
+    const { id, method, params } = await text(request).then(JSON.parse, () => ({}));
+    if (!method) return;
+    const reply =
+      params[0] === "finalized"
+        ? { error: { code: -32603, message: "no finalized block" } }
+        : { result: await evm.provider.send(method, params) };
+    response.end(JSON.stringify({ id, ...reply }));
+  });
+  await assert.rejects(refunds({ EVM_RPC }), { stdout: "", stderr: /no finalized block/ });
+  assert.equal((await refunds()).stdout, "id,to,amount\n");
+});
+
+test("B616: refunds fails unless it has all the deposits that the relayer left", async () => {
+  const { bridge, file, options, deposits, refunds } = await stage({ tag: null });
+  await assert.rejects(refunds(), { stderr: /there is no .*\.left/ }, "the file of an earlier release");
+  await carry(bridge, deposits, options);
+  const left = readFileSync(`${file}.left`, "utf8");
+  // A crash tears a line that the file does not count yet.
+  appendFileSync(`${file}.left`, left.slice(0, -9));
+  assert.match((await refunds()).stdout, /^id,to,amount\nrefund-.*,5\n$/);
+  writeFileSync(`${file}.left`, left.slice(0, -9));
+  await assert.rejects(refunds(), { stdout: "", stderr: /has 0 of the 1 deposits/ });
+  rmSync(`${file}.left`);
+  await assert.rejects(refunds(), { stdout: "", stderr: /has 0 of the 1 deposits/ });
+});
+
+test("B616: refunds fails if its list cannot be written", async () => {
+  const { bridge, options, deposits, refunds } = await stage({ tag: null });
+  await carry(bridge, deposits, options);
+  await assert.rejects(refunds({}, 'exec "$@" > /dev/full'), { stderr: /ENOSPC/ });
+});
+
+test("B618: a deposit whose mint keeps failing is logged, and holds up no other", async (t) => {
+  for (const failure of [new Reverted("it reverted"), new Refused("NotInAnAcceptedBlock")]) {
+    const { bridge, lines, options, deposits, nothing } = await stage({ amount: "1000" });
+    const pay = bridge.pay.bind(bridge);
+    const { mock } = t.mock.method(bridge, "pay", (proof: Proof) =>
+      proof.index === 0 ? Promise.reject(failure) : pay(proof),
+    );
+    await carry(bridge, deposits, options);
+    assert.equal(await bridge.read("totalSupply"), 20n);
+    assert.match(lines[0]!, /^cannot pay/);
+    mock.restore();
+    await carry(bridge, nothing, options);
+    assert.equal(await bridge.read("totalSupply"), 1020n);
+  }
+});
+
+test("B619: a relayer outlasts requests that fail for good", async (t) => {
+  const { bridge, lines, options, deposits } = await stage();
+  const { mock } = t.mock.method(bridge, "read");
+  for (const call of [0, 4])
+    mock.mockImplementationOnce(() => Promise.reject(new Error("bad gateway")), call);
+  const relaying = relay(bridge, deposits, options);
+  await Promise.race([relaying, until(() => lines.filter((line) => line.startsWith("paid")).length === 5)]);
+  await bridge.freeze(forge.fork());
+  await finalizeAll(evm);
+  await relaying;
+  assert.deepEqual(lines.slice(0, 2), Array(2).fill("trying again: bad gateway"));
+});
