@@ -54,6 +54,15 @@ async function checkNonceUsed({ from, nonce }: Transfer, ask: Ask): Promise<void
   ensure(BigInt(senders.get(ask)!.nonce) > BigInt(nonce), "only retired keys say that the transfer was paid");
 }
 
+export const STILL_PENDING =
+  "the transfer is still pending: an earlier nonce or a higher fee is due, or the chain has stalled";
+
+/** Only the code is quoted, since a message could hold a secret from the node's URL. */
+function refusalOf({ transfer }: SignedTransfer, answer: any): string {
+  const code = String(answer?.code ?? answer?.status);
+  return `it does not take transfer ${transferId(transfer)}${/^[a-z_]{1,40}$/.test(code) ? ` (${code})` : ""}`;
+}
+
 export class Batches {
   readonly #nodes: Nodes;
   readonly #waitMs: number;
@@ -73,6 +82,7 @@ export class Batches {
     const unpaid = new Set(transfers.map(placeOf));
     const offer = async (part: SignedTransfer[], ask: Ask, waitMs: number) => {
       const due = part.filter((signed) => unpaid.has(placeOf(signed)));
+      let refusal: string | undefined;
       while (due.length > 0) {
         const batch = due.splice(0, this.#batchSize);
         const answers = await this.#submit(batch, ask, waitMs);
@@ -84,7 +94,12 @@ export class Batches {
           if (unpaid.has(placeOf(signed))) onReceipt(receipt);
           unpaid.delete(placeOf(signed));
         }
+        const at = batch.findIndex(
+          (signed, at) => unpaid.has(placeOf(signed)) && answers[at]?.status !== "pending",
+        );
+        if (at >= 0) refusal ??= refusalOf(batch[at]!, answers[at]);
       }
+      return refusal;
     };
     const over = new AbortController();
     const abort = () => over.abort(signal?.reason);
@@ -94,8 +109,9 @@ export class Batches {
         await offer(part, ask, 0);
         onOffered();
         pending();
-        await offer(part, ask, this.#waitMs);
-        return part.every((signed) => !unpaid.has(placeOf(signed))) || undefined;
+        const refusal = await offer(part, ask, this.#waitMs);
+        if (part.every((signed) => !unpaid.has(placeOf(signed)))) return true;
+        throw new Error(refusal ?? STILL_PENDING);
       });
     signal?.throwIfAborted();
     signal?.addEventListener("abort", abort);

@@ -79,9 +79,16 @@ export interface Expected {
 
 /** A field that is misspelt or undefined must not pass for one that was checked. */
 function checkExpected(transfer: Transfer, expected: Expected): void {
-  for (const [name, value] of Object.entries(expected)) {
-    if (name !== "from" && name !== "to" && name !== "amount" && name !== "tag")
+  const names = ["from", "to", "amount", "tag"] as const;
+  for (const name in expected)
+    if (!names.some((known) => known === name))
       throw new TypeError(`a receipt can be checked for from, to, amount and tag, and not for ${name}`);
+  // A field may be a getter or inherited, as in the rows of many database libraries.
+  const given = names.filter((name) => name in expected || expected[name] !== undefined);
+  if (given.length === 0 && Object.prototype.toString.call(expected) !== "[object Object]")
+    throw new TypeError("give what is expected as an object with from, to, amount or tag");
+  for (const name of given) {
+    const value = expected[name] as string;
     const wanted = name === "from" || name === "to" ? spelled(value) : String(value ?? "none");
     const found = transfer[name] ?? "none";
     ensure(found === wanted, `the receipt is for another payment: "${name}" is ${found}, and not ${wanted}`);

@@ -13,6 +13,20 @@ const MOST_FEE = 110n;
 
 /** The development wallets that this process has made. Their addresses look like any other. */
 const derived = new Set<string>();
+/** As many as `tessel devnet` funds. Their addresses get copied from it, so they are known though nobody made them here. */
+const FUNDED_WALLETS = 1000;
+let funded: Set<string> | undefined;
+/** The chain of the published test vectors, whose transfers are between those wallets. */
+const VECTORS_CHAIN = "fixture";
+
+const devSeed = (number: number): string => hash("tessel/dev-wallet", u32, number);
+
+function isFunded(address: string): boolean {
+  funded ??= new Set(
+    Array.from({ length: FUNDED_WALLETS }, (_, number) => new Wallet(devSeed(number)).address),
+  );
+  return funded.has(address);
+}
 
 export function isDevelopment(chain: Chain): boolean {
   return chain.genesis.name === "devnet";
@@ -20,8 +34,10 @@ export function isDevelopment(chain: Chain): boolean {
 
 /** Throws `Invalid` if one of these is a development wallet's, and the chain is not a development chain. */
 export function checkNoDevWallet(chain: Chain, ...addresses: string[]): void {
+  const isPublic = (address: string) =>
+    derived.has(address) || (chain.genesis.name !== VECTORS_CHAIN && isFunded(address));
   ensure(
-    isDevelopment(chain) || !addresses.some((address) => derived.has(address)),
+    isDevelopment(chain) || !addresses.some(isPublic),
     "anyone can derive a development wallet's key, so it works only on a chain that is named devnet",
   );
 }
@@ -73,7 +89,7 @@ export class Wallet {
 
   /** Development wallet `number`. Anyone can derive its key, so a client refuses it on any other chain. */
   static dev(number: number): Wallet {
-    const wallet = new Wallet(hash("tessel/dev-wallet", u32, number));
+    const wallet = new Wallet(devSeed(number));
     derived.add(wallet.address);
     return wallet;
   }

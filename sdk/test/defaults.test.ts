@@ -149,7 +149,7 @@ test("a wrong genesis is named as another chain", bounded, async (t) => {
   await assert.rejects(client.account(proof.account.address), both);
   await assert.rejects(client.blocks(other.firstCursor).next(), both);
   t.mock.method(other, "slotNow", () => 0);
-  const signed = walletOf(0).sign({ ...receipt.transfer, chain: other.id });
+  const signed = walletOf(5000).sign({ ...receipt.transfer, chain: other.id, to: walletOf(5001).address });
   await assert.rejects(client.send(signed), /Check the genesis.*may have been paid/);
 });
 

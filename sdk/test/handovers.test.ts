@@ -343,3 +343,15 @@ test("B660: a page that is spoiled after a handover leaves nothing behind", asyn
     if (cursor.height === blocks.length) break;
   assert.ok(pages > 1);
 });
+
+test("B622: a fee is that of the latest epoch, though the first node is behind", async (t) => {
+  const { handovers } = saved("three epochs from the genesis");
+  const client = new Client(chain, [await nodeWith(t, [], {}), await nodeWith(t, handovers, {})]);
+  // No node's turn ends early, however slow the machine.
+  const later = globalThis.setTimeout;
+  t.mock.method(globalThis, "setTimeout", (resume: () => void, ms = 0) =>
+    later(resume, ms < 500 ? ms : 300_000),
+  );
+  await client.leastFee(pinned("a new wallet").account.address, options);
+  assert.equal(client.chainOf().epoch.number, handovers.length);
+});

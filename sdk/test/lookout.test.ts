@@ -92,7 +92,9 @@ test("B720: a node that is always slow does not keep a feed from catching up", a
   let [nowMs, asked] = [chain.genesis.start + 3_600_000, 0];
   t.mock.method(Date, "now", () => nowMs);
   // It takes nearly its whole turn twice. The feed must then go on while its third question is open.
-  const slow = await node(t, { "/": () => (++asked > 2 ? sleep(5000, fork) : ((nowMs += 9000), NOT_FOUND)) });
+  const slow = await node(t, {
+    "/": () => (++asked > 2 ? sleep(9500, fork, { ref: false }) : ((nowMs += 9000), NOT_FOUND)),
+  });
   const honest = await node(t, { "/v1/feed": pinned("three blocks"), "/": NOT_FOUND });
   for await (const { cursor } of new Client(chain, [honest, slow], quiet).blocks(
     chain.firstCursor,

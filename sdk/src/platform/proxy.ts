@@ -8,7 +8,9 @@ import { HttpsProxyAgent } from "https-proxy-agent";
 
 import { httpUrl, unescape } from "../endpoint.js";
 
-const setting = (name: string) => (process.env[name] || process.env[name.toUpperCase()] || "").trim();
+/** Under CGI, any request's `Proxy` header sets HTTP_PROXY. */
+const setting = (name: string) =>
+  (process.env[name] || (name !== "http_proxy" && process.env[name.toUpperCase()]) || "").trim();
 const unbracketed = (host: string) => host.replace(/^\[(.*)\]$/, "$1");
 const familyOf = (address: string) => (isIP(address) === 6 ? "ipv6" : "ipv4");
 

@@ -16,7 +16,9 @@ export type Block =
   /** No node shows a new final block. The chain has stalled, or the nodes are out of reach. */
   | { reason: "stalled" }
   /** The chain goes on, and does not pay this nonce. `maxFee` is too low, or the nodes pass nothing on. */
-  | { reason: "untaken"; nonce: bigint };
+  | { reason: "untaken"; nonce: bigint }
+  /** The least fee for these orders is over `maxFee`. Others are paid meanwhile. */
+  | { reason: "untaken"; nonce: bigint; orders: string[] };
 
 function adviceOn(block: Block): string {
   switch (block.reason) {
@@ -33,6 +35,7 @@ function adviceOn(block: Block): string {
     case "stalled":
       return "no node shows a new final block";
     case "untaken":
+      if ("orders" in block) return `the least fee for order ${block.orders[0]} is over maxFee. Raise that`;
       return `the chain does not take nonce ${block.nonce}. Raise maxFee, or list other nodes`;
   }
 }
@@ -53,7 +56,8 @@ export class Unattended {
   readonly #byOrder = new Map<string, Block>();
 
   readonly onBlocked = (block: Block): void => {
-    if ("orders" in block) for (const id of block.orders) this.#byOrder.set(id, block);
+    if ("orders" in block && block.reason !== "untaken")
+      for (const id of block.orders) this.#byOrder.set(id, block);
     else if (block.reason === "nonce" || block.reason === "gap") this.#ofAll = block;
     else this.#warn(`the withdrawal queue waits (${block.reason})`, adviceOn(block));
   };

@@ -12,6 +12,7 @@ import type { Fact, Moment, Order, Summary } from "./facts.js";
 import type { Journal } from "./journal.js";
 import { GONE_BACK, Log } from "./log.js";
 import { BATCH_SLOTS, type Terms, cancelTag, isMark, markOf, termsOf } from "./marks.js";
+import { Spellings, plain } from "./spellings.js";
 
 export interface Open {
   order: Order;
@@ -59,6 +60,10 @@ export class Books {
   readonly #lostMarks = new Map<string, bigint>();
   /** The first nonce of each terms among the transfers of which only the caller of `skip` can say what they paid. */
   readonly #lostPayments = new Map<string, bigint>();
+  /** By their terms, the open orders for which a transfer may have been signed that now counts for an equal one. */
+  readonly #doubts = new Map<string, Set<string>>();
+  /** Of the orders that are not folded. */
+  #spellings = new Spellings();
   readonly #log: Log;
   readonly #genesis: Genesis;
 
@@ -110,6 +115,31 @@ export class Books {
   /** Also if only its id is left. */
   knows(id: string): boolean {
     return this.open.has(id) || this.closed.outcomeOf(id) !== undefined;
+  }
+
+  /** The spelling in which the books have this id, or else the id as it is. An older SDK may have saved several. */
+  spellingOf(id: string): string {
+    if (this.knows(id)) return id;
+    const form = plain(id);
+    const isSame = (other: string) => this.orderOf(other) && plain(other) === form;
+    return this.#spellings.near(id).find(isSame) ?? this.closed.foldedAs(form) ?? id;
+  }
+
+  /** An order that this one is likely to be, with an id that has gained or lost capitals or leading zeros. */
+  namesakeOf(order: Order): Order | undefined {
+    const isNumber = /^[0-9]+$/.test(plain(order.id));
+    const others = this.#spellings.near(order.id).flatMap((id) => this.orderOf(id) ?? []);
+    return others.find((other) => (isNumber ? other.to === order.to : termsOf(other) === termsOf(order)));
+  }
+
+  /** The open orders that another history of the journal may show as paid by the transfer of this one, or of an equal. */
+  rivalsOf(order: Order | undefined): ReadonlySet<string> | undefined {
+    return order && this.#doubts.size > 0 ? this.#doubts.get(termsOf(order)) : undefined;
+  }
+
+  /** The marks that the journal had lost, from this nonce on. */
+  lostMarksFrom(first: bigint): [tag: string, nonce: bigint][] {
+    return [...this.#lostMarks].filter(([, nonce]) => nonce >= first);
   }
 
   /** The lowest nonce of which the books do not know what it paid. */
@@ -175,6 +205,7 @@ export class Books {
       owner: this.owner!,
       open: [...this.open.values()].map(({ order, fee }) => [order, String(fee)]),
       unclaimed: [...this.unclaimed].map(([terms, transfers]) => [terms, [...transfers]]),
+      doubts: [...this.#doubts].map(([terms, ids]) => [terms, [...ids]]),
       lostMarks: listed(this.#lostMarks),
       lostPayments: listed(this.#lostPayments),
       nextNonce: String(this.nextNonce),
@@ -190,10 +221,18 @@ export class Books {
     if (!summary.hasForgotten)
       for (const [id] of this.closed) if (!closed.outcomeOf(id)) throw new Error(GONE_BACK);
 
-    for (const map of [this.open, this.places, this.unclaimed, this.#lostMarks, this.#lostPayments])
+    for (const map of [
+      this.open,
+      this.places,
+      this.unclaimed,
+      this.#lostMarks,
+      this.#lostPayments,
+      this.#doubts,
+    ])
       map.clear();
     for (const [order, fee] of summary.open) this.open.set(order.id, { order, fee: BigInt(fee) });
     for (const [terms, transfers] of summary.unclaimed) this.unclaimed.set(terms, new Set(transfers));
+    for (const [terms, ids] of summary.doubts ?? []) this.#doubts.set(terms, new Set(ids));
     for (const [tag, nonce] of summary.lostMarks) this.#lostMarks.set(tag, BigInt(nonce));
     for (const [terms, nonce] of summary.lostPayments) this.#lostPayments.set(terms, BigInt(nonce));
     [this.closed, this.nextNonce, this.seal, this.recovery] = [
@@ -203,6 +242,12 @@ export class Books {
       undefined,
     ];
     ({ owner: this.owner, time: this.time, batchEnd: this.batchEnd, lostEnd: this.lostEnd } = summary);
+    this.#listSpellings();
+  }
+
+  #listSpellings(): void {
+    this.#spellings = new Spellings();
+    for (const orders of [this.closed, this.open]) for (const [id] of orders) this.#spellings.add(id);
   }
 
   #apply(fact: Fact, entry: number, sum: string): void {
@@ -212,6 +257,7 @@ export class Books {
         return;
       case "ordered":
         this.open.set(fact.order.id, { order: fact.order, fee: 0n });
+        this.#spellings.add(fact.order.id);
         return this.#closeIfMarked(fact.order);
       case "batch":
         return this.#begin(fact);
@@ -220,6 +266,11 @@ export class Books {
       case "paid": {
         const { transfer, finality } = fact.receipt;
         this.#notePayment(fact);
+        if (fact.rivals?.length)
+          this.#doubts.set(
+            termsOf(transfer),
+            new Set([...(this.#doubts.get(termsOf(transfer)) ?? []), ...fact.rivals]),
+          );
         return this.#close(fact.id, { entry, nonce: BigInt(transfer.nonce), height: finality.header.height });
       }
       case "archived":
@@ -227,7 +278,8 @@ export class Books {
         return this.closed.noteArchive(fact, { entry, sum, slot: Math.floor(this.time) });
       case "summary":
       case "summary2":
-        return this.closed.noteSummary(fact);
+        this.closed.noteSummary(fact);
+        return this.#listSpellings();
       case "marked":
         return this.#noteMark(fact.transfer, this.timeOf(fact));
       case "cancelled":
@@ -340,5 +392,7 @@ export class Books {
     if (nonce !== undefined) this.places.set(nonce, { fee: 0n, signings: [] });
     this.closed.add({ order, paid });
     this.open.delete(id);
+    const rivals = this.#doubts.get(termsOf(order));
+    if (rivals?.delete(id) && rivals.size === 0) this.#doubts.delete(termsOf(order));
   }
 }

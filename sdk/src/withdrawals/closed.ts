@@ -74,6 +74,11 @@ export class ClosedOrders {
     return closed || this.#folded.cancelled.has(id) ? "cancelled" : undefined;
   }
 
+  /** The folded id that has this plain form, if there is one. */
+  foldedAs(form: string): string | undefined {
+    return this.#folded.paid.spellingOf(form) ?? this.#folded.cancelled.spellingOf(form);
+  }
+
   add(closed: Closed): void {
     this.#byId.set(closed.order.id, closed);
     this.#unarchived.add(closed);

@@ -55,6 +55,9 @@ export interface Summary {
   unclaimed: [terms: string, transfers: string[]][];
   lostMarks: [tag: string, nonce: string][];
   lostPayments: [terms: string, nonce: string][];
+  doubts?: [terms: string, ids: string[]][];
+  /** The log adds this: the starts of the checksums of the latest entries before this one. */
+  lineage?: string;
   nextNonce: string;
   time: number;
   batchEnd: number;
@@ -70,7 +73,8 @@ export type Fact =
   /** The seal has the next nonce, as proved at this beat, and the items those after it. */
   | ({ kind: "batch"; tag: string; fee?: string; items: Item[] } & Moment)
   | { kind: "signed"; id: string | undefined; signed: SignedTransfer }
-  | { kind: "paid"; id: string; receipt: Receipt; per_slot?: number }
+  /** `rivals` are equal orders, for any of which the transfer may have been signed. */
+  | { kind: "paid"; id: string; receipt: Receipt; per_slot?: number; rivals?: string[] }
   /** A mark was paid in a block of this beat. */
   | ({ kind: "marked"; transfer: Transfer } & Moment)
   /** Only an older SDK writes this. */

@@ -1,5 +1,7 @@
 // An exact set of ids, in which those that count up take no room: `w-17` to `w-90000` are a few runs.
 
+import { plain } from "./spellings.js";
+
 /** One id, or the first of a run and how many it has. */
 export type Packed = (string | [first: string, count: number])[];
 /** From the first number up to the one before `end`. */
@@ -8,6 +10,9 @@ type Run = [first: number, end: number];
 /** More digits than this could be rounded. */
 const MAX_DIGITS = 15;
 const isDigit = (letter = "") => letter >= "0" && letter <= "9";
+
+const unpacked = (item: Packed[number]): [first: string, count: number] =>
+  typeof item === "string" ? [item, 1] : item;
 
 /** An id's last number, and all else about it. The number's width is part of that, since `w-07` is not `w-7`. */
 function split(id: string): [stem: string, number: number] {
@@ -27,7 +32,7 @@ function joined(stem: string, number: number): string {
 function merge(runs: Map<string, Run[]>, items: Packed): Map<string, Run[]> {
   const touched = new Set<string>();
   for (const item of items) {
-    const [id, count] = typeof item === "string" ? [item, 1] : item;
+    const [id, count] = unpacked(item);
     const [stem, first] = split(id);
     if (!runs.has(stem)) runs.set(stem, []);
     runs.get(stem)!.push([first, first + count]);
@@ -56,16 +61,42 @@ export function pack(items: Packed): Packed {
 export class Ids {
   readonly #single = new Set<string>();
   readonly #runs = new Map<string, Run[]>();
+  /** The ids, and the stems of whole runs, that are not in their plain form, by that form. */
+  readonly #oddIds = new Map<string, string>();
+  readonly #oddStems = new Map<string, Set<string>>();
 
   /** `items` must include those that were `replaced`, which are only dropped to save memory. */
   add(items: Packed, replaced: Packed = []): void {
     for (const item of replaced) if (typeof item === "string") this.#single.delete(item);
     for (const item of items) if (typeof item === "string") this.#single.add(item);
     merge(this.#runs, items.filter(Array.isArray) as Packed);
+    for (const item of items) this.#noteIfOdd(...unpacked(item));
+  }
+
+  /** The id in the set that has this plain form, if there is one. */
+  spellingOf(form: string): string | undefined {
+    if (this.has(form)) return form;
+    if (this.#oddStems.size === 0) return this.#oddIds.get(form);
+    const [stem, number] = split(form);
+    const alike = [...(this.#oddStems.get(stem) ?? [])].map((odd) => joined(odd, number));
+    return this.#oddIds.get(form) ?? alike.find((id) => this.has(id));
+  }
+
+  #noteIfOdd(first: string, count: number): void {
+    if (plain(first) === first) return;
+    const [[stem, start], [plainStem, plainStart]] = [split(first), split(plain(first))];
+    const isRunAlike =
+      count > 1 && start === plainStart && plain(joined(stem, start + 1)) === joined(plainStem, start + 1);
+    if (isRunAlike)
+      this.#oddStems.set(plainStem, (this.#oddStems.get(plainStem) ?? new Set<string>()).add(stem));
+    else
+      for (let at = start; at < start + count; at++)
+        this.#oddIds.set(plain(joined(stem, at)), joined(stem, at));
   }
 
   has(id: string): boolean {
     if (this.#single.has(id)) return true;
+    if (this.#runs.size === 0) return false;
     const [stem, number] = split(id);
     const runs = this.#runs.get(stem) ?? [];
     let [low, high] = [0, runs.length];

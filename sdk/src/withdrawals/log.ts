@@ -11,6 +11,8 @@ import { type Journal, checksum } from "./journal.js";
 export const GONE_BACK = "the journal has gone back, as to a backup: open the queue again";
 /** What an entry counts as beyond its text, so that their number is bounded too. */
 const ENTRY_BYTES = 16_000;
+/** A summary names this many entries before it, each by this many digits of its checksum. */
+const [LINEAGE_ENTRIES, LINEAGE_DIGITS] = [8192, 8];
 
 /** What the entries are added up into. */
 export interface Reader {
@@ -27,6 +29,10 @@ export class Log {
   #entries = 0;
   #last: { text: string; sum: string } | undefined;
   #lastSummary = 0;
+  /** As a summary would have it, if it were the next entry. */
+  #lineage = "";
+  /** The last entry that is known to be of the history. Later ones may be a slow process's. */
+  #sure: { entry: number; sum: string } | undefined;
   #turn: Promise<unknown> = Promise.resolve();
   /** The `refresh` that has not begun, while nothing else waits behind it. */
   #refresh: Promise<void> | undefined;
@@ -61,7 +67,8 @@ export class Log {
   /** False if the entry may not be part of the history. */
   async #write(facts: Fact[]): Promise<boolean> {
     await breathe();
-    const text = JSON.stringify([{ ...facts[0], after: this.#last?.sum }, ...facts.slice(1)]);
+    const lineage = isSummary(facts[0]) ? this.#lineage : undefined;
+    const text = JSON.stringify([{ ...facts[0], lineage, after: this.#last?.sum }, ...facts.slice(1)]);
     await breathe();
     if (!(await this.#journal.create(this.#entries, text))) return false;
     if (await this.#leftBehind(this.#checkEnd())) return false;
@@ -83,13 +90,19 @@ export class Log {
   async #leftBehind(reading: Promise<void>, known = 0): Promise<number | undefined> {
     await reading.catch(() => {});
     const first = (await this.#journal.pruning?.first()) ?? 0;
-    return first > Math.max(this.#lastSummary, known) ? first : void (await reading);
+    if (first > Math.max(this.#lastSummary, known)) return first;
+    await reading;
+    this.#sure = this.#last && { entry: this.#entries - 1, sum: this.#last.sum };
+    return undefined;
   }
 
   async #restartAt(first: number): Promise<void> {
     const [text, summary] = await this.#needed(first);
     if (!isSummary(summary[0])) throw new Error(`entry ${first} of the journal should be a summary`);
+    const { lineage = "" } = summary[0];
+    this.#checkDescent(first, lineage);
     await this.#reader.restart(summary[0], this.#archivesOf(summary[0]));
+    this.#lineage = extended(lineage, checksum(text));
     [this.#entries, this.#last, this.#lastSummary, this.bytes] = [
       first + 1,
       { text, sum: checksum(text) },
@@ -97,6 +110,14 @@ export class Log {
       0,
     ];
     await this.#readOn();
+  }
+
+  /** `#checkEnd`, for a last entry that a summary has replaced. */
+  #checkDescent(summary: number, lineage: string): void {
+    if (!this.#sure) return;
+    const at = lineage.length - (summary - this.#sure.entry) * LINEAGE_DIGITS;
+    if (at >= 0 && !lineage.startsWith(this.#sure.sum.slice(0, LINEAGE_DIGITS), at))
+      throw new Error(GONE_BACK);
   }
 
   async *#archivesOf({ archives }: Summary): AsyncGenerator<[number, Fact[]]> {
@@ -141,5 +162,10 @@ export class Log {
     else this.bytes += text.length + ENTRY_BYTES;
     this.#entries++;
     this.#last = { text, sum };
+    this.#lineage = extended(this.#lineage, sum);
   }
+}
+
+function extended(lineage: string, sum: string): string {
+  return (lineage + sum.slice(0, LINEAGE_DIGITS)).slice(-LINEAGE_ENTRIES * LINEAGE_DIGITS);
 }

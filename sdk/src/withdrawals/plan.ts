@@ -40,6 +40,8 @@ export interface Batch {
   uncancellable: string[];
   /** Whether an order was left out because no node has said what it costs, or because a handover has raised that beyond `most`. */
   lacksFees: boolean;
+  /** Those of them that cost more than `most`. */
+  tooDear: string[];
 }
 
 export interface Payment {
@@ -81,7 +83,7 @@ export function mayBegin(books: Books, standing: Standing): boolean {
 }
 
 export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, fees: Fees): Batch {
-  const made: Batch = { items: [], unfunded: [], uncancellable: [], lacksFees: false };
+  const made: Batch = { items: [], unfunded: [], uncancellable: [], lacksFees: false, tooDear: [] };
   if (fees.least > fees.most) return { ...made, lacksFees: true };
   // The seal comes first.
   let spare = balance - fees.least;
@@ -97,6 +99,7 @@ export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, 
     const [least, left] = [fees.byPayee.get(to), spare - BigInt(amount)];
     if ((least === undefined || least > fees.most) && left >= 0n) {
       made.lacksFees = true;
+      if (least !== undefined) made.tooDear.push(id);
       continue;
     }
     const fee = max(least ?? 0n, min(books.open.get(id)!.fee, min(fees.most, left)));
@@ -125,9 +128,12 @@ export function payments(
   for (const [nonce, { id, terms, fee, signings }] of places) {
     if (!terms || (seal !== undefined && nonce !== seal)) continue;
     const latest = signings.at(-1);
-    const bid = min(max(max(2n * fee, 1n), fees.now), min(fees.most, fee + spare));
+    // Only its seal can end a batch. If the least fee has risen, that takes its orders' money, and the last wait for funds.
+    const means = nonce === seal ? max(fee + spare, min(fees.least, balance)) : fee + spare;
+    const bid = min(max(max(2n * fee, 1n), max(fees.now, fees.least)), min(fees.most, means));
     // A node that holds the earlier transfer takes another only for a tenth more.
-    const raises = latest && fees.overdue.has(latest.signature) && bid > fee && 10n * bid >= 11n * fee;
+    const isOutbid = latest && fees.overdue.has(latest.signature) && bid > fee && 10n * bid >= 11n * fee;
+    const raises = isOutbid || (fee < fees.least && bid >= fees.least);
     if (raises) spare -= bid - fee;
     else if (latest && latest.transfer.last_valid_slot >= slot) continue;
     const { to, amount, tag } = terms;

@@ -10,7 +10,7 @@ import type { Fact } from "./facts.js";
 import type { Journal } from "./journal.js";
 import { GONE_BACK } from "./log.js";
 import { termsOf } from "./marks.js";
-import { inTurn, unlessAborted } from "./waiting.js";
+import { fromJournal, inTurn, unlessAborted } from "./waiting.js";
 
 /** Each takes a file or a request, and room for thousands of receipts. */
 const READS_AT_ONCE = 8;
@@ -56,9 +56,9 @@ export class Receipts {
     this.fresh.delete(nonce);
     if (!receipt && archive === undefined) {
       const reading = this.#inEntry(paid!.entry);
-      receipt = (await reading.catch(() => undefined))?.get(nonce);
+      receipt = (await fromJournal(reading, signal).catch(() => void signal?.throwIfAborted()))?.get(nonce);
       // Another process may have archived it just now.
-      if (!receipt) await books.refresh();
+      if (!receipt) await fromJournal(books.refresh(), signal);
       if (
         !receipt &&
         (books.closed.has(id) ? books.closed.get(id)!.archive === undefined : !books.knows(id))

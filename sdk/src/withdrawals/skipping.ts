@@ -4,7 +4,10 @@ import { ensure } from "../encoding.js";
 import { type Receipt, transferId } from "../formats.js";
 import type { Books } from "./books.js";
 import type { Fact, Order } from "./facts.js";
-import { termsOf } from "./marks.js";
+import { MOST_NAMED, namedBy, termsOf } from "./marks.js";
+
+/** A seal that has this many bits for an order, and fits only one, is taken at its word. */
+const SURE_BITS = 14;
 
 /**
  * `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. `next` is the
@@ -60,8 +63,8 @@ export interface Lost {
 
 /**
  * The same with the choice made, for as many of these as one entry can take. They are in the order of their nonces.
- * One that closed no order counts for an equal order among those that are `asked` for: which of them does not matter,
- * as each is paid once.
+ * One that closed no order counts for an equal order among those that are `asked` for, and if it can for the one that its
+ * seal names. Otherwise a backup may yet show that it was another's, so the others are noted as its rivals.
  *
  * All are judged by the books as they are now. So whatever changes how a later one is judged has an entry to itself:
  * a mark, and a transfer with the seal's nonce. For the same reason an entry closes no order twice.
@@ -74,6 +77,8 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
     const terms = termsOf(order);
     if (!unpaid.get(terms)?.push(order)) unpaid.set(terms, [order]);
   }
+  const marks = books.lostMarksFrom(books.firstUnpaid - BigInt(MOST_NAMED));
+  const guesses = new Map<string, Fact | undefined>();
   const enter = ({ receipt, closed }: Lost, nonce: bigint): Fact[] => {
     const { transfer } = receipt;
     ensure(BigInt(transfer.nonce) === nonce, `the cursor is from after the transfer with nonce ${nonce}`);
@@ -85,13 +90,25 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
       equal.length > 0,
       `transfer ${transferId(transfer)} paid no order that you know of: the key may be stolen`,
     );
-    return skipping(books, receipt, equal.at(-1), nonce);
+    // Any of these marks may be its seal. The earliest that fits is taken, since a seal comes before its cancellations.
+    const [named] = marks.flatMap(([tag, at]) => {
+      const name = namedBy(tag, nonce - at);
+      const orders = name ? equal.filter(({ id }) => !taken.has(id) && name.fits(id)) : [];
+      return orders.length > 0
+        ? { order: orders.at(-1), isSure: orders.length === 1 && name!.bits >= SURE_BITS }
+        : [];
+    });
+    const more = skipping(books, receipt, named?.order ?? equal.at(-1), nonce);
+    if (!named?.isSure) guesses.set(termsOf(transfer), more.at(-1));
+    return more;
   };
 
   let nonce = books.firstUnpaid;
   for (const one of lost.filter(({ receipt }) => BigInt(receipt.transfer.nonce) >= books.firstUnpaid)) {
-    if (books.isMark(one.receipt.transfer) || nonce === books.seal)
-      return facts.length > 0 ? facts : enter(one, nonce);
+    if (books.isMark(one.receipt.transfer) || nonce === books.seal) {
+      if (facts.length === 0) facts.push(...enter(one, nonce));
+      break;
+    }
     const isEntered = nonce < books.nextNonce && !books.places.has(nonce);
     if (isEntered) break;
     try {
@@ -106,5 +123,8 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
       throw error;
     }
   }
+  for (const [terms, guess] of guesses)
+    if (guess?.kind === "paid")
+      guess.rivals = unpaid.get(terms)!.flatMap(({ id }) => (taken.has(id) || id === guess.id ? [] : id));
   return facts;
 }

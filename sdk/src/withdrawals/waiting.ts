@@ -6,8 +6,8 @@ import { setImmediate as nextTurn } from "node:timers/promises";
 /** Adding a listener takes a look at each that the signal has, so calls with one signal share one. */
 const waits = new WeakMap<Promise<unknown>, Map<AbortSignal, Promise<unknown>>>();
 
-/** Others may be waiting for the same work, so it goes on. */
-export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+/** Others may be waiting for the same work, so it goes on. It has `graceMs` more once the signal aborts. */
+export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefined, graceMs = 0): Promise<T> {
   if (!signal) return work;
   const bySignal = waits.get(work) ?? new Map();
   waits.set(work, bySignal);
@@ -15,13 +15,25 @@ export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefin
   // One signal may well be shared by many queues, and by the requests for their receipts.
   setMaxListeners(0, signal);
   const wait = new Promise<T>((resolve, reject) => {
-    const abort = () => reject(signal.reason);
+    let timer: NodeJS.Timeout | undefined;
+    const abort = () =>
+      graceMs > 0 ? (timer = setTimeout(reject, graceMs, signal.reason)) : reject(signal.reason);
     if (signal.aborted) abort();
     signal.addEventListener("abort", abort);
-    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+    work.then(resolve, reject).finally(() => {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", abort);
+    });
   });
   bySignal.set(signal, wait);
   return wait;
+}
+
+/** A call that is aborted still ends after its write, unless the journal hangs. */
+const JOURNAL_GRACE_MS = 3000;
+
+export function fromJournal<T>(work: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  return unlessAborted(work, signal, JOURNAL_GRACE_MS);
 }
 
 const CALLS_PER_TURN = 2000;

@@ -1,0 +1,206 @@
+// The queue with orders that are alike, that its signer refuses or whose fees rise, on a simulated chain.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import {
+  AlreadyPaid,
+  type Block,
+  Blocked,
+  Cancelled,
+  Invalid,
+  type Order,
+  type Signer,
+  Wallet,
+  transferId,
+} from "../src/index.js";
+import { Books } from "../src/withdrawals/books.js";
+import type { Fact } from "../src/withdrawals/facts.js";
+import { Ledger, MemoryJournal, wallet } from "./ledger.js";
+import { chain } from "./pinned.js";
+
+const to = Wallet.dev(501).address;
+const order = (id: string, amount = "5"): Order => ({ id, to, amount });
+const stage = (): [Ledger, MemoryJournal] => [new Ledger(), new MemoryJournal()];
+const patient = { onBlocked() {} };
+
+/**
+ * Order `a` is paid after these others, and a backup is made. The journal then goes back, and is reconciled with an equal
+ * order `b` open too. The payer stops as soon as it has heard that `b` is paid, and the backup is restored.
+ */
+async function restoreALostHistory(others: Order[]) {
+  const [ledger, journal] = stage();
+  const first = await ledger.open(journal);
+  const failOver = journal.backUp();
+  await Promise.all([...others, order("a")].map((each) => first.pay(each)));
+  const restore = journal.backUp();
+  failOver();
+
+  const [second, stop] = [await ledger.open(journal, patient), new AbortController()];
+  const [paying, ...rest] = [order("b"), order("a"), ...others].map((each) => second.pay(each, stop));
+  const ended = Promise.allSettled(rest);
+  await second.reconcile(chain.firstCursor, () => undefined);
+  const b = await paying!;
+  stop.abort();
+  await ended;
+  const paid = ledger.amounts.filter((amount) => amount === "5").length;
+  restore();
+  const a = await (await ledger.open(journal, patient)).pay(order("a"));
+  return { paid, isShared: transferId(a.transfer) === transferId(b.transfer) };
+}
+
+const many = Array.from({ length: 20 }, (_, at) => order(`other-${at}`, `${100 + at}`));
+
+test("B148: reconcile gives a lost transfer to the order that its seal names", async () => {
+  for (const others of [[], many.slice(0, 1)])
+    assert.deepEqual(await restoreALostHistory(others), { paid: 2, isShared: false });
+});
+
+test("B148: an order that was given a transfer by a guess is reported paid only once its equals are paid too", async () => {
+  assert.equal((await restoreALostHistory(many)).paid, 2);
+});
+
+test("known_b148: a backup of a lost history can then give two paid orders one receipt", async () => {
+  assert.equal((await restoreALostHistory(many)).isShared, true, "this is mended, so expect false");
+});
+
+const SPELLINGS = [
+  "café-7\r",
+  "\uFEFFcafé-7",
+  " café-7\u00A0",
+  "cafe\u0301-7",
+  "café-\uFF17",
+  "café\u20137",
+  "\u0441a\u200Bfé-7",
+];
+
+test("B723: ids that look the same are one id, at once, later and in another process", async () => {
+  for (const ids of [
+    ["café-7", ...SPELLINGS],
+    [...SPELLINGS, "café-7"],
+  ]) {
+    const [ledger, journal] = stage();
+    const queue = await ledger.open(journal);
+    await Promise.all(ids.slice(0, 3).map((id) => queue.pay(order(id))));
+    for (const id of ids) {
+      await (await ledger.open(journal)).pay(order(id));
+      await assert.rejects(queue.pay(order(id, "6")), Invalid);
+      assert.equal(await queue.cancel(id), false);
+    }
+    assert.deepEqual(ledger.amounts, ["5"]);
+  }
+});
+
+test("B723: a new id is refused if it may be an old one that lost zeros, capitals or a letter", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  for (const id of ["007", "8", "Ab-1"]) await queue.pay(order(id));
+  for (const id of ["7", "08", "ab-1", "AB-1", "caf\uFFFD", "\r"])
+    await assert.rejects(queue.pay(order(id)), Invalid);
+  await queue.pay({ ...order("7", "6"), to: Wallet.dev(502).address });
+  await queue.pay(order("ab-1", "7"));
+  assert.deepEqual(ledger.amounts, ["5", "5", "5", "6", "7"]);
+});
+
+test("B723: an older journal's ids keep their outcomes in any spelling, also once only the ids are left", async () => {
+  const [ledger, journal] = stage();
+  await ledger.open(journal);
+  const books = new Books(journal, chain.genesis, () => 1);
+  const ids = ["w-1\r", "w-2\r", "w-3\r", "x-\uFF11", "both\r"];
+  const paid = ids.flatMap((id, nonce) => {
+    const receipt = {
+      transfer: { ...order(id), nonce: `${nonce}` },
+      finality: { header: { beat: 1, height: 1 } },
+    };
+    return [
+      { kind: "ordered", order: order(id) },
+      { kind: "paid", id, receipt },
+    ] as Fact[];
+  });
+  await books.commit(() => [
+    ...paid,
+    { kind: "ordered", order: order("both") },
+    { kind: "cancelled", id: "both" },
+  ]);
+  await books.compact(1, { keptSlot: -Infinity, foldedSlot: Infinity });
+  const queue = await ledger.open(journal);
+  for (const id of [...ids, "w-1", "w-3 ", "x-1"]) await assert.rejects(queue.pay(order(id)), AlreadyPaid);
+  await assert.rejects(queue.pay(order("both")), Cancelled);
+  await assert.rejects(queue.cancel("w-4"), /there is no order/);
+});
+
+test("B724: a queue that slept through a restore and a pruning throws", async () => {
+  const [ledger, journal] = stage();
+  const [sleeper, idle] = [await ledger.open(journal), await ledger.open(journal)];
+  const restore = journal.backUp();
+  await assert.rejects(sleeper.pay(order("unfunded", "9000000")), Blocked);
+  restore();
+  const busy = await ledger.open(journal, { journalBytes: 1 });
+  for (const id of ["a", "b", "c"]) await busy.pay(order(id));
+  await assert.rejects(sleeper.pay(order("d")), /gone back/);
+  await idle.pay(order("d"));
+});
+
+test("B620: an order that the signer refuses fails alone, and can be cancelled", async () => {
+  const [ledger, journal] = stage();
+  const signer: Signer = {
+    address: wallet.address,
+    sign: async (payment, limit) =>
+      payment.amount === "5000" ? Promise.reject(new Error("over the limit")) : wallet.sign(payment, limit),
+  };
+  const queue = await ledger.open(journal, {}, signer);
+  const [large, early] = [order("large", "5000"), order("early", "5000")];
+  const [before, refused, after] = [order("a", "1"), large, order("b", "2")].map((each) => queue.pay(each));
+  let isPaid = false;
+  const others = Promise.all([before, after]).finally(() => (isPaid = true));
+  const insist = async () => {
+    await assert.rejects(refused!, /over the limit/);
+    while (!isPaid) await assert.rejects(queue.pay(large), /over the limit/);
+  };
+  await Promise.all([others, insist()]);
+  assert.equal(await queue.cancel(large.id), true);
+
+  // This one still has its nonce.
+  await assert.rejects(queue.pay(early), /over the limit/);
+  assert.equal(await queue.cancel(early.id), true);
+  await assert.rejects(queue.pay(early), Cancelled);
+  assert.deepEqual(ledger.amounts, ["1", "2"]);
+});
+
+test("B621: a rise of the least fee leaves only the orders that the wallet cannot cover", async () => {
+  const [ledger, journal] = stage();
+  [ledger.balance, ledger.onOffer] = [1000n, () => (ledger.fees.least = "20")];
+  const queue = await ledger.open(journal);
+  const ends = await Promise.allSettled(
+    ["700", "100", "100", "90"].map((amount, at) => queue.pay(order(`w-${at}`, amount))),
+  );
+  assert.deepEqual(ledger.amounts, ["700", "100", "100"]);
+  assert.deepEqual((ends[3] as PromiseRejectedResult).reason.block, { reason: "funds", orders: ["w-3"] });
+});
+
+test("B626: an order whose least fee is over maxFee is named, though others are paid", async () => {
+  const [[ledger, journal], blocks, over] = [stage(), [] as Block[], new AbortController()];
+  const newcomer = Wallet.dev(502).address;
+  ledger.newcomers.add(newcomer);
+  ledger.fees.opening = "500";
+  const queue = await ledger.open(journal, { onBlocked: (block) => blocks.push(block) });
+  const waiting = assert.rejects(queue.pay({ ...order("dear"), to: newcomer }, over), { name: "AbortError" });
+  await queue.pay(order("cheap"));
+  over.abort();
+  await waiting;
+  assert.deepEqual(blocks[0], { reason: "untaken", nonce: 2n, orders: ["dear"] });
+});
+
+test(
+  "B725: pay and cancel end after their signal, though the journal hangs",
+  { timeout: 60_000 },
+  async () => {
+    const [[ledger, journal], over] = [stage(), new AbortController()];
+    const queue = await ledger.open(journal);
+    await queue.pay(order("paid"));
+    journal.read = () => new Promise(() => {});
+    const calls = [queue.pay(order("paid"), over), queue.pay(order("new"), over), queue.cancel("new", over)];
+    over.abort();
+    await Promise.all(calls.map((call) => assert.rejects(call, { name: "AbortError" })));
+  },
+);
