@@ -417,6 +417,11 @@ impl Config {
 
     /// Locks the signing record. That fails while a node runs on it.
     pub fn open_signer(&self, chain: &Arc<Chain>) -> Result<Signer> {
+        self.open_signer_with(&self.keys()?, chain)
+    }
+
+    /// The same with keys that have been read already. A password may come from a pipe, which gives it only once.
+    pub fn open_signer_with(&self, keys: &Keys, chain: &Arc<Chain>) -> Result<Signer> {
         let medium = || {
             files::create_folder(&self.data)?;
             let medium = FileMedium::open(&self.record_path())?;
@@ -427,7 +432,7 @@ impl Config {
             }
             Ok(medium)
         };
-        let mut signer = self.signer_on(chain, medium, |owner| self.open_memory(owner))?;
+        let mut signer = self.signer_on(keys, chain, medium, |owner| self.open_memory(owner))?;
         let settled =
             self.retirement().complete(&mut signer).and_then(|()| self.adopt_unused_copy(&mut signer));
         settled.map(|()| signer).with_context(|| self.cannot_open_record())
@@ -435,11 +440,11 @@ impl Config {
 
     fn signer_on<M: Medium + 'static>(
         &self,
+        keys: &Keys,
         chain: &Arc<Chain>,
         medium: impl FnOnce() -> Result<M>,
         memory: impl FnOnce((ChainId, ValidatorId)) -> Result<Option<Box<dyn Memory>>>,
     ) -> Result<Signer> {
-        let keys = self.keys()?;
         let (founder, vote_key) = (keys.validator(chain), keys.vote_key().public_key());
         let founder = if self.follower.is_some() { founder.ok() } else { Some(founder?) };
         let open = || {

@@ -43,6 +43,16 @@ fn a_copy_that_dies_as_it_finds_that_its_key_runs_twice_stays_retired() {
 }
 
 #[test]
+fn b771_a_migration_that_fails_leaves_the_signing_record_as_the_earlier_release_wrote_it() {
+    refusal(|config| {
+        fs::create_dir_all(config.store_path().join("fjall")).unwrap();
+        let before = fs::read(config.record_path()).unwrap();
+        assert!(Node::start(config.clone(), Hooks::default()).is_err());
+        assert!(fs::read(config.record_path()).unwrap() == before);
+    });
+}
+
+#[test]
 fn hosts_with_one_plan_write_one_network() {
     let peers = ["a:1", "b:1", "[::1]:1"].map(String::from);
     let host = |validator| {

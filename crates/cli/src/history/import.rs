@@ -18,7 +18,7 @@ impl Stopped {
     pub fn import(&self, paths: &[PathBuf], format: Format) -> Result<Printout> {
         let (state, forgotten, mut added) = (self.state()?, self.forgotten_below()?, Heights::new());
         for path in paths {
-            let mut pending = Pending::default();
+            let (mut pending, mut looked_over) = (Pending::default(), None);
             let read = self.read(path, &state, |block| {
                 let height = block.header.height;
                 ensure!(
@@ -26,7 +26,12 @@ impl Stopped {
                     "this node has given up height {height}: first run `tessel history forget --below {height} --yes`"
                 );
                 pending.heights.insert(one(height));
-                if self.sound_block(height, &state)?.is_some() {
+                // An empty body reads back even if its file has gone, and the store counts it as lost.
+                let era = self.era_of(height);
+                if looked_over.replace(era) != Some(era) {
+                    self.store.look_over(era.heights())?;
+                }
+                if self.store.held()?.contains(&height) && self.sound_block(height, &state)?.is_some() {
                     return Ok(());
                 }
                 added.insert(one(height));

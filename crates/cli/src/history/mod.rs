@@ -135,7 +135,7 @@ impl Stopped {
     }
 
     fn forgotten_below(&self) -> Result<Height> {
-        Ok(self.era_of(self.config.forgotten_below()?).start())
+        Ok(self.era_of(self.config.forgotten_below(&self.chain)?).start())
     }
 
     fn state(&self) -> Result<State> {

@@ -170,3 +170,23 @@ fn b765_a_release_that_cannot_read_the_store_cannot_make_another_beside_it() {
     let draft = paid.shell.path("v0/data/store/draft");
     assert!(draft.exists() && fs::remove_dir_all(draft).is_err());
 }
+
+#[test]
+fn b770_an_import_puts_back_the_empty_blocks_of_a_lost_file_too() {
+    let Paid { shell, .. } = Paid::new(330);
+    let files: Vec<String> =
+        serde_json::from_value(shell.json("history export --home v0 --out saved")["files"].take()).unwrap();
+    fs::remove_file(shell.path("v0/data/store/eras/000000000000/000000000001")).unwrap();
+    shell.ok(&format!("history import --home v0 {}", files.join(" ")));
+    let listed = shell.json("history list --home v0");
+    assert_eq!(listed["held"], serde_json::json!([[1, listed["height"]]]));
+}
+
+#[test]
+fn b772_what_another_chain_has_given_up_in_this_home_counts_for_nothing() {
+    let [first, second] = [64, 0].map(Paid::new);
+    first.shell.ok("history forget --home v0 --below 65 --yes");
+    second.shell.write("v0/data/forget-below", first.shell.read("v0/data/forget-below"));
+    let below = |it: Paid| it.shell.json("history list --home v0")["forgotten_below"].take();
+    assert_eq!([first, second].map(below), [65, 1]);
+}

@@ -11,7 +11,7 @@ use tessel_signer::{FileId, FileMedium, Loss, Medium, Memory, Reflection, Signer
 use tessel_store::Store;
 use tessel_store::fs::if_found;
 
-use crate::Config;
+use crate::{Config, Keys};
 
 impl Config {
     /// Locks the store, which can then only be read.
@@ -27,16 +27,21 @@ impl Config {
     /// no signer that could sign a vote.
     pub fn look_at_signer<T>(&self, chain: &Arc<Chain>, look: impl FnOnce(&Signer) -> T) -> Result<T> {
         let memory = |owner| Ok(self.find_memory(owner).ok().map(|it| Box::new(Unwritten(it)) as _));
-        let mut signer = self.signer_on(chain, || self.unwritten_record(), memory)?;
+        let mut signer = self.signer_on(&self.keys()?, chain, || self.unwritten_record(), memory)?;
         self.adopt_unused_copy(&mut signer)?;
         Ok(look(&signer))
     }
 
     /// Whether the signing record was copied here and has not been used since, even if a mirror vouches for it.
-    pub fn has_copied_record(&self, chain: &Arc<Chain>) -> Result<bool> {
-        let mut signer = self.signer_on(chain, || self.unwritten_record(), |_| Ok(None))?;
+    pub fn has_copied_record(&self, keys: &Keys, chain: &Arc<Chain>) -> Result<bool> {
+        let mut signer = self.signer_on(keys, chain, || self.unwritten_record(), |_| Ok(None))?;
         self.adopt_unused_copy(&mut signer)?;
         Ok(signer.loss() == Some(Loss::Copied))
+    }
+
+    /// Fails if the signing record would not open with these keys.
+    pub(crate) fn check_record(&self, keys: &Keys, chain: &Arc<Chain>) -> Result<()> {
+        self.has_copied_record(keys, chain).map(drop)
     }
 
     fn unwritten_record(&self) -> Result<Unwritten<Option<FileMedium>>> {

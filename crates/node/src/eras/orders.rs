@@ -13,16 +13,19 @@ use tessel_store::{Heights, Store};
 use crate::{Config, files};
 
 impl Config {
-    /// The eras that end below this height are given up.
-    pub fn forgotten_below(&self) -> Result<Height> {
+    /// The eras that end below this height are given up. A note that another chain has left in this home counts for nothing.
+    pub fn forgotten_below(&self, chain: &Chain) -> Result<Height> {
         let path = self.forgetting_path();
         if !path.try_exists()? {
             return Ok(Height(0));
         }
-        let height = files::read_text(&path)?.trim().parse();
-        height
-            .map(Height)
-            .with_context(|| format!("{} holds no height: delete it to keep every era", path.display()))
+        let note = files::read_text(&path)?;
+        let mut words = note.split_whitespace();
+        let height = words.next().unwrap_or_default().parse().map(Height);
+        if words.next().is_some_and(|named| named != chain.id().to_string()) {
+            return Ok(Height(0));
+        }
+        height.with_context(|| format!("{} holds no height: delete it to keep every era", path.display()))
     }
 
     /// It takes effect at the next start, and can be undone until then. But if the disk has no room even for that note,
@@ -33,13 +36,13 @@ impl Config {
             let kind = error.downcast_ref().map(io::Error::kind);
             matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
         };
-        match self.note_forgetting(height) {
+        match self.note_forgetting(height, chain) {
             Err(error)
                 if is_full(&error)
                     && self.has_eras_beside_data()?
                     && remove_below(height, store, chain)?.is_some() =>
             {
-                self.note_forgetting(height).map(|()| true)
+                self.note_forgetting(height, chain).map(|()| true)
             }
             noted => noted.map(|()| false),
         }
@@ -49,20 +52,20 @@ impl Config {
         Ok(self.store_path().join(super::ERAS).metadata()?.dev() == self.data.metadata()?.dev())
     }
 
-    fn note_forgetting(&self, height: Height) -> Result<()> {
+    fn note_forgetting(&self, height: Height, chain: &Chain) -> Result<()> {
         let path = self.forgetting_path();
         if height <= Height(1) {
             let remove = OsFs.remove(&path).and_then(|()| files::sync_name(&path));
             return remove.with_context(|| format!("cannot remove {}", path.display()));
         }
-        files::overwrite(&path, format!("{height}\n").as_bytes())?;
+        files::overwrite(&path, format!("{height} {}\n", chain.id()).as_bytes())?;
         self.change_imported(|imported| imported.remove(Height(0)..height))
     }
 
     /// Removes the files of the eras that are given up, before a start needs any room. Returns the height below which the
     /// store must then be pruned.
     pub(crate) fn remove_forgotten(&self, chain: &Chain) -> Result<Option<Height>> {
-        let below = Era::of(&self.limits(), self.forgotten_below()?).start();
+        let below = Era::of(&self.limits(), self.forgotten_below(chain)?).start();
         if below == Height(1) || !self.store_path().join(super::ERAS).exists() {
             return Ok(None);
         }

@@ -3,9 +3,10 @@
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tessel_protocol::Height;
 use tessel_store::{ERA_BLOCKS, Store, StoreError};
 
@@ -16,23 +17,31 @@ const SHORTEST_REST: Duration = Duration::from_millis(50);
 /// One read may have waited long for a disk to spin up, or for a paused process.
 const LONGEST_REST: Duration = Duration::from_secs(2);
 
-/// Dropping it ends the work.
-pub(super) struct Audit(Option<(mpsc::Sender<()>, JoinHandle<Option<()>>)>);
+/// A read of a disk that hangs never ends, and must not keep the node from stopping.
+const LONGEST_STOP: Duration = Duration::from_secs(5);
+
+/// Dropping it ends the work. Nothing is sent on either channel: each closes when its sender's side is done.
+pub(super) struct Audit {
+    is_open: Option<mpsc::Sender<()>>,
+    ending: Mutex<mpsc::Receiver<()>>,
+}
 
 impl Audit {
     pub fn start(store: Store) -> io::Result<Self> {
-        let (is_open, closing) = mpsc::channel();
-        let work = move || go_over(&store, Pace { closing, owed: Duration::ZERO });
-        Ok(Self(Some((is_open, thread::Builder::new().name("audit".into()).spawn(work)?))))
+        let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("audit".into()).spawn(move || {
+            go_over(&store, Pace { closing, owed: Duration::ZERO });
+            // In this order, since the caller may go on to open the store again.
+            drop((store, is_working));
+        })?;
+        Ok(Self { is_open: Some(is_open), ending: ending.into() })
     }
 }
 
 impl Drop for Audit {
     fn drop(&mut self) {
-        if let Some((is_open, thread)) = self.0.take() {
-            drop(is_open);
-            thread.join().ok();
-        }
+        self.is_open = None;
+        self.ending.get_mut().recv_timeout(LONGEST_STOP).ok();
     }
 }
 

@@ -11,16 +11,17 @@ mod progress;
 mod tests;
 
 use std::iter::Peekable;
+use std::path::Path;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
 use tempfile::TempDir;
 use tessel_protocol::{ChainId, Header, Height, Round};
 
-use crate::StoreError;
 use crate::files::{Folder, UNFINISHED};
 use crate::fs::OsFs;
 use crate::import::{Import, Rest};
+use crate::{Store, StoreError};
 use engine::Engine;
 use layout::{Stored, Tips};
 use progress::Progress;
@@ -28,6 +29,13 @@ use progress::Progress;
 const OLD: &str = "fjall";
 /// It is there from before the import until the old store has gone, so it tells a migration's two stores from any others.
 const SCRATCH: &str = "migrating";
+
+impl Store {
+    /// Whether this folder has a store of the old layout.
+    pub fn needs_migration(path: &Path) -> bool {
+        path.join(OLD).exists()
+    }
+}
 
 /// Does nothing if there is no old store. `confirmed` is the number in the file of that name, or 0. The caller has the lock.
 pub(crate) fn run(folder: &Folder, chain: ChainId, confirmed: u64) -> Result<(), StoreError> {
