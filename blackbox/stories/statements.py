@@ -249,7 +249,7 @@ async def typed_payrolls(s: CrowdStage) -> None:
     for content, tag in {
         b"id,to,amount,tag\na,dev:1,2500,\nb,dev:2,900,123\n": "123",
         b"a,dev:1,2500\nb,dev:2,900,7\n": "7",
-        b"id,to,amount\ra,dev:1,2500,\rb,dev:2,900": None,
+        b"id,to,amount\ra,dev:1,2500,\rb,dev:2,900\r": None,
         b"id,to,amount,tag,,\na,dev:1,2500,,,\nb,dev:2,900,123,,\n": "123",
         b'\xef\xbb\xbfsep=;\r\nMay;;;;\r\nAmount;Name;To;ID;Tag\r\n2500.00;"A; B";dev:1;a ;\r\n900;C;dev:2;b;7\r\n': "7",
         "id\tto\tamount\r\na\tdev:1\t2500\r\nb\tdev:2\t900\r\n".encode("utf-16"): None,
@@ -261,6 +261,7 @@ async def typed_payrolls(s: CrowdStage) -> None:
         b"id,to,amount,note\na,dev:1,2,500.00\nb,dev:2,900\n": "line 2: it has more cells",
         b"id,to,name,hours,amount,tag\na,dev:1,Smith, J,40,2500,\n": "line 2: it has more cells",
         b"a,dev:1,2500,\nb,dev:2,900,123\n": "line 2: its last two cells may be an amount with a comma",
+        b"id,to,amount\ra,dev:1,2500,\rb,dev:2,900": "line 3: it has no end",
         b"a,dev:1,2,500,\n": "line 1: it has more cells",
         b"a,dev:1,2,500\nb,dev:2,900\n": "line 1: it has more cells",
         b'to, id, amount\ndev:1, "a", 2500\n': "line 2: the id starts with a quote",

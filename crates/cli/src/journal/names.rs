@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use icu_properties::CodePointSetData;
 use icu_properties::props::{Dash, DefaultIgnorableCodePoint};
 use itertools::{Itertools, iproduct};
@@ -54,7 +54,39 @@ fn hash(spelling: &str) -> Hash {
 
 impl Journal {
     /// The id of each payment, and whether the journal has it. `at` says where its user finds the one with that index.
-    pub fn identify(&self, all: &[Wanted], at: impl Fn(usize) -> String) -> Result<Vec<(Hash, bool)>> {
+    ///
+    /// A chain that is founded after a fork keeps what was paid before, and has new nonces, which show none of that. So an
+    /// id that the wallet has used on another chain is refused, unless that chain is among those set `apart`.
+    pub fn identify(
+        &self,
+        all: &[Wanted],
+        apart: &[String],
+        at: impl Fn(usize) -> String,
+    ) -> Result<Vec<(Hash, bool)>> {
+        let ids = self.identify_here(all, &at)?;
+        let new = ids.iter().positions(|(_, is_known)| !is_known).collect_vec();
+        for (chain, folders) in self.places.on_other_chains(&self.folders)? {
+            if apart.contains(&chain) {
+                continue;
+            }
+            let (other, wanted) =
+                (Self::in_folders(self.places, folders), new.iter().map(|&it| all[it]).collect_vec());
+            let there = other.identify_here(&wanted, |index| at(new[index]));
+            let used = there.and_then(|there| match there.iter().position(|(_, is_known)| *is_known) {
+                Some(index) => bail!("{}: the wallet has used this id there", at(new[index])),
+                None => Ok(()),
+            });
+            used.with_context(|| {
+                format!(
+                    "the journal has payments on another chain too, {chain}. If this chain was founded from that one's \
+                     balances, leave out what they include. Then, or if the chains are unrelated, give --apart-from {chain}"
+                )
+            })?;
+        }
+        Ok(ids)
+    }
+
+    fn identify_here(&self, all: &[Wanted], at: impl Fn(usize) -> String) -> Result<Vec<(Hash, bool)>> {
         // A million rows have too many spellings to keep.
         let starts = (all.len() > 1).then(|| self.starts()).transpose()?;
         let may_know = |id: &Hash| starts.as_ref().is_none_or(|it| it.contains(&start_of(id)));

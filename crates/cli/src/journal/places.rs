@@ -3,6 +3,7 @@
 //! It is written beside the key file, which every user of that file sees and which outlives a container, and in the
 //! user's home, which every copy of the key leads to. Commands that share either place know all of each other.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -38,6 +39,22 @@ impl Places {
 
     pub fn within(&self, parent: &Path) -> PathBuf {
         parent.join(format!("{:.16}-{}", self.chain, self.wallet))
+    }
+
+    /// The wallet's folders that are beside these, by the start of their chain's id.
+    pub fn on_other_chains(&self, folders: &[PathBuf]) -> Result<BTreeMap<String, Vec<PathBuf>>> {
+        let (mut found, end) = (BTreeMap::<_, Vec<_>>::new(), format!("-{}", self.wallet));
+        for folder in folders {
+            for name in super::names_in(files::folder_of(folder), usize::MAX)? {
+                let other = folder.with_file_name(&name);
+                if let Some(chain) =
+                    name.to_str().and_then(|it| it.strip_suffix(&end)).filter(|_| other != *folder)
+                {
+                    found.entry(chain.into()).or_default().push(other);
+                }
+            }
+        }
+        Ok(found)
     }
 
     pub fn make_beside(&self, key_file: &Path) -> Result<PathBuf> {

@@ -85,7 +85,7 @@ impl Arguments {
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;
             journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
-            anyhow::Ok((orders::identify(entries, &self.file, &journal)?, journal))
+            anyhow::Ok((orders::identify(entries, &self.file, &journal, &self.books.apart_from)?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
         let (payroll, planner) =

@@ -23,6 +23,8 @@ const FORM: &str = "id,to,amount or id,to,amount,tag";
 const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 const MARKED: &str =
     "it may be a comment, or a payment; delete the row if it is paid or is not to be, and otherwise its mark";
+const CUT_SHORT: &str =
+    "so the file may have been cut short; get all of it, or if this is all, add a line break after it";
 const AS_TEXT: &str = "format that column as text, and fill it again from its source";
 
 /// `Id` is `()` until the journal has been asked.
@@ -31,6 +33,12 @@ pub struct Order<Id = Hash> {
     pub name: String,
     pub id: Id,
     pub terms: Terms,
+}
+
+pub struct Entries {
+    orders: Vec<Order<()>>,
+    /// Whether the file ends with an amount or an id, of which more may be missing.
+    is_open_ended: bool,
 }
 
 /// A row, before its payee's address is worked out.
@@ -43,7 +51,15 @@ struct Row {
     cells: usize,
     /// The column whose number may have a comma in it, and go on in the next cell.
     split: Option<usize>,
-    has_line_end: bool,
+    end: End,
+}
+
+/// What shows that a row's last cell is whole.
+#[derive(PartialEq)]
+enum End {
+    Line,
+    Quote,
+    Open,
 }
 
 #[derive(Default)]
@@ -62,7 +78,7 @@ fn at(path: &Path, line: usize) -> String {
     format!("{}, line {line}", path.display())
 }
 
-pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order<()>>> {
+pub fn read(path: &Path, chain: &Chain) -> Result<Entries> {
     let text = files::read_up_to(path, files::LARGE)?;
     let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
     let Some((last, others)) = rows.split_last() else {
@@ -78,6 +94,8 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order<()>>> {
     }
     drop(lines);
     check_end(last, others, columns).with_context(|| at(path, last.line))?;
+    let Columns { id, amount, .. } = columns.unwrap_or(Columns::USUAL);
+    let is_open_ended = last.end == End::Open && [id, amount].contains(&(last.cells - 1));
     let order = |Row { line, name, to, amount, tag, .. }| {
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
         let to = checked.with_context(|| at(path, line))?;
@@ -88,17 +106,26 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Vec<Order<()>>> {
         );
         Ok(Order { line, id: (), name, terms: Terms { to, amount, tag } })
     };
-    rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().collect()
+    let orders = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
+    Ok(Entries { orders, is_open_ended })
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
-pub fn identify(orders: Vec<Order<()>>, path: &Path, journal: &Journal) -> Result<Vec<Order>> {
+pub fn identify(
+    Entries { orders, is_open_ended }: Entries,
+    path: &Path,
+    journal: &Journal,
+    apart: &[String],
+) -> Result<Vec<Order>> {
     let wanted = orders.iter().map(|it| Wanted { name: &it.name, terms: it.terms });
     let place = |Order { line, name, .. }: &Order<()>| match is_marked(name) {
         true => format!("{}: {MARKED}", at(path, *line)),
         false => at(path, *line),
     };
-    let ids = journal.identify(&Vec::from_iter(wanted), |row| place(&orders[row]))?;
+    let ids = journal.identify(&Vec::from_iter(wanted), apart, |row| place(&orders[row]))?;
+    if is_open_ended && let Some((last, (_, false))) = orders.last().zip(ids.last()) {
+        bail!("{}: it has no end, {CUT_SHORT}", at(path, last.line));
+    }
     let mut numbers = HashMap::new();
     for (order @ Order { line, name, terms, .. }, &(_, is_known)) in orders.iter().zip(&ids) {
         ensure!(is_known || !is_marked(name), place(order));
@@ -147,18 +174,17 @@ fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<
     Ok(())
 }
 
-/// Many programs end no file with a line's end, so its lack alone says nothing.
+/// For a last row that may have lost cells, or some of its tag.
 fn check_end(last: &Row, others: &[Row], columns: Option<Columns>) -> Result<()> {
     let usual = others.iter().map(|row| row.cells).max().or(columns.map(|it| it.all)).unwrap_or(0);
     let Columns { tag, all, .. } = columns.unwrap_or(Columns::USUAL);
-    let has_lost_tag = tag == Some(last.cells - 1)
-        && last.tag.is_none()
-        && !others.is_empty()
-        && others.iter().all(|row| row.tag.is_some());
+    let digits = |row: &Row| row.tag.map(u64::checked_ilog10);
+    let has_lost_tag = last.end == End::Open
+        && tag == Some(last.cells - 1)
+        && others.iter().any(|row| digits(row) > digits(last));
     ensure!(
-        last.has_line_end || (last.cells >= usual.min(all) && !has_lost_tag),
-        "it is shorter than the lines above and has no end, so the file may have been cut short; get all of it, or if \
-         this is all, end the line"
+        last.end == End::Line || (last.cells >= usual.min(all) && !has_lost_tag),
+        "it is shorter than the lines above and has no end, {CUT_SHORT}"
     );
     Ok(())
 }
@@ -243,8 +269,12 @@ impl Table for Rows {
         let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
         let split =
             numbers.find(|&column| source.may_split(row, column) && columns.fit_if_joined(row, column));
-        let (cells, has_line_end) = (row.len(), source.text.ends_with('\n'));
-        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells, split, has_line_end });
+        let end = match source.text.chars().next_back() {
+            Some('\n') => End::Line,
+            Some('"') => End::Quote,
+            _ => End::Open,
+        };
+        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells: row.len(), split, end });
         Ok(())
     }
 

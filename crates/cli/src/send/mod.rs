@@ -92,6 +92,11 @@ pub struct Books {
     // paid twice. Give it after comparing the wallet's history with your books. See journal/300.
     #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "N")]
     pub reconciled: u64,
+    /// Pay ids that the wallet has used on this other chain. A command that needs this says so.
+    // It gains paying the same ids after a trial on another chain. Off, since a chain that is founded after a fork has
+    // kept most payments. Give it once the file holds only what is still owed. See journal/B708.
+    #[arg(long, value_name = "CHAIN", value_delimiter = ',')]
+    pub apart_from: Vec<String>,
 }
 
 impl Arguments {

@@ -55,9 +55,9 @@ impl Arguments {
 
     fn owner(&self, journal: &Journal, terms: Terms) -> Result<Owner> {
         Ok(match (&self.id, self.nonce) {
-            (Some(name), _) => {
-                Owner::Id(journal.identify(&[Wanted { name, terms }], |_| "--id".into())?[0].0)
-            }
+            (Some(name), _) => Owner::Id(
+                journal.identify(&[Wanted { name, terms }], &self.books.apart_from, |_| "--id".into())?[0].0,
+            ),
             (None, Some(_)) => Owner::Nonce,
             (None, None) => Owner::Plain,
         })

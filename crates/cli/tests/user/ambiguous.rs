@@ -58,6 +58,8 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
         ("id,to,amount\n\"a\",\"dev:1\",\"31", "line 2: a quote opens here and never closes"),
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it is shorter"),
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it is shorter"),
+        ("a,dev:1,25\nb,dev:1,31", "line 2: it has no end"),
+        ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it is shorter"),
         ("a,dev:1,25,7\nb,dev:1,31", "line 2: it is shorter"),
         ("id,to,amount,note\na,dev:1,2,500\nb,dev:1,3,gift\n", "line 2: cells 3 and 4 may be one number"),
         ("id,to,amount,tag,note\na,dev:1,2000,40,417\n", "line 2: cells 4 and 5 may be one number"),
@@ -65,7 +67,8 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
         ("id,to,amount,tag\na,dev:1,5,1.23457E+19\n", "fill it again from its source"),
     ]);
     for text in [
-        "id,to,amount\na,dev:1,25\nb,dev:1,31",
+        "id,to,amount\na,dev:1,25\nb,dev:1,\"31\"",
+        "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,8",
         "id,to,amount,room\na,dev:1,31,\"500\"\n",
         "id;to;amount;room\na;dev:1;31;500\n",
         "to,amount,id\ndev:1,31,500\n",

@@ -324,3 +324,18 @@ fn known_b706_commands_that_share_no_file_can_sign_one_transfer_though_seldom_by
         "B706 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
+
+#[test]
+fn b708_an_id_that_was_used_on_another_chain_waits_for_its_users_word() {
+    let [old, new] = [2, 3].map(Scene::with_wallets);
+    std::os::unix::fs::symlink(old.shell.path("journal"), new.shell.path("journal")).unwrap();
+    [&old, &new].iter().for_each(|it| it.shell.write("wages.csv", "a,dev:1,5\nb,dev:1,6\n"));
+    let paid = old.shell.json(&old.line("pay wages.csv"));
+    let apart = format!("--apart-from {:.16}", paid["chain"].as_str().unwrap());
+    for command in ["pay wages.csv", "send --id a --to dev:1 --amount 5"] {
+        new.shell.fails(&new.line(command), &apart);
+    }
+    new.shell.ok(&new.line("send --id c --to dev:1 --amount 7"));
+    assert_eq!(new.paid(), [(7, 1)].into());
+    new.shell.ok(&new.line(&format!("pay wages.csv {apart}")));
+}
