@@ -112,7 +112,7 @@ groups:
           summary: "{{ $labels.instance }} finds an era that only {{ $value }} validators keep whole. Bring back those that are down, and export it."
 
       - alert: TesselHistoryLacking
-        expr: tessel_lacking_blocks > 0 and delta(tessel_lacking_blocks[5m]) >= 0
+        expr: tessel_lacking_blocks > 0 and delta(tessel_lacking_blocks[5m]) >= 0 unless on (instance) tessel_phase{phase=~"starting|catching_up"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

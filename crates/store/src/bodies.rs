@@ -26,10 +26,7 @@ impl Store {
     /// The applied heights whose bodies are here. One that turns out to be damaged leaves, until it is
     /// [recovered](crate::Batch::recover).
     pub fn held(&self) -> Result<Heights, StoreError> {
-        let recent = self.recent();
-        let mut held = recent.sound();
-        held.remove(recent.manifest.tips.applied.height + 1..Height(u32::MAX));
-        Ok(held)
+        Ok(self.inventory().held)
     }
 
     /// Every applied block from this height on has its body here.
@@ -84,7 +81,10 @@ impl Store {
         let Some((body, nonces)) = self.body(&block)?.zip(self.nonces(&block)?) else { return Ok(None) };
         match Transfers::expand(&body, &nonces, place.body.slot, self.chain, later) {
             Ok(transfers) if transfers.root() == header.transfers_root => Ok(Some(transfers)),
-            _ => Err(StoreError::damaged(format!("the body at height {height} does not match its header"))),
+            _ => {
+                self.reject(height);
+                Err(StoreError::damaged(format!("the body at height {height} does not match its header")))
+            }
         }
     }
 

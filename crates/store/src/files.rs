@@ -127,8 +127,13 @@ impl Reader {
         }
     }
 
+    /// For what is mended or given up if it cannot be read. One failure may be a cable's, and says nothing of the file.
+    pub fn read_or_retry(&self, offset: u64, length: usize) -> Result<Bytes, StoreError> {
+        self.read(offset, length).or_else(|_| self.read(offset, length))
+    }
+
     pub fn checked(&self, extent: Extent) -> Result<Bytes, StoreError> {
-        let bytes = self.read(extent.offset, extent.length as usize)?;
+        let bytes = self.read_or_retry(extent.offset, extent.length as usize)?;
         (xxh3_64(&bytes) == extent.checksum).then_some(bytes).ok_or_else(|| self.broken(extent.offset))
     }
 

@@ -1,17 +1,26 @@
 //! Final bodies that turn out to be damaged or gone. They stop counting as held, so that the node fetches them again.
 //!
-//! A loss is written down with the next batch. The body's place is kept, and each start looks for it again, since a
-//! disk may fail only for a while and the body may be the last copy.
+//! The manifest's `held` and `lost` are the only record of that, and all that a node claims or fetches follows from them.
+//! A loss is written down with the next batch. The body's place is kept, and is tried again, since a disk may fail only for
+//! a while and the body may be the last copy. Its entries stay in the indexes, so that no search passes over it.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use tessel_protocol::Height;
 
-use crate::files::ERAS;
+use crate::files::{ERAS, Reader};
 use crate::recent::Recent;
 use crate::record::{Item, Kind, Place};
-use crate::{Heights, Order, Store, StoreError};
+use crate::{ERA_BLOCKS, Heights, Order, Store, StoreError};
+
+/// The applied blocks whose bodies were written and not pruned, at one instant.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Inventory {
+    pub held: Heights,
+    /// Damaged or gone, until they are [recovered](crate::Batch::recover) or can be read again.
+    pub lost: Heights,
+}
 
 impl Recent {
     /// The heights that are held and not lost.
@@ -23,7 +32,8 @@ impl Recent {
 
     /// Says whether that is news.
     fn lose(&mut self, heights: Range<Height>) -> bool {
-        let is_news = self.manifest.lost.gaps(&heights).next().is_some();
+        let is_news =
+            self.manifest.held.contains(&heights.start) && self.manifest.lost.gaps(&heights).next().is_some();
         if is_news {
             self.manifest.lost.insert(heights);
             self.has_new_losses = true;
@@ -50,14 +60,20 @@ fn common(first: &Range<Height>, second: &Range<Height>) -> Range<Height> {
 }
 
 impl Store {
+    pub fn inventory(&self) -> Inventory {
+        let recent = self.recent();
+        let (mut held, mut lost) = (recent.sound(), recent.manifest.lost.clone());
+        for heights in [&mut held, &mut lost] {
+            heights.remove(recent.manifest.tips.applied.height + 1..Height(u32::MAX));
+        }
+        Inventory { held, lost }
+    }
+
     /// Finds the bodies at these heights whose file has gone or is too short. It reads no other body.
     pub fn look_over(&self, heights: Range<Height>) -> Result<(), StoreError> {
         let mut sizes = HashMap::new();
         for run in self.held()?.overlapping(&heights).map(|run| common(run, &heights)) {
-            let Some(ends) = self.header_at(run.start)?.zip(self.header_at(run.end - 1)?) else { continue };
-            let keys = [ends.0, ends.1].map(|header| self.key(header.round, Kind::Body)).into();
-            let items = self.scan(keys, &[Kind::Body], Order::Ascending, usize::MAX)?;
-            for place in items.iter().filter_map(Item::place) {
+            for place in &self.places(run)? {
                 let file = (self.era_around(place.body.height).start, place.segment, place.is_in_era);
                 let measure = || self.read_in_time(*place, |reader| Ok(reader.file.size()?)).ok();
                 if *sizes.entry(file).or_insert_with(measure) < Some(place.offset + place.body.size())
@@ -93,45 +109,94 @@ impl Store {
         Ok(())
     }
 
+    /// Gives up a body that matches its checksum, and not its header.
+    pub fn reject(&self, height: Height) {
+        let mut recent = self.shared.recent.write();
+        recent.lose(height..height + 1);
+        recent.rejected.insert(height);
+    }
+
     pub(crate) fn take_new_losses(&self) -> Option<Vec<Range<Height>>> {
         let mut recent = self.shared.recent.write();
         std::mem::take(&mut recent.has_new_losses).then(|| recent.manifest.lost.iter().cloned().collect())
     }
 
-    /// Takes back the lost bodies whose files are there again. A run of them in one file is judged by its first.
-    pub(crate) fn look_for_lost(&self) -> Result<(), StoreError> {
+    /// Takes back the lost bodies among these heights that can be read again.
+    pub(crate) fn look_for_lost(&self, heights: Range<Height>) -> Result<(), StoreError> {
+        let lost = self.inventory().lost;
+        if !lost.overlaps(&heights) {
+            return Ok(());
+        }
+        self.check_eras()?;
         let folders = self.shared.folder.inner(ERAS).numbers()?;
-        let lost = self.recent().manifest.lost.clone();
-        for run in lost {
-            let mut height = run.start;
-            while height < run.end {
-                let (era, end) =
-                    (self.recent().manifest.era_of(height), self.era_around(height).end.min(run.end));
-                let first =
-                    if folders.binary_search(&era).is_ok() { self.final_place(height)? } else { None };
-                let reads = |place: &Place| {
-                    self.file_of(place)
-                        .is_ok_and(|file| place.extents().iter().all(|&it| file.checked(it).is_ok()))
-                };
-                let Some(first) = first.filter(reads) else {
-                    height = end;
-                    continue;
-                };
-                let start = height;
-                height = start + 1;
-                while height < end && self.final_place(height)?.is_some_and(|it| it.segment == first.segment)
-                {
-                    height = height + 1;
+        for mut rest in lost.overlapping(&heights).map(|run| common(run, &heights)) {
+            let is_long = rest.end > rest.start + ERA_BLOCKS;
+            while !rest.is_empty() {
+                let (number, era) = (self.era_number(rest.start), self.era_around(rest.start));
+                let run = common(&rest, &era);
+                rest.start = run.end;
+                if !is_long {
+                    self.take_back_each(&self.places(run)?)?;
+                } else if folders.binary_search(&number).is_ok() {
+                    self.take_back_files(&self.places(run)?)?;
                 }
-                let mut recent = self.shared.recent.write();
-                recent.manifest.lost.remove(start..height);
-                recent.has_new_losses = true;
             }
         }
         Ok(())
     }
 
-    fn era_around(&self, height: Height) -> Range<Height> {
+    fn take_back_each(&self, places: &[Place]) -> Result<(), StoreError> {
+        for place in places {
+            if self.can_read(place)? {
+                self.take_back(place);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whole eras come back with their disk, which would take hours to read. So each file is judged by its last body.
+    fn take_back_files(&self, places: &[Place]) -> Result<(), StoreError> {
+        for file in places.chunk_by(|first, second| first.segment == second.segment) {
+            let last = file.iter().max_by_key(|it| (it.body.size() > 0, it.offset));
+            if last.map_or(Ok(false), |last| self.can_read(last))? {
+                file.iter().for_each(|place| self.take_back(place));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_back(&self, place: &Place) {
+        let (mut recent, height) = (self.shared.recent.write(), place.body.height);
+        if !recent.rejected.contains(&height) {
+            recent.manifest.lost.remove(height..height + 1);
+            recent.has_new_losses = true;
+        }
+    }
+
+    fn can_read(&self, place: &Place) -> Result<bool, StoreError> {
+        let extents = place.extents();
+        let read = move |file: Reader| extents.into_iter().try_for_each(|it| file.checked(it).map(drop));
+        match self.read_in_time(*place, read) {
+            Err(hung @ StoreError::Hung(_)) => Err(hung),
+            read => Ok(read.is_ok()),
+        }
+    }
+
+    /// Where the bodies of a run of final blocks were written.
+    fn places(&self, run: Range<Height>) -> Result<Vec<Place>, StoreError> {
+        let Some(ends) = self.header_at(run.start)?.zip(self.header_at(run.end - 1)?) else {
+            return Ok(Vec::new());
+        };
+        let keys = [ends.0, ends.1].map(|header| self.key(header.round, Kind::Body)).into();
+        let items = self.scan(keys, &[Kind::Body], Order::Ascending, usize::MAX)?;
+        Ok(items.iter().filter_map(Item::place).copied().collect())
+    }
+
+    fn era_number(&self, height: Height) -> u64 {
+        self.recent().manifest.era_of(height)
+    }
+
+    pub(crate) fn era_around(&self, height: Height) -> Range<Height> {
         let manifest = &self.recent().manifest;
         manifest.heights_of(manifest.era_of(height))
     }

@@ -1,6 +1,6 @@
 //! A manifest and the frames since, in memory. Readers look here first, and then in the packs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tessel_protocol::Height;
 
@@ -16,6 +16,8 @@ pub(crate) struct Recent {
     pub heights: BTreeMap<Height, Key>,
     /// Whether the lost heights have changed since a frame last had them.
     pub has_new_losses: bool,
+    /// Those of them whose bodies can be read, and are wrong.
+    pub rejected: BTreeSet<Height>,
 }
 
 /// The new place of each body that a fold has moved, by its old place. An offset alone would not do, since an empty body
@@ -24,7 +26,8 @@ pub(crate) type Moves = HashMap<Place, Place>;
 
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
-        Self { manifest, items: BTreeMap::new(), heights: BTreeMap::new(), has_new_losses: false }
+        let (items, heights, rejected) = Default::default();
+        Self { manifest, items, heights, has_new_losses: false, rejected }
     }
 
     pub fn take(&mut self, frame: &Frame) {
@@ -82,6 +85,7 @@ impl Recent {
         let height = place.body.height;
         self.manifest.held.insert(height..height + 1);
         self.manifest.lost.remove(height..height + 1);
+        self.rejected.remove(&height);
         self.put(key, Item::Body(place), segment);
     }
 

@@ -80,7 +80,7 @@ impl Store {
         let (mut records, bodies) = transaction.finish();
         // It comes first, since the batch may recover some of them.
         if let Some(lost) = self.take_new_losses() {
-            workers.indexes().for_each(|index| lost.iter().for_each(|heights| index.forget(heights.clone())));
+            workers.indexes().for_each(|index| index.set_lost(lost.iter().cloned().collect()));
             records.insert(0, Record::Lost(lost));
         }
         if let Some((height, state)) = skipped {
@@ -140,13 +140,15 @@ impl Store {
                 log.begin(writer.next)?
             }
         };
-        let frame = log.append(writer.segment.insert(segment), writer.next, records, bodies)?;
+        let mut frame = log.append(writer.segment.insert(segment), writer.next, records, bodies)?;
         let tips =
             frame.records.iter().find_map(|it| if let Record::Tips(tips) = it { Some(*tips) } else { None });
         if let Some((confirmed, _)) = &mut writer.guards {
             confirmed.advance(writer.next, tips.map_or(Height(0), |tips| tips.applied.height))?;
         }
         synced();
+        // That record is a copy of the list in memory, to which readers may have added during the sync.
+        frame.records.retain(|record| !matches!(record, Record::Lost(_)));
         self.shared.recent.write().take(&frame);
         (writer.next, writer.era, writer.has_failed) = (writer.next + 1, writer.era.max(era), false);
         Ok(())
@@ -195,7 +197,10 @@ impl Store {
         for index in self.workers()?.indexes() {
             let (store, addresses) = (self.detached(), state.as_ref().clone());
             let source: Source = Box::new(move |height| store.transfers(height, &addresses));
-            let held = self.recent().sound();
+            let recent = self.recent();
+            let (held, lost) = (recent.manifest.held.clone(), recent.manifest.lost.clone());
+            drop(recent);
+            index.set_lost(lost);
             index.resume(held, source);
         }
         Ok(())

@@ -483,6 +483,22 @@ fn b512_one_thread_makes_all_of_a_callers_reads_of_old_bodies() {
 }
 
 #[test]
+fn b743_one_failed_read_of_a_sound_pack_is_not_taken_for_damage() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..1_000));
+    for failing in 0..2 {
+        let (store, reads) = (open(&world, &disk, Options::SMALL), AtomicUsize::new(0));
+        disk.set_hook(move |call, _| match call {
+            Call::Read(_) if reads.fetch_add(1, Relaxed) == failing => Err(io::Error::from_raw_os_error(5)),
+            Call::Write(_) => panic!("it mends what is sound"),
+            _ => Ok(()),
+        });
+        assert!(store.final_header(Height(5)).unwrap().is_some());
+        disk.set_hook(|_, _| Ok(()));
+    }
+}
+
+#[test]
 fn known_b252_a_node_that_heals_still_lacks_the_headers_of_a_deleted_pack() {
     let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
     anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..9_000));

@@ -1,6 +1,5 @@
 //! Metrics for Prometheus. `deploy/alerts.yml` has rules that use them.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use axum::http::StatusCode;
@@ -11,6 +10,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
+use tessel_ledger::Refusal;
 use tessel_replica::{Event, keeper_count};
 use tessel_store::Heights;
 
@@ -172,14 +172,20 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
 }
 
 fn add_history(registry: &mut Registry, api: &Api) {
-    let history = Arc::clone(&api.node.status().history);
+    let (status, store) = (api.node.status(), api.node.store());
+    let history = &status.history;
     let count = |heights: &Heights| heights.iter().map(|run| u64::from(run.end.0 - run.start.0)).sum::<u64>();
+    let mut lacking = count(&history.lacking(store, status.height));
+    // Operators wait for 0 before they replace the next disk, and a node that is behind cannot know that it lacks nothing.
+    if status.phase.refusal() == Some(Refusal::CatchingUp) {
+        lacking = (lacking + u64::from(status.anchored.0.saturating_sub(status.height.0))).max(1);
+    }
     let gauges = [
-        ("held_blocks", "Final blocks whose bodies this node has", Some(count(&history.held))),
+        ("held_blocks", "Final blocks whose bodies this node has", Some(count(&store.inventory().held))),
         (
             "lacking_blocks",
-            "Final blocks whose bodies it should keep, and lacks",
-            Some(count(&history.lacking)),
+            "Final blocks whose bodies it should keep, and lacks; at least 1 until it has caught up",
+            Some(lacking),
         ),
         (
             "era_keepers",

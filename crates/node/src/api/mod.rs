@@ -45,7 +45,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
-use tessel_protocol::Height;
+use tessel_protocol::{Height, TransferId};
 use tessel_replica::{Errand, Found};
 
 pub use address::Proxy;
@@ -75,6 +75,14 @@ struct Api {
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
     has_read_damage: AtomicBool,
+}
+
+enum LookUp {
+    Paid(Box<Proof>),
+    /// Every block that the node holds, or should, was searched.
+    Absent,
+    /// Some are still to be fetched.
+    Unsure,
 }
 
 impl Api {
@@ -150,18 +158,30 @@ impl Api {
         }
     }
 
-    /// Clients take an archive's word that it lacks a transfer for the last. Call this on both sides of a search,
-    /// during which a block may come, or be found damaged.
+    /// Call this on both sides of a search, during which a block may come, or be found damaged.
     fn check_not_filling(&self, tip: &Tip) -> Result<(), Rejection> {
-        let is_filling = self.node.status().history.is_filling(self.node.store(), tip.height)?;
+        let is_filling = self.node.status().history.is_filling(self.node.store(), tip.height);
         if is_filling { Err(errands::FETCHING) } else { Ok(()) }
+    }
+
+    /// Only this may lead to a `not_found` for a transfer's id.
+    fn look_up(&self, id: &TransferId) -> Result<LookUp, Rejection> {
+        // In this order, or a node that caught up in between would vouch for a search of its old tip.
+        let (serving, tip) = (self.check_serving(), self.node.tip());
+        let is_searchable = || self.node.status().history.is_searchable(self.node.store(), tip.height);
+        let was_searchable = is_searchable()?;
+        if let Some(proof) = self.search(&tip, |history| history.find(&tip, id))? {
+            return Ok(LookUp::Paid(proof.into()));
+        }
+        serving.and(self.check_serving())?;
+        Ok(if was_searchable && is_searchable()? { LookUp::Absent } else { LookUp::Unsure })
     }
 
     fn fate(&self, tip: &Tip, transfer: &tessel_protocol::Transfer) -> Result<mailbox::Proof, Rejection> {
         self.search(tip, |history| history.fate(tip, transfer))
     }
 
-    /// An archive that lacks a block which the search needs is busy, for as long as it may yet fetch one.
+    /// A node that lacks a block which the search needs is busy, for as long as it may yet fetch one.
     fn search<T>(
         &self,
         tip: &Tip,

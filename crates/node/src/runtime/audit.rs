@@ -1,5 +1,6 @@
 //! Going over the old blocks once after a start. The store may be a backup whose copying was cut short, or have rotted
 //! while the node was stopped. It notes each body that it fails to read, and the node then fetches that again.
+//! A [`Survey`] goes on beside that, and for as long as the node runs.
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessel_protocol::Height;
-use tessel_store::{ERA_BLOCKS, Store, StoreError};
+use tessel_store::{ERA_BLOCKS, Store, StoreError, Survey};
 
 /// It rests so many times as long as it has worked, which leaves the disk and the cores to the node.
 const REST: u32 = 49;
@@ -16,6 +17,7 @@ const REST: u32 = 49;
 const SHORTEST_REST: Duration = Duration::from_millis(50);
 /// One read may have waited long for a disk to spin up, or for a paused process.
 const LONGEST_REST: Duration = Duration::from_secs(2);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
 
 /// A read of a disk that hangs never ends, and must not keep the node from stopping.
 const LONGEST_STOP: Duration = Duration::from_secs(5);
@@ -30,7 +32,8 @@ impl Audit {
     pub fn start(store: Store) -> io::Result<Self> {
         let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("audit".into()).spawn(move || {
-            go_over(&store, Pace { closing, owed: Duration::ZERO });
+            let (owed, survey) = Default::default();
+            go_over(&store, Pace { closing, owed, store: &store, survey, surveyed_at: Instant::now() });
             // In this order, since the caller may go on to open the store again.
             drop((store, is_working));
         })?;
@@ -45,27 +48,41 @@ impl Drop for Audit {
     }
 }
 
-/// Missing files come first, since they are found without reading any body. `None` if it was stopped.
+/// Missing files come first, since they are found without reading any body. It ends only when it is stopped.
 fn go_over(store: &Store, mut pace: Pace) -> Option<()> {
     let held = store.held().ok()?;
     let heights = |step| held.iter().flat_map(move |run| (run.start.0..run.end.0).step_by(step)).map(Height);
     for start in heights(ERA_BLOCKS as usize) {
         pace.step(|| store.look_over(start..start + ERA_BLOCKS))?;
     }
-    heights(1).try_for_each(|height| pace.step(|| store.reads_back(height)))
+    heights(1).try_for_each(|height| pace.step(|| store.reads_back(height)))?;
+    loop {
+        pace.rest(SURVEY_INTERVAL)?;
+    }
 }
 
-struct Pace {
+struct Pace<'a> {
     closing: mpsc::Receiver<()>,
     owed: Duration,
+    store: &'a Store,
+    survey: Survey,
+    surveyed_at: Instant,
 }
 
-impl Pace {
+impl Pace<'_> {
     fn step<T>(&mut self, read: impl FnOnce() -> Result<T, StoreError>) -> Option<()> {
         let began = Instant::now();
         // Whoever needs that block meets the same error, and reports it.
         self.owed += if read().is_ok() { REST * began.elapsed() } else { SHORTEST_REST };
         let rest = if self.owed < SHORTEST_REST { Duration::ZERO } else { std::mem::take(&mut self.owed) };
-        (self.closing.recv_timeout(rest.min(LONGEST_REST)) == Err(RecvTimeoutError::Timeout)).then_some(())
+        self.rest(rest.min(LONGEST_REST))
+    }
+
+    fn rest(&mut self, time: Duration) -> Option<()> {
+        if self.surveyed_at.elapsed() >= SURVEY_INTERVAL {
+            self.survey.step(self.store).ok();
+            self.surveyed_at = Instant::now();
+        }
+        (self.closing.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(())
     }
 }

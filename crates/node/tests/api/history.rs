@@ -1,7 +1,7 @@
 //! Old receipts, the feed and the proofs, with a whole history and with a gap in it.
 
 use tessel_protocol::{Beat, Cursor, FailureReason, Height, Round, SignedTransfer, Slot, Wallet};
-use tessel_replica::{Message, Piece, Request, Source};
+use tessel_replica::{Message, Phase, Piece, Request, Source};
 
 use crate::*;
 
@@ -70,19 +70,75 @@ fn so_is_one_that_finds_the_transfers_block_rotten_as_it_reads_it() {
 
 #[test]
 fn b475_a_transfer_whose_block_cannot_be_read_is_not_called_unknown() {
-    for (is_archive, expected) in [(false, "history_unavailable"), (true, "busy")] {
+    for (first_expected, expected) in [(None, "busy"), (Some(1), "busy"), (Some(4), "history_unavailable")] {
         let stage = stage();
         let transfers = Vec::from_iter((0..4).map(|nonce| stage.payment(0, nonce)));
         pay_each(&stage, transfers.clone());
-        if is_archive {
-            stage.core().expect_history_from(Height(1));
-        }
+        first_expected.into_iter().for_each(|first| stage.core().expect_history_from(Height(first)));
         stage.core().rot_bodies();
         let look_up = |signed: SignedTransfer| stage.run(stage.client.transfer(signed.transfer.id(), NOW));
         // The first read meets the damage, and by the second the store has given the block up.
         assert_eq!([(); 2].map(|()| code(look_up(transfers[0]))), [expected; 2]);
-        assert_eq!(look_up(stage.payment(1, 0)) == Ok(None), !is_archive);
+        // B740: by the third it has written that down.
+        stage.core().finalize();
+        assert_eq!(code(look_up(transfers[0])), expected);
+        assert_eq!(word(stage.run(stage.client.submit(&transfers[0], NOW))), expected);
+        assert_eq!(look_up(stage.payment(1, 0)), Ok(None), "the index still covers the block");
     }
+}
+
+#[test]
+fn b740_no_transfer_is_called_unknown_while_a_lost_block_is_not_in_the_index() {
+    let stage = stage();
+    stage.core().abandon_and_skip();
+    stage.core().finalize();
+    // As after a start, which has to read the newest blocks to index them.
+    let (index, lost) = (stage.handle.store().index().unwrap(), Height(1)..Height(2));
+    index.set_lost([lost].into());
+    index.resume([Height(1)..Height(3)].into(), Box::new(|_| Ok(None)));
+    let coming = stage.payment(0, 0);
+    assert_eq!(code(stage.run(stage.client.transfer(coming.transfer.id(), NOW))), "busy");
+    let path = format!("/v1/transfers/{}?wait_ms=25000", coming.transfer.id());
+    let pay = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        pay_each(&stage, [coming]);
+    };
+    assert_eq!(stage.run(async { tokio::join!(raw(&stage, &path, None), pay) }).0.0, 200, "a wait goes on");
+}
+
+#[test]
+fn b741_the_count_of_lacking_blocks_is_zero_only_at_a_node_that_is_whole() {
+    let stage = stage();
+    pay_each(&stage, (0..4).map(|nonce| stage.payment(0, nonce)));
+    let lacks = |count| {
+        stage.run(raw(&stage, "/metrics", None)).1.contains(&format!("\ntessel_lacking_blocks {count}\n"))
+    };
+    stage.core().enter(Phase::Starting);
+    assert!(lacks(1));
+    stage.core().enter(Phase::Running);
+    assert!(lacks(0));
+    stage.core().rot_bodies();
+    [1, 2].into_iter().for_each(|height| assert!(stage.run(stage.client.block(Height(height))).is_err()));
+    assert!(lacks(2));
+}
+
+#[test]
+fn b742_a_node_that_catches_up_during_a_look_up_does_not_deny_the_transfer() {
+    let stage = std::sync::Arc::new(stage());
+    let (paid, held) = (stage.payment(0, 0), std::sync::Arc::downgrade(&stage));
+    stage.core().finalize();
+    stage.core().enter(Phase::CatchingUp);
+    // The search has to read one block that is not indexed, and that takes until the node has caught up.
+    let read = move |_| {
+        let stage = held.upgrade().unwrap();
+        pay_each(&stage, [paid]);
+        stage.core().enter(Phase::Running);
+        stage.handle.store().transfers(Height(1), &stage.handle.tip().state)
+    };
+    let heights = [Height(1)..Height(2), Height(9)..Height(10)];
+    stage.handle.store().index().unwrap().resume(heights.into(), Box::new(read));
+    let look_up = |()| stage.run(raw(&stage, &format!("/v1/transfers/{}", paid.transfer.id()), None)).0;
+    assert_eq!([(); 2].map(look_up), [503, 200]);
 }
 
 /// Four blocks of a transfer each. The node has pruned three, of which its peers have the first two.

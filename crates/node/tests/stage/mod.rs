@@ -382,7 +382,8 @@ impl Core {
 
     /// Makes it an archive that has given up the bodies before this height.
     pub fn expect_history_from(&mut self, first: Height) {
-        Arc::make_mut(&mut self.status.history).expected = [first..Height(u32::MAX)].into();
+        let history = Arc::make_mut(&mut self.status.history);
+        (history.kept, history.given_up) = ([Height(1)..Height(u32::MAX)].into(), [Height(0)..first].into());
         self.publish(Vec::new());
     }
 

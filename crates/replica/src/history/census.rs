@@ -130,6 +130,11 @@ impl Census {
         self.answers.values().all(Option::is_some) && self.answers.keys().any(|&peer| self.is_keeper(peer))
     }
 
+    /// Whether everybody who was asked has said their last word.
+    pub fn is_conclusive(&self, cx: &Context) -> bool {
+        self.unheard() == 0 && (cx.peers.me().is_some() || self.standing().all(|(_, answer)| !answer.is_kept))
+    }
+
     /// How many have not answered, or not given what they offered.
     pub fn unheard(&self) -> usize {
         self.asked.len() - self.standing().count()

@@ -66,7 +66,9 @@ impl History {
                     let census = self.census_for_errand(cx, era);
                     offered.extend(census.iter().flat_map(|census| census.offered()));
                     let is_done = covers(&offered, passed) || census.is_some_and(|census| census.is_over(cx));
-                    is_done.then(|| Found::Holding(Holding::of(&offered, heights, false)))
+                    let may_get_more = heights.end > blocks.reported().height() + 1
+                        || census.is_none_or(|census| census.unheard() > 0);
+                    is_done.then(|| Found::Holding(Holding::of(&offered, heights, may_get_more)))
                 }
             };
             match found {
@@ -94,7 +96,7 @@ impl History {
         if height > blocks.reported().height() || blocks.store().final_header(height)?.is_none() {
             return Ok(Some(Found::Nothing));
         }
-        if self.stock.look_up(blocks.store(), height)? {
+        if self.stock.held_now(blocks.store()).contains(&height) {
             return self.recheck(cx, blocks, height, true).map(|()| None);
         }
         let Some(census) = self.census_for_errand(cx, era) else { return Ok(None) };

@@ -26,7 +26,7 @@ use tessel_store::Heights;
 use self::census::Census;
 use self::errands::Pending;
 use self::fetch::{Fetch, Progress};
-use self::stock::Stock;
+use self::stock::{Stock, without};
 use self::suppliers::Suppliers;
 use self::visits::Rest;
 use self::vouching::Vouching;
@@ -181,6 +181,10 @@ impl History {
         let era = Era::of(&cx.limits, holding.start);
         let is_news = self.censuses.get_mut(&era).is_some_and(|census| census.on_answer(from, holding));
         if is_news && self.wants_any(cx, era) {
+            if let Some(rest) = self.rests.get_mut(&era).filter(|rest| !rest.denied.is_empty()) {
+                rest.denied = without(&rest.denied, &holding.heights());
+                self.publish(cx);
+            }
             cx.notify(Notice::Changed);
         }
     }
@@ -220,8 +224,9 @@ impl History {
     pub fn on_inspected(
         &mut self,
         cx: &mut Context,
-        Inspected { height, from, block, is_unread }: Inspected,
-    ) {
+        blocks: &Blocks,
+        Inspected { height, from, block }: Inspected,
+    ) -> Step {
         let era = Era::of(&cx.limits, height);
         match (block.map(Arc::new), from) {
             (Some(block), _) => {
@@ -237,17 +242,19 @@ impl History {
                 }
                 self.end_errands_for(cx, &block);
                 if from.is_some() && self.stock.wants(height) {
-                    return cx.notify(Notice::Recovered(block));
+                    cx.notify(Notice::Recovered(block));
+                    return Ok(());
                 }
             }
             (None, Some(liar)) => {
                 cx.distrust(liar);
                 self.on_failure(cx, liar, height, false);
             }
-            (None, None) if is_unread => {}
-            (None, None) => self.stock.on_unreadable(cx, height),
+            // The store has noted any loss.
+            (None, None) => self.take_stock(cx, blocks)?,
         }
         self.jobs.remove(&height);
+        Ok(())
     }
 
     /// A block that it recovered is synced.

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use tessel_protocol::{Chain, Height, Round, bls};
-use tessel_store::{Heights, Store, StoreError};
+use tessel_store::{Heights, Inventory, Store, StoreError};
 
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::Era;
+pub(super) use crate::holdings::{within, without};
 use crate::interface::{Output, Settings};
 
 /// How many eras' lots are drawn in one slot, so that a start does no work that grows with the chain's age.
@@ -27,9 +28,9 @@ pub(super) struct Stock {
     key: Option<bls::PublicKey>,
     /// Its key had no seat from this height on. Found with the lots.
     unseated: Option<Height>,
-    /// What the store has, less what has been found damaged.
+    /// The store's inventory at the last refresh, to plan by. What this node tells anybody is read from the store.
     held: Heights,
-    damaged: Heights,
+    lost: Heights,
     /// The write that prunes these may not be done.
     pruning: Heights,
     /// What it should hold and does not, as far as it has the headers.
@@ -94,18 +95,13 @@ impl Stock {
             }
             self.drawn = era.heights().end;
         }
-        let stored = store.held()?;
-        self.pruning = &self.pruning & &stored;
-        let stored = without(&stored, &self.pruning);
-        // The store leaves out what any reader has found damaged.
-        without(&self.held, &stored).into_iter().for_each(|run| self.on_damaged(cx, run));
-        self.held = without(&stored, &self.damaged);
-
-        // After a trusted checkpoint, the headers before it come little by little.
-        let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
-        let lacking = without(&within(&(&self.kept | &self.damaged), first..end), &self.held);
-        let new = without(&lacking, &self.lacking);
-        self.lacking = lacking;
+        let Inventory { held, lost } = store.inventory();
+        self.pruning = &self.pruning & &(&held | &lost);
+        let lost = without(&lost, &self.pruning);
+        without(&lost, &self.lost)
+            .into_iter()
+            .for_each(|run| cx.output(Output::Damaged(run.start..=run.end - 1)));
+        (self.held, self.lost) = (without(&held, &self.pruning), lost);
 
         // The bodies after a snapshot are what makes it of use.
         let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
@@ -115,8 +111,7 @@ impl Stock {
             .min(self.drawn)
             .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
-        self.spare = without(&within(&stored, old), &self.kept);
-        self.spare = without(&self.spare, &self.imported);
+        self.spare = without(&within(&(&self.held | &self.lost), old), &(&self.kept | &self.imported));
         // A follower takes no census, and others may have pruned on its word while it had a seat.
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
             let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));
@@ -124,6 +119,14 @@ impl Stock {
                 self.spare.remove(vouched);
             }
         }
+
+        // After a trusted checkpoint, the headers before it come little by little.
+        let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
+        // What it is about to prune without asking anybody is not worth fetching.
+        let unwanted = within(&self.spare, Height(1)..if cx.peers.me().is_some() { self.floor } else { end });
+        let lacking = without(&within(&(&self.kept | &self.lost), first..end), &(&self.held | &unwanted));
+        let new = without(&lacking, &self.lacking);
+        self.lacking = lacking;
         Ok(new)
     }
 
@@ -140,7 +143,7 @@ impl Stock {
     }
 
     pub fn wants(&self, height: Height) -> bool {
-        self.lacking.contains(&height) || self.damaged.contains(&height)
+        self.lacking.contains(&height)
     }
 
     pub fn lacks(&self, era: Era) -> bool {
@@ -155,47 +158,32 @@ impl Stock {
         covers(&self.kept, heights)
     }
 
-    /// All that it keeps, if it is an archive.
-    pub fn if_archive(&self) -> Option<&Heights> {
-        self.window.is_none().then_some(&self.kept)
+    /// All that it keeps for good, or may once its lots are drawn.
+    pub fn kept(&self, cx: &Context) -> Heights {
+        let undrawn =
+            Some(self.drawn..Height(u32::MAX)).filter(|it| cx.peers.me().is_some() && !it.is_empty());
+        self.kept.iter().cloned().chain(undrawn).collect()
     }
 
     pub fn floor(&self) -> Height {
         self.floor
     }
 
-    /// Whether a body is held, though it may have come since the last refresh.
-    pub fn look_up(&mut self, store: &Store, height: Height) -> Result<bool, StoreError> {
-        let is_known = [&self.held, &self.damaged, &self.pruning].iter().any(|it| it.contains(&height));
-        if !is_known && height >= store.history_start()? {
-            self.held.insert(one(height));
-        }
-        Ok(self.held.contains(&height))
-    }
-
-    /// That is damage, unless the body was pruned meanwhile.
-    pub fn on_unreadable(&mut self, cx: &mut Context, height: Height) {
-        if self.held.contains(&height) {
-            self.on_damaged(cx, one(height));
-        }
-    }
-
-    fn on_damaged(&mut self, cx: &mut Context, heights: Range<Height>) {
-        self.held.remove(heights.clone());
-        self.damaged.insert(heights.clone());
-        cx.output(Output::Damaged(heights.start..=heights.end - 1));
+    /// What the store has at this moment, and is not about to prune.
+    pub fn held_now(&self, store: &Store) -> Heights {
+        without(&store.inventory().held, &self.pruning)
     }
 
     pub fn on_stored(&mut self, height: Height) {
         self.held.insert(one(height));
-        self.damaged.remove(one(height));
+        self.lost.remove(one(height));
         self.lacking.remove(one(height));
         self.pruning.remove(one(height));
     }
 
     pub fn on_pruned(&mut self, era: Era) {
         self.pruning.insert(era.heights());
-        for heights in [&mut self.held, &mut self.damaged, &mut self.lacking, &mut self.spare] {
+        for heights in [&mut self.held, &mut self.lost, &mut self.lacking, &mut self.spare] {
             heights.remove(era.heights());
         }
     }
@@ -207,15 +195,6 @@ pub(super) fn one(height: Height) -> Range<Height> {
 
 pub(super) fn covers(set: &Heights, heights: Range<Height>) -> bool {
     heights.is_empty() || set.get(&heights.start).is_some_and(|run| run.end >= heights.end)
-}
-
-pub(super) fn within(set: &Heights, heights: Range<Height>) -> Heights {
-    let runs = set.overlapping(&heights).map(|run| run.start.max(heights.start)..run.end.min(heights.end));
-    runs.filter(|run| !run.is_empty()).collect()
-}
-
-pub(super) fn without(set: &Heights, taken: &Heights) -> Heights {
-    set.iter().flat_map(|run| taken.gaps(run)).collect()
 }
 
 #[cfg(test)]

@@ -26,12 +26,15 @@ const COUNTING_SLOTS: u32 = 4;
 const RECOUNTED_ERAS: usize = 4;
 
 /// An era that still has a body missing or to spare, after a census.
+#[derive(Default)]
 pub(super) struct Rest {
     /// It doubles with each census in a row that brings nothing.
     slots: u32,
     waited: u32,
     /// What has been logged as missing, and with how many peers unheard.
     told: Option<(Heights, usize)>,
+    /// What every peer has said that it lacks, and none has offered since.
+    pub denied: Heights,
 }
 
 impl Rest {
@@ -46,16 +49,14 @@ impl History {
         for run in self.stock.refresh(cx, blocks)? {
             Era::covering(&cx.limits, run).for_each(|era| _ = self.rests.remove(&era));
         }
-        self.publish();
+        self.publish(cx);
         Ok(())
     }
 
-    fn publish(&mut self) {
-        let told = self.rests.values().filter_map(|rest| rest.told.as_ref());
-        let lost = told.flat_map(|(lost, _)| lost.iter().cloned()).collect();
+    pub(super) fn publish(&mut self, cx: &Context) {
         let status = Arc::make_mut(&mut self.status);
-        status.expected = self.stock.if_archive().map(|kept| without(kept, &lost)).unwrap_or_default();
-        (status.held, status.lacking) = (self.stock.held().clone(), self.stock.lacking().clone());
+        status.kept = self.stock.kept(cx);
+        status.given_up = self.rests.values().flat_map(|rest| rest.denied.iter().cloned()).collect();
     }
 
     pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
@@ -78,7 +79,7 @@ impl History {
             }
         }
         self.count_next(cx, present);
-        self.publish();
+        self.publish(cx);
         self.recheck_next(cx, blocks, present)
     }
 
@@ -127,10 +128,13 @@ impl History {
     }
 
     fn rest(&mut self, cx: &mut Context, era: Era, census: &Census, earlier: Option<Rest>) {
-        let mut rest = earlier.unwrap_or(Rest { slots: 0, waited: 0, told: None });
+        let mut rest = earlier.unwrap_or_default();
         rest.waited = 0;
         rest.slots = if census.has_brought_any { 0 } else { (2 * rest.slots).clamp(1, LONGEST_REST_SLOTS) };
         let (lacking, unheard) = (self.stock.lacking_in(era), census.unheard());
+        if census.is_conclusive(cx) && !census.has_brought_any {
+            rest.denied = without(&lacking, &census.offered());
+        }
         let is_news = rest.told.as_ref().is_none_or(|(told, before)| *told != lacking || *before > unheard);
         if is_news && !census.has_brought_any {
             for run in lacking.iter() {

@@ -45,7 +45,7 @@ impl History {
             && self.stock.keeps(era.heights())
             && self.stock.held().overlaps(&heights);
         if !permits_pruning || looked_at.get(&era).is_some_and(is_fresh) {
-            return self.tell(cx, from, heights, true);
+            return self.tell(cx, blocks, from, heights, true);
         }
         if waiting.is_empty() {
             cx.work(Task::LookOver(blocks.store().clone(), era));
@@ -61,7 +61,7 @@ impl History {
         self.vouching.looked_at.extend(is_known.then_some((era, cx.now)));
         let [first, next] = [era, era.next()].map(|era| (era, ValidatorId(0)));
         for (_, asker) in Vec::from_iter(self.vouching.waiting.extract_if(first..next, |_| true)) {
-            self.tell(cx, asker, era.heights(), is_known);
+            self.tell(cx, blocks, asker, era.heights(), is_known);
         }
         let waiting = &self.vouching.waiting;
         if let Some(&(era, _)) = waiting.range(next..).chain(waiting).next() {
@@ -70,9 +70,16 @@ impl History {
         Ok(())
     }
 
-    fn tell(&self, cx: &mut Context, to: ValidatorId, heights: Range<Height>, may_vouch: bool) {
+    fn tell(
+        &self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        to: ValidatorId,
+        heights: Range<Height>,
+        may_vouch: bool,
+    ) {
         let is_kept = may_vouch && self.stock.keeps(heights.clone());
-        let holding = Holding::of(self.stock.held(), heights, is_kept);
+        let holding = Holding::of(&self.stock.held_now(blocks.store()), heights, is_kept);
         cx.send(Recipients::One(to), Message::Pieces(vec![Piece::Holding(holding)]));
     }
 }

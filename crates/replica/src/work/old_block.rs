@@ -40,8 +40,12 @@ impl OldBlock {
         later: &State,
     ) -> Result<Option<Self>, StoreError> {
         let Some(header) = store.final_header(height)? else { return Ok(None) };
-        let record = read_record(store, &header.checkpoint())?;
-        Ok(record.and_then(|record| Self::check(chain, header.into(), record, later)))
+        let Some(record) = read_record(store, &header.checkpoint())? else { return Ok(None) };
+        let block = Self::check(chain, header.into(), record, later);
+        if block.is_none() {
+            store.reject(height);
+        }
+        Ok(block)
     }
 
     pub fn record(&self) -> Bytes {
@@ -68,10 +72,8 @@ pub struct Inspected {
     pub height: Height,
     /// `None` if the record was the store's.
     pub from: Option<ValidatorId>,
-    /// `None` if the record was missing or false.
+    /// `None` if the record was missing or false, or the disk did not answer.
     pub block: Option<OldBlock>,
-    /// The disk did not answer, which says nothing of the record.
-    pub is_unread: bool,
 }
 
 impl Inspection {
@@ -80,15 +82,13 @@ impl Inspection {
         let height = header.height;
         let (from, block) = match origin {
             Origin::Store(store) => match OldBlock::read(&store, chain, height, &later) {
-                Err(StoreError::Hung(_)) => {
-                    return Ok(Inspected { height, from: None, block: None, is_unread: true });
-                }
+                Err(StoreError::Hung(_)) => (None, None),
                 block => (None, block?),
             },
             Origin::Peer(peer, pages) => {
                 (Some(peer), OldBlock::check(chain, header, pages.concat().into(), &later))
             }
         };
-        Ok(Inspected { height, from, block, is_unread: false })
+        Ok(Inspected { height, from, block })
     }
 }

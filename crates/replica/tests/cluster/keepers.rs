@@ -136,3 +136,18 @@ fn a_keeper_whose_files_have_just_been_deleted_does_not_say_that_it_holds_those_
     assert!(cluster.run_until(1_000, |_| claims.get().is_some()));
     assert_eq!(claims.get(), Some(false));
 }
+
+#[test]
+fn b744_a_validator_is_not_sure_of_a_search_until_it_has_the_eras_that_it_keeps() {
+    let (mut cluster, height, other) = pruned();
+    let is_sure = |it: &Cluster, me: usize| {
+        it.status(me).history.is_searchable(it.store(me), it.status(me).height).unwrap()
+    };
+    let (keeper, mut batch) = ((other + 1) % 4, Batch::default());
+    // As a snapshot leaves it, after the loss of a disk.
+    batch.prune(height..height + 1);
+    cluster.store(keeper).write(batch).unwrap();
+    assert!(is_sure(&cluster, other) && !is_sure(&cluster, keeper));
+    assert!(cluster.run_until(MINUTE_MS, |it| is_sure(it, keeper)));
+    assert!(cluster.store(keeper).held().unwrap().contains(&height));
+}

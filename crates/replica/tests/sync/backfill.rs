@@ -87,18 +87,18 @@ fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_
     let history = History::new(small(), 100, |_| true);
     let (mut archive, upstreams) = (away_since(&history, 2, 10), [70, 31].map(|it| history.store_from(it)));
     let answer = |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request);
-    let is_filling =
-        |it: &Follower| it.replica.status().history.is_filling(&it.store, Height(it.height())).unwrap();
+    let is_filling = |it: &Follower| it.replica.status().history.is_filling(&it.store, Height(it.height()));
+    let lacking = |it: &Follower| it.replica.status().history.lacking(&it.store, it.replica.status().height);
     let end = archive.now + MINUTE_MS;
     while archive.now < end && (archive.height() < 100 || is_filling(&archive)) {
         archive.run(1, answer);
         let status = archive.replica.status();
-        assert!(status.height < Height(31) || status.history.lacking.contains(&Height(30)));
+        assert!(status.height < Height(31) || lacking(&archive).contains(&Height(30)));
     }
     assert_eq!((archive.replica.status().phase, is_filling(&archive)), (Phase::Running, false));
     assert_lacks(&archive, &history, 11..=30);
     assert_eq!(logged(&archive, 0), Vec::from_iter(11..=30));
-    assert_eq!(archive.replica.status().history.lacking, Heights::from([Height(11)..Height(31)]));
+    assert_eq!(lacking(&archive), Heights::from([Height(11)..Height(31)]));
 
     archive.run(20 * MINUTE_MS, answer);
     let (mut asked, lacks) = (0, archive.lacks.len());
@@ -463,4 +463,42 @@ fn bodies_that_it_had_stored_and_then_passed_over_are_indexed_though_a_gap_lies_
         node.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
         assert_lacks(&node, &history, 21..=30);
     }
+}
+
+#[test]
+fn b636_a_follower_fetches_a_body_that_it_knew_to_be_lost_when_it_started() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut node, upstream) = (Follower::new(&history, 1, Some(1_000)), history.store());
+    history.publish(&node.store, Slot(100));
+    // A start moves the log's bodies to the folders of their eras.
+    node.restart();
+    node.store.write(Batch::default()).unwrap();
+    let (files, body) = (&node.disk.files, &history.blocks[39].body);
+    for (path, _) in files.files().iter().filter(|(path, _)| path.starts_with("store/eras")) {
+        files.edit(path, |bytes| {
+            bytes.windows(body.len()).position(|it| it == body).into_iter().for_each(|at| bytes[at] ^= 1)
+        });
+    }
+    assert_eq!(node.store.body(&history.blocks[39].header.checkpoint()).unwrap(), None);
+    node.store.write(Batch::default()).unwrap();
+    node.restart();
+    node.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+    assert_lacks(&node, &history, []);
+}
+
+#[test]
+fn b637_an_archive_gives_up_only_what_every_upstream_denies_and_only_until_one_offers_it() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, pruned, whole) = (away_since(&history, 1, 10), history.store_from(31), history.store());
+    let is_sure = |it: &Follower| it.replica.status().history.is_searchable(&it.store, Height(100)).unwrap();
+    let is_census = |request: &Request| matches!(request, Request::Holding { .. });
+    archive.run(5 * MINUTE_MS, |_, request| history.answer(&pruned, request).filter(|_| !is_census(request)));
+    assert!(archive.height() == 100 && !is_sure(&archive), "silence is no denial");
+    let behind = store_up_to(&history, 5);
+    archive.run(15 * MINUTE_MS, |_, request| history.answer(&behind, request));
+    assert!(!is_sure(&archive), "nor is the word of an upstream that is behind");
+    archive.run(15 * MINUTE_MS, |_, request| history.answer(&pruned, request));
+    assert!(is_sure(&archive));
+    archive.run(15 * MINUTE_MS, |_, request| history.answer(&whole, request).filter(|_| is_census(request)));
+    assert!(!is_sure(&archive));
 }

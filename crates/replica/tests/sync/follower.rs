@@ -21,7 +21,7 @@ const SYNC_MS: u64 = 2;
 /// A disk that loses power once its log has taken a given number of writes.
 #[derive(Default)]
 pub struct Disk {
-    files: Arc<MemoryFs>,
+    pub files: Arc<MemoryFs>,
     pub writes_left: AtomicU32,
     pub body_reads: AtomicU32,
     /// The next body that is read seems to be missing.

@@ -72,8 +72,10 @@ struct Shared {
 
 #[derive(Default)]
 struct Contents {
-    /// The heights whose bodies the store has.
+    /// The heights whose bodies the store has, or has lost.
     held: Heights,
+    /// Nothing waits for these to be read.
+    lost: Heights,
     /// Those of them that are neither in memory nor in a sound run.
     missing: Heights,
     /// Those of the missing that the store has just failed to give.
@@ -160,6 +162,7 @@ impl Index {
     /// The same for any keys, of which there are `entries` at most.
     pub fn add_keys(&self, height: Height, entries: usize, keys: impl FnOnce() -> Vec<Key> + Send + 'static) {
         self.change(|contents| {
+            contents.lost.remove(height..height + 1);
             if !contents.held.contains(&height) {
                 contents.held.insert(height..height + 1);
                 contents.missing.insert(height..height + 1);
@@ -179,6 +182,20 @@ impl Index {
                 contents.is_changed = true;
             });
         }
+    }
+
+    /// Says anew which bodies cannot be read. Their entries stay.
+    pub fn set_lost(&self, lost: Heights) {
+        self.change(|contents| {
+            contents.lost = lost;
+            contents.unreadable.clear();
+        });
+    }
+
+    /// The lost blocks that it has no entries for. A search passes over these, and over no others.
+    pub fn unsearched(&self) -> Heights {
+        let contents = self.shared.contents.lock();
+        &contents.missing & &contents.lost
     }
 
     /// Says anew which bodies the store has, and how to read those that are not indexed.
@@ -234,7 +251,7 @@ impl Index {
             return true;
         }
         shared.has_work.notify_one();
-        let is_little = count(&shared.contents.lock().missing) <= 2 * shared.sizes.run_blocks as u64;
+        let is_little = count(&shared.contents.lock().awaited()) <= 2 * shared.sizes.run_blocks as u64;
         is_little && (0..2 * STEPS_PER_RUN).any(|_| !shared.rebuild_some(MOST_WAITING_RUNS))
     }
 
@@ -281,7 +298,7 @@ impl Shared {
     fn find(&self, key: Key) -> (Vec<Height>, bool) {
         let contents = self.contents.lock();
         let runs = Vec::from_iter(contents.runs.iter().map(|run| (Arc::clone(run), run.is_damaged())));
-        let (recent, mut unsearched) = (contents.recent.clone(), contents.missing.clone());
+        let (recent, mut unsearched) = (contents.recent.clone(), contents.awaited());
         drop(contents);
 
         let recent =
@@ -318,6 +335,11 @@ impl Shared {
 impl Contents {
     fn has_waiting(&self, runs: usize, sizes: Sizes) -> bool {
         self.recent_entries >= runs * sizes.run_entries || self.recent.len() >= runs * sizes.run_blocks
+    }
+
+    /// The missing blocks that are not lost.
+    fn awaited(&self) -> Heights {
+        self.missing.iter().flat_map(|run| self.lost.gaps(run)).collect()
     }
 
     /// Takes a block into memory, if it is missing.

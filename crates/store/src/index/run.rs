@@ -198,14 +198,15 @@ impl Run {
         let wanted = (key, heights.start)..(key, heights.end);
         let pages =
             self.page_reaching(wanted.start, first..last)?..=self.page_reaching(wanted.end, first..last)?;
-        let mut added = 0;
+        // A block that was pruned and fetched again may have its entries twice, and counts once.
+        let mut added = BTreeSet::new();
         for number in order.of(pages) {
-            let entries = self.page(number)?.filter(|entry| wanted.contains(entry));
-            found.extend(entries.inspect(|_| added += 1).map(|(_, height)| height));
-            if added >= limit {
+            added.extend(self.page(number)?.filter(|entry| wanted.contains(entry)).map(|(_, height)| height));
+            if added.len() >= limit {
                 break;
             }
         }
+        found.extend(added);
         Ok(())
     }
 

@@ -285,3 +285,19 @@ fn keys_that_crowd_together_or_repeat_are_found_in_few_reads() {
         }
     }
 }
+
+/// Such a run is what earlier releases wrote after a loss, too.
+#[test]
+fn b634_blocks_that_a_run_has_twice_do_not_shorten_a_search() {
+    let sizes = Sizes { run_entries: 1 << 20, run_blocks: 6_000, ..SMALL };
+    let index = Index::with_sizes(folder(&Arc::default()), Heights::new(), false, sizes, Key::all).unwrap();
+    let all = Height(1)..Height(3_001);
+    for _ in 0..2 {
+        index.forget(all.clone());
+        (1..=3_000).for_each(|height| index.add_keys(Height(height), 1, || vec![Key(7)]));
+    }
+    for (order, limit) in [Order::Ascending, Order::Descending].into_iter().zip([2_000, 2_500]) {
+        let expected = Vec::from_iter(order.of(1..=3_000).take(limit).map(Height));
+        assert!(index.candidates(&[Key(7)], all.clone(), order, limit) == expected);
+    }
+}

@@ -230,7 +230,11 @@ impl Shared {
 
 impl Contents {
     fn next_missing(&self) -> Option<Height> {
-        self.missing.iter().rev().find_map(|range| self.unreadable.gaps(range).last()).map(|gap| gap.end - 1)
+        self.awaited()
+            .iter()
+            .rev()
+            .find_map(|range| self.unreadable.gaps(range).last())
+            .map(|gap| gap.end - 1)
     }
 }
 

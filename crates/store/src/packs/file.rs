@@ -64,7 +64,7 @@ impl Pack {
         // A fold may replace the file, so it is mended through the handle that it is read by.
         let reader = folder.open_to_write(folder.numbered(number))?;
         let read = |offset| {
-            let sealed = reader.read(offset, TABLE_BYTES)?;
+            let sealed = reader.read_or_retry(offset, TABLE_BYTES)?;
             let table = unseal(&sealed).and_then(|it| borsh::from_slice::<Table>(it).ok());
             Ok((table.filter(|table| table.number == number).ok_or_else(|| reader.broken(offset))?, sealed))
         };

@@ -26,7 +26,10 @@ impl Store {
         if self.shared.options.heals {
             self.drop_damaged_newest()?;
         }
-        self.look_for_lost()?;
+        match self.look_for_lost(Height(1)..Height(u32::MAX)) {
+            Err(StoreError::Hung(_)) => {}
+            looked => looked?,
+        }
         self.resume_index(&state)?;
         Ok(state)
     }

@@ -17,10 +17,11 @@ use utoipa::IntoParams;
 
 use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::callers::{Caller, with_claim};
+use crate::api::errands::FETCHING;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
 use crate::api::mailbox::{self, Answer, Letter};
 use crate::api::quota::Claim;
-use crate::api::{Api, Rejection};
+use crate::api::{Api, LookUp, Rejection};
 
 /// Waiting is the default, so that the plainest request ends with a receipt.
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
@@ -28,6 +29,10 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 const ADMISSION_WAIT: Duration = Duration::from_secs(10);
 const MAX_BATCH_BYTES: usize = 1_000_000;
 const USUAL_TRANSFER_BYTES: usize = 400;
+const UNKNOWN: Rejection = Rejection::NotFound(
+    "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
+     paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
+);
 
 /// Submit a transfer, and wait for its receipt.
 ///
@@ -126,42 +131,43 @@ pub async fn transfer(
         let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
         return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
     }
-    let whole = api.check_not_filling(&api.node.tip());
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     let wait = wait.or(Duration::ZERO);
-    if !held
-        && let Some(answer) = settled(&api, &caller, id).await?
-        && (wait.is_zero() || !answer.may_be_overtaken())
-    {
-        return respond(&caller, id, answer);
+    let mut unknown = None;
+    if !held {
+        match settled(&api, &caller, id).await? {
+            Ok(answer) if wait.is_zero() || !answer.may_be_overtaken() => {
+                return respond(&caller, id, answer);
+            }
+            first => unknown = first.err().filter(|_| wait.is_zero()),
+        }
     }
     let answer = match timeout(wait, mailbox.recv()).await {
-        Ok(Some(letter)) => Some(letter.answer),
-        _ if api.desk.is_unconfirmed(&id) => Some(api.check_serving().map(|()| Answer::Pending)?),
-        _ if held || api.desk.holds(&id) => Some(Answer::Pending),
-        _ if wait.is_zero() => None,
-        // The node may have fallen behind since the first look, or be about to post the letter.
-        _ => settled(&api, &caller, id).await?,
+        Ok(Some(letter)) => letter.answer,
+        _ if api.desk.is_unconfirmed(&id) => api.check_serving().map(|()| Answer::Pending)?,
+        _ if held || api.desk.holds(&id) => Answer::Pending,
+        _ => match unknown {
+            Some(unknown) => return Err(unknown),
+            // The node may have fallen behind since the first look, or be about to post the letter.
+            None => settled(&api, &caller, id).await??,
+        },
     };
-    if answer.is_none() {
-        whole.and(api.check_not_filling(&api.node.tip()))?;
-    }
-    let unknown = Rejection::NotFound(
-        "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
-         paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
-    );
-    respond(&caller, id, answer.ok_or(unknown)?)
+    respond(&caller, id, answer)
 }
 
-/// What became of a transfer that the pool does not hold. Only a node that is serving says that it does not know.
-async fn settled(api: &Arc<Api>, caller: &Arc<Caller>, id: TransferId) -> Result<Option<Answer>, Rejection> {
-    let found = api.prove(caller, move |api, tip| api.search(tip, |history| history.find(tip, &id)));
-    if let Some(proof) = found.await? {
-        return Ok(Some(Answer::Final(proof.into())));
-    }
-    api.check_serving()?;
-    Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())))
+/// What became of a transfer that the pool does not hold. The inner error is what to say if nothing comes of waiting.
+async fn settled(
+    api: &Arc<Api>,
+    caller: &Arc<Caller>,
+    id: TransferId,
+) -> Result<Result<Answer, Rejection>, Rejection> {
+    let unknown = match api.prove(caller, move |api, _| api.look_up(&id)).await? {
+        LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
+        LookUp::Absent => UNKNOWN,
+        LookUp::Unsure => FETCHING,
+    };
+    Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())).ok_or(unknown))
 }
 
 /// A batch's transfers, and room for their answers.

@@ -1,0 +1,55 @@
+//! What a node should hold. What it does hold is asked of the store each time, so that no answer is a slot old.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tessel_protocol::Height;
+use tessel_store::{Heights, Inventory, Store, StoreError};
+
+#[derive(Debug, Default, Clone)]
+pub struct HistoryStatus {
+    /// The heights that it keeps for good, those to come too.
+    pub kept: Heights,
+    /// Bodies that it lacks, and that every peer has said it lacks too. It goes on asking for them.
+    pub given_up: Heights,
+    /// For each complete era that a validator has asked about, by its first height, how many validators have it whole and
+    /// keep it for good. It asks about one more in every four slots.
+    pub copies: BTreeMap<Height, u16>,
+}
+
+impl HistoryStatus {
+    /// The bodies up to `tip` that it should hold, and does not.
+    pub fn lacking(&self, store: &Store, tip: Height) -> Heights {
+        let Inventory { held, lost } = store.inventory();
+        without(&within(&(&self.kept | &lost), Height(1)..tip + 1), &held)
+    }
+
+    /// Whether it may yet get any of those.
+    pub fn is_filling(&self, store: &Store, tip: Height) -> bool {
+        self.awaits_any(&self.lacking(store, tip), tip)
+    }
+
+    /// Whether the index covers every block up to `tip` that it has or may yet get. It does cover most that were lost.
+    pub fn is_searchable(&self, store: &Store, tip: Height) -> Result<bool, StoreError> {
+        let Inventory { held, lost } = store.inventory();
+        let unfetched = without(&self.kept, &(&held | &lost));
+        Ok(!self.awaits_any(&(&unfetched | &store.index()?.unsearched()), tip))
+    }
+
+    fn awaits_any(&self, heights: &Heights, tip: Height) -> bool {
+        without(heights, &self.given_up).first().is_some_and(|run| run.start <= tip)
+    }
+
+    pub fn fewest_copies(&self) -> Option<u16> {
+        self.copies.values().copied().min()
+    }
+}
+
+pub(crate) fn within(set: &Heights, heights: Range<Height>) -> Heights {
+    let runs = set.overlapping(&heights).map(|run| run.start.max(heights.start)..run.end.min(heights.end));
+    runs.filter(|run| !run.is_empty()).collect()
+}
+
+pub(crate) fn without(set: &Heights, taken: &Heights) -> Heights {
+    set.iter().flat_map(|run| taken.gaps(run)).collect()
+}
