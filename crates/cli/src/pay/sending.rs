@@ -73,7 +73,10 @@ impl Sender<'_> {
             };
             let Some(trouble) = error.downcast_ref::<Error>() else { return Err(error) };
             (failures, refusals) = (failures + 1, if trouble.is_passing() { 0 } else { refusals + 1 });
-            if last_paid.elapsed() + PAUSE >= give_up || refusals >= nodes.len() {
+            if last_paid.elapsed() + PAUSE >= give_up
+                || refusals >= nodes.len()
+                || matches!(trouble, Error::Forked(_))
+            {
                 return Err(error);
             }
             self.progress.warn(format!("{}: {trouble}", nodes[0].endpoint().url()));
@@ -155,14 +158,19 @@ impl Sender<'_> {
         mut steps: VecDeque<(usize, Step)>,
         patience: Duration,
     ) -> Result<()> {
-        let (pipeline, mut sent) = (node.pipeline(), VecDeque::new());
+        let (pipeline, mut sent, mut signed) = (node.pipeline(), VecDeque::new(), VecDeque::new());
+        // The first goes alone. Until it is paid, the proof may be stale, and later rows may have been paid from outside.
+        let mut window = 1;
         loop {
-            while sent.len() + BATCH <= WINDOW && !steps.is_empty() {
-                let batch = self.sign(payer, steps.drain(..steps.len().min(BATCH)))?;
-                sent.extend(
-                    batch.into_iter().map(|(row, signed)| (row, signed.transfer, pipeline.submit(signed))),
-                );
+            while sent.len() < window {
+                if signed.is_empty() {
+                    signed = self.sign(payer, steps.drain(..steps.len().min(BATCH)))?.into();
+                }
+                let Some((row, next)) = signed.pop_front() else { break };
+                sent.push_back((row, next.transfer, pipeline.submit(next)));
             }
+            // From then on they go a batch at a time.
+            window = if sent.len() + BATCH <= WINDOW { WINDOW } else { 0 };
             let Some((row, transfer, ticket)) = sent.pop_front() else { return Ok(()) };
             let answer = within(patience, answer(node, transfer, ticket)).await??;
             let is_paid = matches!(answer.outcome, Outcome::Finalized { .. });

@@ -47,6 +47,14 @@ impl Scene {
         format!("LD_PRELOAD=./disks.so {line}")
     }
 
+    /// From now on the gateway proves the account as it is now.
+    fn freeze_the_payers_proof(&self) {
+        let Self { shell, gateway, node, .. } = self;
+        let proved = shell.json(&format!("balance payer.key --node {node} --proof proof.json"));
+        let path = format!("/v1/accounts/{}/proof", proved["address"].as_str().unwrap());
+        gateway.state().old_answer = Some((path, shell.read("proof.json")));
+    }
+
     fn posts(&self) -> usize {
         self.gateway.state().heads.iter().filter(|it| it.starts_with("POST /v1/transfers")).count()
     }
@@ -269,9 +277,7 @@ fn b704_again_pays_once_more_and_does_not_send_a_try_that_no_node_has() {
 #[test]
 fn b622_pay_goes_by_the_node_that_has_seen_the_top_up() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
-    let proved = shell.json(&format!("balance payer.key --node {node} --proof proof.json"));
-    let path = format!("/v1/accounts/{}/proof", proved["address"].as_str().unwrap());
-    gateway.state().old_answer = Some((path, shell.read("proof.json")));
+    scene.freeze_the_payers_proof();
     shell.ok(&format!("send --node {node} --from dev:0 --to payer.key --amount 900000"));
     shell.write("large.csv", "a,dev:1,500000\n");
     shell.ok(&format!("pay large.csv --from payer.key --node {},{node}", gateway.url));
@@ -338,4 +344,15 @@ fn b708_an_id_that_was_used_on_another_chain_waits_for_its_users_word() {
     new.shell.ok(&new.line("send --id c --to dev:1 --amount 7"));
     assert_eq!(new.paid(), [(7, 1)].into());
     new.shell.ok(&new.line(&format!("pay wages.csv {apart}")));
+}
+
+#[test]
+fn b709_a_stale_node_does_not_hide_the_rows_that_a_lost_journal_has_paid() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.freeze_the_payers_proof();
+    shell.ok(&scene.pay("a", ""));
+    shell.write("longer.csv", "new,dev:1,7\na,dev:1,100\n");
+    let longer = scene.pay("a", "--journal new --timeout 2").replace("pay a", "pay longer.csv");
+    shell.exits(1, &longer);
+    assert_eq!(scene.payments(), 1);
 }

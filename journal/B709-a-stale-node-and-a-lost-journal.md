@@ -1,0 +1,13 @@
+# B709. A stale node hid what a lost journal had paid
+
+**How it showed.** A node proved an old nonce, so [the comparison with the chain](300-the-journal-against-the-chain.md) found nothing missing. The first rows lost their nonces. A later one, which another journal had paid, got a free nonce and was paid again.
+
+**Cause.** Nothing shows that a proof is the latest, and `pay` sent all its rows on the strength of one.
+
+**Fix.** Each pass sends its first transfer alone. Its receipt proves that the nonce was the wallet's next. That costs a run one more wait for finality, and a run that times out in a stall leaves only one row on its way.
+
+**Left.** A first transfer that an earlier run got paid proves less. That takes a journal that was restored from the middle of a run, and a node that stopped at the same moment.
+
+**Test.** `b709_…`, in the command line's `journals`. It fails with the program of bf61214a.
+
+**Found by** the model that wrote that comparison, in reading it again.
