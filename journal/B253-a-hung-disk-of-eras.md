@@ -8,6 +8,6 @@
 
 A lane of workers for eras was not enough, since any request for shards may turn out to need an era. Counting the blocks as lost would have had them all fetched again, into a log that cannot be folded.
 
-**Left.** A start that needs that disk still waits for it, and the log grows while folding waits. The fix has not been tried on a real disk that hangs.
+**Left.** A node cannot start without that disk, which may have the blocks since its snapshot. A start now gives up after 30 s and names it, where it waited in silence. And the log grows while folding waits. The fix has not been tried on a real disk that hangs.
 
-**Test.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`.
+**Test.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`, `b253_a_start_gives_up_on_a_disk_that_does_not_answer_and_names_it`, and for what is left `known_b253_a_start_needs_the_disk_of_eras`.
