@@ -203,7 +203,9 @@ impl Signer {
             return Err(InterchangeError::TooOld { lacks });
         }
         let raised = own.without_repeats_under(marks).vouched_for(marks).raised_to(history);
-        self.record.save_with(raised, witness.or(self.witness()))?;
+        // An exported record's witness says nothing of what the key has done elsewhere since.
+        let own_witness = self.record.history().ok().and(self.witness());
+        self.record.save_with(raised, witness.or(own_witness))?;
         Ok(self.record_marks().ok_or(SignerError::NoRecord)?)
     }
 }

@@ -91,3 +91,17 @@ fn a_history_takes_its_epoch_and_its_witness_to_another_machine() {
     assert_eq!((there.marks(), there.witness()), (signer.marks(), signer.witness()));
     assert!(there.import(&early).is_err());
 }
+
+#[test]
+fn b675_a_second_export_has_the_witness_too_and_lends_it_to_no_other_history() {
+    let disk = founded();
+    let first = start(&disk, &genesis(), false).export().unwrap();
+    start(&disk, &genesis(), false).hand_over().unwrap();
+    assert_eq!(start(&disk, &genesis(), false).export().unwrap().to_json(), first.to_json());
+
+    let mut elsewhere = start(&MemoryMedium::default(), &genesis(), false);
+    elsewhere.rejoin(Marks::floor(Round(3), Round(3)), Round(3)).unwrap();
+    let mut back = start(&disk, &genesis(), false);
+    back.import(&elsewhere.export().unwrap()).unwrap();
+    assert_eq!(back.witness(), None);
+}
