@@ -10,8 +10,8 @@ use tessel_client::{Client, Endpoint, Outcome, Verifier};
 use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Header, Height, Receipt, Slot, Time, Transfer, Wallet, fixture};
-use tessel_replica::{Doubt, Era, Phase};
+use tessel_protocol::{Header, Height, Receipt, Round, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
+use tessel_replica::{Doubt, Era, Fault, Input, Machine, Message, Output, Phase, Status};
 use tessel_store::{Batch, Store};
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
@@ -342,4 +342,69 @@ fn a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower()
         archive.handle().tip().height > height
             && archive.handle().store().history_start().unwrap() == Height(1)
     });
+}
+
+/// A replica whose next review is due as soon as the last has ended, as on a full core.
+struct Swamped {
+    replica: Box<dyn Machine>,
+    unreviewed: u64,
+    /// The most pieces that it has read between two ticks.
+    most: Arc<AtomicU64>,
+}
+
+impl Machine for Swamped {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
+        match &input {
+            Input::Tick => {
+                self.most.fetch_max(std::mem::take(&mut self.unreviewed), Relaxed);
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Input::Message { message, .. } if matches!(message.bare(), Message::Pieces(_)) => {
+                self.unreviewed += 1
+            }
+            _ => {}
+        }
+        self.replica.handle(now, input, out)
+    }
+
+    fn deadline(&self) -> Time {
+        Time(0)
+    }
+
+    fn status(&self) -> Status {
+        self.replica.status()
+    }
+
+    fn payer(&self, sender: ValidatorId) -> Option<ValidatorId> {
+        self.replica.payer(sender)
+    }
+
+    fn renewed_for(&self) -> Round {
+        self.replica.renewed_for()
+    }
+
+    fn check(&self) -> Result<(), String> {
+        self.replica.check()
+    }
+}
+
+#[test]
+fn b540_a_swamped_node_that_is_behind_reads_its_answers_before_it_asks_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = found(folder.path(), 4);
+    let others = Vec::from_iter(configs[1..].iter().map(start));
+    others.iter().for_each(await_running);
+    (0..8).for_each(|nonce| drop(pay(&others[0], nonce)));
+
+    let most = Arc::<AtomicU64>::default();
+    let (seen, began) = (Arc::clone(&most), Instant::now());
+    let hooks = Hooks {
+        machine: Box::new(|replica, _, _| Box::new(Swamped { replica, unreviewed: 0, most })),
+        ..Hooks::default()
+    };
+    let _late = Node::start(configs[0].clone(), hooks).unwrap();
+    while seen.load(Relaxed) < 4 {
+        assert!(began.elapsed() < PATIENCE, "it reads one piece, and then asks for more");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
