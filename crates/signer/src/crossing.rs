@@ -15,20 +15,33 @@ use crate::{Signer, SignerError};
 impl Signer {
     /// Goes on to this epoch, whose handover is synced, and never signs in an earlier one again. A record of an earlier
     /// epoch is carried if `is_witnessed`: its [witness](Self::witness) is the origin or an ancestor. Otherwise it counts as none.
+    /// The call may be repeated for the same epoch, once more is known of the witness.
     pub fn enter(&mut self, chain: Arc<Chain>, is_witnessed: bool) -> Result<(), SignerError> {
-        if chain.epoch().number <= self.chain.epoch().number {
-            return Ok(());
+        if chain.epoch().number > self.chain.epoch().number {
+            (self.shares, self.ended, self.chain) = ([None; 2], chain.origin().round, Arc::clone(&chain));
+            self.me = self.chain.members().number_of(&self.vote_key).unwrap_or(self.me);
+            self.owed = self.marks().unwrap_or_default();
         }
-        (self.shares, self.ended, self.chain) = ([None; 2], chain.origin().round, chain);
-        self.me = self.chain.members().number_of(&self.vote_key).unwrap_or(self.me);
-        if let Ok(&history) = self.record.history()
+        if let Some(witness) = self.witness_to_carry()
             && is_witnessed
-            && history.epoch_number() < self.chain.epoch().number
+            && chain.epoch().id() == self.chain.epoch().id()
         {
-            self.record.save(history.moved_to(self.blank().epoch))?;
+            // A witness's descendant is one too, and the handovers alone show an origin to be an ancestor of later ones.
+            let witness = if witness == chain.at_genesis().origin() { witness } else { chain.origin() };
+            self.record.save_with(self.record.history()?.moved_to(self.blank().epoch), Some(witness))?;
         }
-        self.owed = self.marks().unwrap_or_default();
         Ok(())
+    }
+
+    /// The witness of a sound record that is still in an earlier epoch.
+    pub fn witness_to_carry(&self) -> Option<Checkpoint> {
+        let is_earlier = self.record.history().is_ok_and(|it| it.epoch_number() < self.chain.epoch().number);
+        self.witness().filter(|_| is_earlier)
+    }
+
+    /// Whether a sound record has been in a later epoch than the store has reached.
+    pub fn record_is_ahead(&self) -> bool {
+        self.record.history().is_ok_and(|it| it.epoch_number() > self.chain.epoch().number)
     }
 
     /// E5: the caller vouches that `met` is this epoch's origin or an ancestor, and met a challenge that was drawn in this

@@ -106,7 +106,7 @@ impl Store {
 
     /// Whether this block is the origin of the chain's epoch, or an ancestor of it.
     pub fn precedes(&self, chain: &Chain, block: Checkpoint) -> Result<bool, StoreError> {
-        Ok(block == chain.at_genesis().origin()
+        Ok(block == chain.building_on(block.round).origin()
             || (block.round <= chain.origin().round
                 && self.first_final_after(block.round - 1)?.is_some_and(|it| it.checkpoint() == block)))
     }

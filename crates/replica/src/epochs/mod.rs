@@ -44,6 +44,8 @@ pub struct Epochs {
     polled: BTreeSet<(ValidatorId, u32)>,
     /// Whether a peer that is ahead has brought a poll forward in this slot.
     has_hurried: bool,
+    /// The members that have spoken from beyond the next epoch.
+    far_ahead: BTreeSet<ValidatorId>,
 }
 
 /// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover,
@@ -98,6 +100,8 @@ impl Epochs {
                 cx.notify(Notice::Holder { peer: from, is_news });
                 if number == cx.chain.epoch().number + 1 {
                     self.early.keep(cx, from, message);
+                } else if cx.peers.me().is_some() {
+                    self.far_ahead.insert(from);
                 }
             }
             When::Rival(number) => {
@@ -148,6 +152,11 @@ impl Epochs {
         }
     }
 
+    /// Whether an honest peer has seen the whole of the next epoch pass.
+    pub fn is_outrun(&self, cx: &Context) -> bool {
+        self.far_ahead.len() >= cx.chain.members().overlap()
+    }
+
     /// A slot has begun.
     pub fn enter(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         self.polled.clear();
@@ -162,6 +171,7 @@ impl Epochs {
     pub fn close(&mut self, evidence: Arc<Evidence>) -> Vec<(ValidatorId, Arc<Message>)> {
         self.closed.keep(evidence);
         self.has_hurried = false;
+        self.far_ahead.clear();
         self.early.take()
     }
 }

@@ -592,7 +592,7 @@ fn a_node_is_fresh_only_once_it_is_oriented_and_level() {
     let (level, behind) = (Bench::new(), Behind::new(9, Policy::VALIDATOR).bench);
     let mut freshness = Freshness::default();
     let mut shortfall = |bench: &Bench, doubt| {
-        freshness.review(&bench.cx, &bench.blocks, doubt);
+        freshness.review(&bench.cx, &bench.blocks, doubt, false);
         freshness.shortfall(&bench.cx, &bench.blocks)
     };
     assert_eq!(shortfall(&level, Some(Doubt::Unheard)), Some(Phase::Starting));
@@ -828,4 +828,13 @@ fn a_state_that_is_whole_gives_way_to_a_later_one_only_if_that_is_far_ahead() {
         node.aim(24_000).unwrap()
     }));
     assert_eq!(aims, [vec![10; 16], vec![27]].concat());
+}
+
+#[test]
+fn b800_a_validator_that_leaves_while_it_joins_a_blocks_parts_fetches_that_block() {
+    let mut node = Behind::new(1, Policy::VALIDATOR);
+    node.catch_up.set_joining(vec![Round(1)]);
+    assert_eq!(node.asked_for_pieces(0), []);
+    node.catch_up.relink(Policy::FOLLOWER, 200);
+    assert!(node.asked_for_pieces(1_000).iter().any(|(_, rounds)| rounds == &[1]));
 }

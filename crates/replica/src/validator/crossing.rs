@@ -8,19 +8,42 @@ use std::sync::Arc;
 use tessel_consensus::{Highest, Input};
 use tessel_protocol::{Checkpoint, Marks};
 use tessel_signer::Signer;
+use tessel_store::StoreError;
 
 use super::questions::Questions;
 use super::{Validator, unless_refused};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::{Detail, Event};
-use crate::interface::Step;
+use crate::interface::{Fault, Step};
+
+fn is_witnessed(cx: &Context, blocks: &Blocks, witness: Option<Checkpoint>) -> Result<bool, StoreError> {
+    witness.map_or(Ok(false), |it| blocks.store().precedes(&cx.chain, it))
+}
+
+/// Whether the store's headers begin after the witness of a record that has yet to be carried.
+pub(super) fn lacks_witness(blocks: &Blocks, signer: &Signer) -> Result<bool, Fault> {
+    let Some(witness) = signer.witness_to_carry() else { return Ok(false) };
+    Ok(blocks
+        .store()
+        .first_final_after(witness.round - 1)?
+        .is_some_and(|it| it.parent.round >= witness.round))
+}
 
 impl Validator {
     /// Takes a signer to the epoch that the store is in. Its record goes with it if its witness is on this branch.
     pub fn bring(cx: &Context, blocks: &Blocks, signer: &mut Signer) -> Step {
-        let is_witnessed = signer.witness().map_or(Ok(false), |it| blocks.store().precedes(&cx.chain, it))?;
+        let is_witnessed = is_witnessed(cx, blocks, signer.witness())?;
         Ok(signer.enter(Arc::clone(&cx.chain), is_witnessed)?)
+    }
+
+    /// Whether the record's witness, which lay among the headers that a checkpoint left out, has now come and is on this branch.
+    pub fn has_found_witness(&mut self, cx: &Context, blocks: &Blocks) -> Result<bool, Fault> {
+        if !self.awaits_witness {
+            return Ok(false);
+        }
+        self.awaits_witness = lacks_witness(blocks, &self.signer)?;
+        Ok(!self.awaits_witness && is_witnessed(cx, blocks, self.signer.witness_to_carry())?)
     }
 
     /// The handover is synced. Nothing that peers have said, or that a start has made sure of, holds any longer.

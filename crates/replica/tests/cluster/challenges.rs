@@ -9,7 +9,7 @@ use tessel_replica::Input;
 
 use crate::harness::{Cluster, MINUTE_MS};
 
-fn draw(cluster: &mut Cluster, me: usize, others: Vec<Hash>) -> Hash {
+pub fn draw(cluster: &mut Cluster, me: usize, others: Vec<Hash>) -> Hash {
     let own = Hash::of("challenge", &(cluster.now, me));
     cluster.take(me, Input::Challenges { own, others });
     own

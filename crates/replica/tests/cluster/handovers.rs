@@ -1,0 +1,109 @@
+//! Validators that come back after handovers which they have missed.
+
+use tessel_replica::{Event, Phase, Wait};
+
+use crate::harness::{Cluster, MINUTE_MS};
+
+const SLOT_MS: u64 = 4_000;
+
+fn epoch(cluster: &Cluster) -> u32 {
+    cluster.status(0).chain.epoch().number
+}
+
+/// Runs until a second after the next handover.
+fn hand_over(cluster: &mut Cluster) {
+    let before = epoch(cluster);
+    let has_begun = |it: &Cluster| it.status(0).finalized.round > it.status(0).chain.origin().round;
+    assert!(cluster.run_until(MINUTE_MS, |it| epoch(it) > before && has_begun(it)));
+    cluster.run(1_000);
+}
+
+fn draw_a_challenge(cluster: &mut Cluster, me: usize) {
+    crate::challenges::draw(cluster, me, Vec::new());
+}
+
+/// As a host does, so that validators cross each handover at once (E5).
+fn run_with_challenges(cluster: &mut Cluster, slots: u32) {
+    for _ in 0..slots {
+        (0..4).for_each(|me| draw_a_challenge(cluster, me));
+        cluster.run(SLOT_MS);
+    }
+}
+
+fn start_from_a_checkpoint(cluster: &mut Cluster, me: usize) {
+    let checkpoint = cluster.store(0).checkpoint().unwrap().unwrap();
+    cluster.nodes[me].settings.checkpoint = Some(checkpoint.verify(&cluster.chain).unwrap());
+    cluster.start(me);
+}
+
+/// Validator 3 loses its store, misses a handover, and starts from a checkpoint when the chain needs it.
+fn expect_a_return_by_checkpoint(cluster: &mut Cluster) {
+    cluster.lose_store(3);
+    hand_over(cluster);
+    cluster.cut_power(2);
+    cluster.run(SLOT_MS);
+    let height = cluster.status(0).height;
+    start_from_a_checkpoint(cluster, 3);
+    let has_resumed = cluster.run_until(5 * SLOT_MS, |it| it.status(0).height > height + 1);
+    assert!(!cluster.nodes[3].events.iter().any(|it| matches!(it, Event::Distrusted { .. })));
+    assert!(has_resumed, "validator 3 is {:?}", cluster.status(3).phase);
+}
+
+/// Its new record's witness is a block of the present epoch.
+fn rejoin_from_an_empty_disk(cluster: &mut Cluster) {
+    cluster.wipe(3);
+    cluster.start(3);
+    assert!(cluster.run_until(MINUTE_MS, |it| it.status(3).phase == Phase::Running));
+    draw_a_challenge(cluster, 3);
+    assert!(cluster.run_until(SLOT_MS, |it| it.status(3).met.is_some()));
+    cluster.run(1_000);
+    assert_eq!(epoch(cluster), 0);
+}
+
+#[test]
+fn b670_old_votes_in_the_headers_before_a_checkpoint_make_no_liar_of_their_sender() {
+    expect_a_return_by_checkpoint(&mut Cluster::with_epochs(8));
+}
+
+#[test]
+fn b671_a_record_counts_once_the_headers_are_filled_in_down_to_its_witness() {
+    let mut cluster = Cluster::with_epochs(8);
+    rejoin_from_an_empty_disk(&mut cluster);
+    expect_a_return_by_checkpoint(&mut cluster);
+}
+
+#[test]
+fn b671_a_record_that_has_been_through_a_handover_counts_before_any_old_header_has_come() {
+    let mut cluster = Cluster::with_epochs(8);
+    rejoin_from_an_empty_disk(&mut cluster);
+    hand_over(&mut cluster);
+    expect_a_return_by_checkpoint(&mut cluster);
+    let started = cluster.nodes[3].events.iter().rfind(|it| matches!(it, Event::Started { .. }));
+    assert!(matches!(started, Some(Event::Started { marks: Some(_), .. })), "{started:?}");
+}
+
+#[test]
+fn b674_a_validator_gives_no_answer_from_the_epochs_that_it_passes_through() {
+    let mut cluster = Cluster::with_epochs(2);
+    assert!(cluster.run_until(MINUTE_MS, |it| it.status(3).phase.refusal().is_none()));
+    cluster.link = Box::new(|from, to, _| from != 3 && to != 3);
+    run_with_challenges(&mut cluster, 20);
+    assert!(epoch(&cluster) >= 8);
+    let (left_at, long_ago) = (cluster.status(3).height, cluster.status(0).height);
+    run_with_challenges(&mut cluster, 5);
+    cluster.link = Box::new(|_, _, _| true);
+    let answers = |it: &Cluster| it.status(3).height > left_at && it.status(3).phase.refusal().is_none();
+    assert!(cluster.run_until(MINUTE_MS, answers));
+    let height = cluster.status(3).height;
+    assert!(height >= long_ago, "it answers from height {height} of {}", cluster.status(0).height);
+}
+
+#[test]
+fn b676_a_store_that_is_behind_its_records_epoch_is_not_called_a_missing_record() {
+    let mut cluster = Cluster::with_epochs(4);
+    hand_over(&mut cluster);
+    (0..4).for_each(|me| cluster.lose_store(me));
+    (0..4).for_each(|me| cluster.start(me));
+    cluster.run(10 * SLOT_MS);
+    assert_eq!(cluster.status(0).wait, Some(Wait::StoreBehind));
+}
