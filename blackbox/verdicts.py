@@ -62,13 +62,15 @@ class Report:
             if check in found and (kind(run) == story if story else kind(run) not in self.claimed[check])
         ]
         breaches = [(name, check, all[0]) for name, check, all in counted if all]
+        bugs = [f"B{bug}" for bug in also.get("bugs", []) if bug not in self.fixed]
         if breaches:
             verdict = "BROKEN"
+        elif counted and bugs:
+            verdict = "open bug"
         elif counted:
             verdict = "held" if any(check != "passes" for _, check, _ in counted) else "tests pass"
         else:
             verdict = "not run" if checks else "not checked"
-        bugs = [f"B{bug}" for bug in also.get("bugs", []) if bug not in self.fixed]
         words = words.partition(" *")[0]
         return {"number": number, "words": words, "verdict": verdict, "breaches": breaches, "open_bugs": bugs}
 
@@ -83,8 +85,8 @@ class Report:
             bugs = f" [open: {', '.join(row['open_bugs'])}]" if row["open_bugs"] else ""
             yield f"{row['number']:4} {row['verdict']:12} {row['words'][:110]}{bugs}"
             yield from (f"{'':17} {name}, {check}: {first}" for name, check, first in row["breaches"][:3])
-            if row["verdict"] == "not checked":
-                yield f"{'':17} {ALSO[row['number']]['why']}"
+            if row["verdict"] == "not checked" and (why := ALSO.get(row["number"], {}).get("why")):
+                yield f"{'':17} {why}"
         yield from self.others
         yield tally(self.rows)
 

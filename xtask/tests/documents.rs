@@ -88,11 +88,13 @@ fn the_scenarios_index_lists_the_folder_that_each_scenario_is_in() {
 }
 
 /// It counts as `git ls-files -z '*.md' ':!journal' | xargs -0 cat | wc -w` does, the borders of tables too.
+/// It leaves out the lists of bugs and of promises, which must be whole however long they are.
 #[test]
 fn the_manual_stays_short() {
     const MOST_WORDS: usize = 40_000;
+    const EXEMPT: [&str; 3] = ["journal", "docs/known-issues.md", "blackbox/PROMISES.md"];
     let words: usize = pages()
-        .filter(|page| !page.starts_with(root().join("journal")))
+        .filter(|page| EXEMPT.iter().all(|exempt| !page.starts_with(root().join(exempt))))
         .map(|page| fs::read_to_string(page).unwrap().split_whitespace().count())
         .sum();
     assert!(words <= MOST_WORDS, "the manual has {words} words: cut repeats, and move history to journal/");
