@@ -1,14 +1,24 @@
-# B540. Catching up on a full core
+# B540. A node that was behind drowned in the answers that it had asked for
 
-**Open.**
+**Found by** the black-box check, and traced by an independent study of catching up, by a model.
 
-**How it shows.** `taskset -c 0 blackbox/run disks` gives one core to seven validators, two followers and the clients. With twenty blocks in a slot they want all of it. Validators that came back empty, some 600 blocks behind, then took 26 s or more to report a new block.
-That was so in five runs of five at 939c4fe3, with the clients at most 1.3 s late. Builds took about a fifth of that core. On two cores it took 11.9 s at most.
+**How it showed.** On a full core, a validator with an old or empty disk hardly caught up. In [run 16](109-the-promises-run-by-run.md#run-16-traced) one executed four blocks in two minutes, while its lag grew from 442 rounds to 933.
+`nemesis_quick` failed on seeds 264481 to 264483, 316120 and 316121. It was put down to the cores, and `disks` was [given more](275-why-the-clients-were-late.md). That was wrong: the node's workers sat idle.
 
-**Cause.** It was not traced. Catching up is left to threads that give way to voting, so they probably get too little of a full core. One validator showed no new header for 15 s.
+**Cause.** The node asked again every tenth of a slot or so, while the answers lay unread in its own inbox, where history gets a tenth of the time. After four slots it forgot a request, and so refused the answer when that was read at last.
+Each review also made a want for each of hundreds of bodies, which took 2.7 ms, and on a full core nearly every message brought a review.
+In one stuck node 17,600 pieces waited, 92% of those that it read were refused, and its jobs took 0.24 s in 110 s.
 
-**Not done.** The story now has two cores, so it no longer shows this in a whole run of the promises. [275](275-why-the-clients-were-late.md) has the runs.
+**Fix.**
 
-**In [run 16](109-the-promises-run-by-run.md#run-16-traced)** `nemesis_small-565483` showed what may be the same bug, with six nodes on one core that had no idle time. A validator came back with a disk that was about 370 blocks old, and was restarted four times in 4 s.
-It then executed four blocks in two minutes, and its lag grew from 442 rounds to 933. Its headers went from 555 to 727 in 105 s, while the chain made four a second.
-It took the snapshot of height 768 within seconds of having that header, and ran 130 s after its last start. The record does not show why the headers were slow, so a fault in asking for them is not ruled out.
+- While a node is behind, each piece that it asks a peer for lets one of that peer's go ahead of everything else. Those are read before the next review, and as of one moment, so it asks no faster than it reads, however many peers it has.
+  A liar goes first only as often as it was asked, and only within its credit of processor time. One reading lasts 250 ms at most.
+- Only the next 64 bodies are wanted, or eight for each peer.
+
+**Rejected.** Sending no request to a peer of whose pieces 32 lie unread, as a prototype did. Among 1,200 that bounds almost nothing. A bound on all unread pieces together would let liars stop all fetching by filling it.
+
+**Runs.** All five seeds of `nemesis_quick` held, once each, on cores that builds shared. The longest return took 17 s. A validator that shares a core with busy loops caught up from an empty disk in three runs of three.
+
+**Left.** The order of reading is the real host's, so the simulator does not run it. Catching up is still slow where the core has no time to give: see [B801](B801-catching-up-on-one-core.md).
+
+**Tests.** `b540_` in `crates/node/tests/cluster.rs` and in `crates/replica/src/inbox/tests.rs`.
