@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessel_client::Client;
-use tessel_protocol::{FeedBlock, Height, Role, TrustedCheckpoint};
+use tessel_client::{Client, Error, Upstream};
+use tessel_protocol::{Certificate, FeedBlock, Handover, Height, Role, TrustedCheckpoint};
+use tessel_replica::{MAX_ANSWER_BYTES, Message, Question, Tag, request_for_justification};
 
 use crate::printout::Printout;
 use crate::remote::Prover;
@@ -47,7 +48,8 @@ impl Arguments {
             client.verifier().handovers(header.epoch()),
             TrustedCheckpoint::new(header.clone(), block.finalization()),
         );
-        let trusted = TrustedCheckpoint { handovers, ..bare }.verify(client.chain())?;
+        let justifications = justifications(client, &handovers).await?;
+        let trusted = TrustedCheckpoint { handovers, justifications, ..bare }.verify(client.chain())?;
         save(self.out.as_deref(), &*trusted)?;
         let (height, checkpoint) = (header.height, header.checkpoint());
         let text = format!(
@@ -61,4 +63,26 @@ impl Arguments {
 /// That of the closing block among those that make this one final, if there is one.
 fn closing_height(block: &FeedBlock) -> Option<Height> {
     block.finality.headers().find(|it| it.role() != Role::Plain {}).map(|it| it.height)
+}
+
+/// Those that the node has. They are asked for as a follower would, since a block's route needs its body too.
+async fn justifications(client: &Client, handovers: &[Handover]) -> Result<Vec<Certificate>> {
+    let (node, mut found) = (Upstream::at(client.endpoint().clone()), Vec::new());
+    for last in handovers.iter().map(|it| it.finality.last()).filter(|it| it.is_trailing()) {
+        let tag = Tag::of(client.verifier().chain_in(last.epoch())?.epoch().id());
+        let question = Question { request: request_for_justification(last.round), tag };
+        let answer = loop {
+            match node.sync(question.encode(), MAX_ANSWER_BYTES).await {
+                Err(Error::Node(it)) if it.retry => {
+                    tokio::time::sleep(client.chain().slot_duration() / 4).await
+                }
+                answer => break answer?,
+            }
+        };
+        let answer = answer.map(|it| borsh::from_slice::<Message>(&it)).transpose();
+        let answer = answer.context("the node's certificates cannot be read; ask a node of this release")?;
+        found
+            .extend(answer.iter().flat_map(Message::certificates).find(|it| it.vote == last.link()).cloned());
+    }
+    Ok(found)
 }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_protocol::{
     AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
 };
-use tessel_protocol::{FinalityProof, Header, SignedTransfer, Transfer, TransferId};
+use tessel_protocol::{FinalityProof, Handover, Header, SignedTransfer, Transfer, TransferId};
 
 use crate::endpoint::{PATIENCE, json};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
@@ -211,9 +211,19 @@ impl Client {
 
     /// Hands evidence to the node, which verifies it, keeps it, and passes it on to its peers.
     pub async fn hand_in(&self, evidence: &Evidence) -> Result<EvidenceStatus, Error> {
-        // The node goes by its own handovers, and many would make the file too long for it.
-        let evidence = Evidence { handovers: Vec::new(), ..evidence.clone() };
-        json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence)).await
+        let post = async |handovers: &[Handover]| {
+            let evidence =
+                Evidence { handovers: handovers.into(), charges: evidence.charges.clone(), ..*evidence };
+            json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence)).await
+        };
+        // All the handovers could make the file too long. So a node gets only those that it lacks, if it says so.
+        match post(&[]).await {
+            Err(Error::Node(problem)) if problem.code == "catching_up" && !evidence.handovers.is_empty() => {
+                let reached = self.endpoint.status().await?.epoch as usize;
+                post(evidence.handovers.get(reached..).unwrap_or_default()).await
+            }
+            answer => answer,
+        }
     }
 
     /// [`Self::try_fork`], with `None` for every error too.

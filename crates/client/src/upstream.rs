@@ -44,7 +44,11 @@ struct Retry {
 
 impl Upstream {
     pub fn new(url: &str) -> Result<Self, Error> {
-        Ok(Self { endpoint: Endpoint::new(url)?, budget: Arc::new(Semaphore::new(BUDGET_BYTES)) })
+        Endpoint::new(url).map(Self::at)
+    }
+
+    pub fn at(endpoint: Endpoint) -> Self {
+        Self { endpoint, budget: Arc::new(Semaphore::new(BUDGET_BYTES)) }
     }
 
     pub fn url(&self) -> String {

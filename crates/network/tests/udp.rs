@@ -11,7 +11,8 @@ use common::{chain, noise, secret};
 use nix::sys::socket::{setsockopt, sockopt};
 use tessel_network::Priority;
 use tessel_network::transport::{Datagram, Delivery, Listener, Purpose, Setup, Transport, UdpWire, Wire};
-use tessel_protocol::ValidatorId;
+use tessel_network::transport::{Seals, cut};
+use tessel_protocol::{Chain, Genesis, ValidatorEntry, ValidatorId, fixture};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -23,12 +24,15 @@ struct End {
 
 /// The first three of so many validators.
 fn network(validators: u16) -> [End; 3] {
-    let chain = chain("a", validators);
+    network_on(&chain("a", validators))
+}
+
+fn network_on(chain: &Chain) -> [End; 3] {
     let ends = [0, 1, 2].map(|me| {
         let (socket, (sender, deliveries)) =
             (Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()), mpsc::channel());
         let setup = Setup {
-            chain: &chain,
+            chain,
             me: ValidatorId(me),
             secret: &secret(me),
             socket: Arc::clone(&socket),
@@ -228,4 +232,30 @@ fn dead_neighbours_neither_hold_up_nor_crowd_out_the_living() {
         ports.insert(living.recv_from(&mut [0; 1_400]).expect("the living got nothing").1.port());
     }
     assert!(ports.len() <= 2, "{ports:?}");
+}
+
+#[test]
+fn b658_a_key_that_has_left_cannot_mute_the_next_holder_of_its_number() {
+    let founded = chain("a", 3).genesis().clone();
+    let named = |(number, entry)| ValidatorEntry { name: format!("v{number}"), ..entry };
+    let validators = founded.validators.iter().cloned().enumerate().map(named).collect();
+    let first = Chain::with_scheme(Genesis { validators, ..founded }, Box::new(fixture::Credulous)).unwrap();
+    let [end, ..] = network_on(&first);
+    let vote = |chain: &Chain, holder, clock_us| {
+        let seals = Seals::new(chain, ValidatorId(2), &secret(holder), clock_us);
+        let datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"vote")[0]).unwrap();
+        end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
+        assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(2));
+    };
+    vote(&first, 2, u64::MAX);
+
+    let mut chain = first.clone();
+    for (round, left, seated) in [(1, &[2][..], &[][..]), (2, &[], &[2])] {
+        let mut terms = fixture::terms(&chain, fixture::PARAMETERS, left, seated);
+        terms.seated.iter_mut().for_each(|seat| seat.validator.network_key = secret(9).public());
+        chain =
+            chain.after(&fixture::handover(&chain, fixture::header(&chain, None, round), terms, 0)).unwrap();
+        end.transport.follow(&chain);
+    }
+    vote(&chain, 9, 1);
 }

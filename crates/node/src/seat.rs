@@ -1,5 +1,6 @@
 //! What an operator must be told of the validator's own seat, though the chain is well.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessel_client::OwnVotes;
@@ -28,15 +29,17 @@ pub enum Trouble {
     Unseated,
 }
 
-/// The validators that this node holds evidence against, unless their numbers have gone to others.
+/// The validators that this node holds evidence against, from any epoch, unless their numbers have gone to others.
 pub fn convicted(node: &Handle) -> Vec<ValidatorId> {
-    let chain = node.chain();
-    let Some((evidence, then)) =
-        node.evidence().and_then(|it| Some((it.clone(), chain.in_epoch(it.epoch_number())?)))
-    else {
-        return Vec::new();
-    };
-    evidence.culprits(&then).iter().filter(|&it| then.members().get(it) == chain.peers().get(it)).collect()
+    let Some(served) = node.evidence() else { return Vec::new() };
+    let (chain, mut convicted) = (node.furthest(), BTreeSet::new());
+    for evidence in node.store().cases().into_iter().chain([served]) {
+        if let Some(then) = chain.in_epoch(evidence.epoch_number()) {
+            let is_same_key = |&it: &ValidatorId| then.members().get(it) == chain.peers().get(it);
+            convicted.extend(evidence.culprits(&then).iter().filter(is_same_key));
+        }
+    }
+    convicted.into_iter().collect()
 }
 
 /// Names may lead to other addresses at other hosts, so only a validator that nobody answers counts as displaced.

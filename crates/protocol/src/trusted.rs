@@ -14,17 +14,27 @@ pub struct TrustedCheckpoint {
     /// Every handover from the genesis to the block's epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<Handover>,
+    /// For each handover that ends in trailing blocks, the certificate that justified the last. Feeds need it, and a peer
+    /// that closed the epoch through other blocks never had it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub justifications: Vec<Certificate>,
 }
 
 impl TrustedCheckpoint {
     pub const VERSION: u32 = 1;
 
     pub fn new(header: Header, finalized_by: Finalization) -> Self {
-        Self { version: Self::VERSION, header, finalized_by, handovers: Vec::new() }
+        Self {
+            version: Self::VERSION,
+            header,
+            finalized_by,
+            handovers: Vec::new(),
+            justifications: Vec::new(),
+        }
     }
 
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
-        let Self { version, header, finalized_by: Finalization { justify, finalize }, handovers } = &self;
+        let Self { version, header, finalized_by: Finalization { justify, finalize }, handovers, .. } = &self;
         if *version != Self::VERSION {
             return Err(ProofError::Version(*version));
         }
@@ -50,21 +60,40 @@ impl TrustedCheckpoint {
             Some(Handover { finality, .. }) => finality
                 .headers()
                 .flat_map(|it| &it.parent_certificate)
+                .chain(self.justification(finality.last()))
                 .chain([&finality.certificate])
                 .collect(),
             None => self.header.parent_certificate.iter().chain(self.finalized_by.certificates()).collect(),
         }
     }
 
+    fn justification(&self, last: &Header) -> Option<&Certificate> {
+        let link = last.is_trailing().then(|| last.link())?;
+        self.justifications.iter().find(|it| it.vote == link)
+    }
+
+    /// Whether this block descends from the origin of the chain's epoch of that number.
+    pub fn is_after(&self, chain: &Chain, epoch: u32) -> bool {
+        let Some(closed) = epoch.checked_sub(1) else { return true };
+        let both = self.handovers.get(closed as usize).zip(chain.in_epoch(epoch));
+        both.is_some_and(|(handover, own)| handover.begins() == own.epoch().id())
+    }
+
     /// The chain in the last epoch that it shares with this block.
     pub fn shared_with(&self, chain: &Chain) -> Chain {
-        let known =
-            |it: &Handover| chain.in_epoch(it.terms.epoch).filter(|own| own.epoch().id() == it.begins());
-        self.handovers.iter().rev().find_map(known).unwrap_or_else(|| chain.at_genesis().clone())
+        let shared = (0..=self.handovers.len() as u32).rfind(|&epoch| self.is_after(chain, epoch));
+        shared.and_then(|epoch| chain.in_epoch(epoch)).unwrap_or_else(|| chain.at_genesis().clone())
     }
 }
 
 impl Verified<TrustedCheckpoint> {
+    /// Its `justifications` of the epochs before this one, each with its epoch.
+    pub fn justifications_before(&self, epoch: u32) -> impl Iterator<Item = (u32, Verified<Certificate>)> {
+        (0..epoch).zip(&self.handovers).filter_map(|(closed, handover)| {
+            Some((closed, Verified::new(self.justification(handover.finality.last())?.clone())))
+        })
+    }
+
     /// In the block's own epoch, the parent's and its own two. In an earlier one, those of the handover.
     pub fn certificates_in(&self, epoch: u32) -> impl Iterator<Item = Verified<Certificate>> {
         self.unverified(epoch).into_iter().cloned().map(Verified::new)

@@ -98,6 +98,11 @@ impl Reckoning {
         (ahead_ms > clock_tolerance_ms(chain)).then_some(DistrustedClock { ahead_ms })
     }
 
+    /// The numbers of those who have answered may stand for others now, or for nobody.
+    pub fn on_other_peers(&mut self) {
+        self.answers.clear();
+    }
+
     /// A peer says what time it goes by.
     pub fn on_answer(&mut self, chain: &Chain, now: Time, from: ValidatorId, time: Time) {
         if self.distrust(chain).is_some() {

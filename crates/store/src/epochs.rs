@@ -75,8 +75,9 @@ impl Store {
     /// The same for clients. A store that is behind the evidence beside it shows the handovers that came with that.
     pub fn handovers_to_show(&self, closed: u32) -> impl Iterator<Item = Arc<Handover>> {
         let own = self.recent().manifest.epochs.handovers.len();
-        let guarded = self.shared.guarded_handovers.get().filter(|guarded| guarded.len() > own);
-        (closed..=u32::MAX).map_while(move |closed| match guarded {
+        let guarded =
+            Some(Arc::clone(&self.shared.guarded_handovers.lock())).filter(|guarded| guarded.len() > own);
+        (closed..=u32::MAX).map_while(move |closed| match &guarded {
             Some(guarded) => guarded.get(closed as usize).cloned(),
             None => self.handover(closed),
         })
@@ -91,10 +92,13 @@ impl Store {
     /// The same by all the handovers that it [shows](Self::handovers_to_show), as far as they are of this chain's branch.
     /// Whether evidence halts a node goes by this, so that the loss of its store changes nothing.
     pub fn furthest(&self, chain: &Chain) -> Chain {
-        let mut handovers = self.handovers_to_show(chain.epoch().number);
-        let (Ok(chain) | Err(chain)) =
-            handovers.try_fold(chain.clone(), |chain, it| chain.after(&it).or(Err(chain)));
-        chain
+        let (own, mut found) = (chain.epoch().id(), self.shared.furthest.lock());
+        let is_later = |it: &Chain| it.epoch().number > own.number;
+        let is_on_branch = |it: &Chain| it.in_epoch(own.number).is_some_and(|then| then.epoch().id() == own);
+        let start = found.clone().filter(is_later).filter(is_on_branch).unwrap_or_else(|| chain.clone());
+        let mut handovers = self.handovers_to_show(start.epoch().number);
+        let (Ok(end) | Err(end)) = handovers.try_fold(start, |chain, it| chain.after(&it).or(Err(chain)));
+        found.insert(end).clone()
     }
 
     /// The slot of a stored block, given the chain in any epoch. Its body cannot be read without that.

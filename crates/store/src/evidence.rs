@@ -91,7 +91,8 @@ impl EvidenceFile {
 }
 
 impl Store {
-    pub(crate) fn cases(&self) -> Cases {
+    /// The evidence of every epoch that has any.
+    pub fn cases(&self) -> Cases {
         let manifest = &self.recent().manifest;
         manifest.epochs.evidence.values().chain(&manifest.evidence).cloned().collect()
     }

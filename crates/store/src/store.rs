@@ -111,8 +111,10 @@ pub(crate) struct Shared {
     pub folding: Mutex<()>,
     /// How many snapshots, and how many footholds, wait to be saved.
     pub unsaved: [AtomicUsize; 2],
-    /// The handovers that the file `evidence` held at the start.
-    pub guarded_handovers: OnceLock<Vec<Arc<Handover>>>,
+    /// The handovers that the file `evidence` held at the start, or that came with later evidence.
+    pub guarded_handovers: Mutex<Arc<[Arc<Handover>]>>,
+    /// Where those were last found to lead, so that each is verified once.
+    pub furthest: Mutex<Option<Chain>>,
     #[cfg(feature = "simulation")]
     pub look_ups: AtomicUsize,
     _lock: Box<dyn Send + Sync>,
@@ -166,7 +168,7 @@ impl Store {
         store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
         let (evidence, handovers) = file.join(&*fs, &store, chain)?;
-        store.shared.guarded_handovers.get_or_init(|| handovers);
+        *store.shared.guarded_handovers.lock() = handovers.into();
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
         writer.guards =
@@ -228,7 +230,8 @@ impl Store {
             overdue: Overdue::default(),
             folding: Mutex::default(),
             unsaved: Default::default(),
-            guarded_handovers: OnceLock::new(),
+            guarded_handovers: Mutex::default(),
+            furthest: Mutex::default(),
             #[cfg(feature = "simulation")]
             look_ups: 0.into(),
             _lock: lock,

@@ -64,6 +64,7 @@ impl Store {
                 Step::Snapshot(height, state) => saved = Some((*height, state.clone())),
                 Step::Foothold(height, state) => foothold = Some((*height, state.clone())),
                 Step::Evidence(new) => evidence.push(new.clone()),
+                Step::HandoversOfEvidence(all) => *self.shared.guarded_handovers.lock() = all.clone(),
                 Step::Registry(block, registry) => self.save_registry(block, registry)?,
                 _ => {}
             }

@@ -126,7 +126,7 @@ impl Simulation<'_> {
             Ok(Some(Lookout::Found { epoch, offence })) => {
                 self.deliver(answer.from, Input::Offence { epoch, offence })
             }
-            Ok(None) | Err(_) => {}
+            Ok(None | Some(Lookout::Later { .. })) | Err(_) => {}
         }
     }
 

@@ -36,6 +36,11 @@ impl Paths {
         self.0.resize_with(validators.max(self.0.len()), || None);
     }
 
+    /// The number has gone to another key, whose first address has the first credit.
+    pub fn forget(&mut self, peer: ValidatorId) {
+        self.0[peer.index()] = None;
+    }
+
     /// A peer that moves starts with no credit, or else it could aim one first answer after another.
     pub fn set_address(&mut self, peer: ValidatorId, address: SocketAddr, now: Instant) {
         let first_credit = FIRST_CREDIT_BYTES / self.0.len();

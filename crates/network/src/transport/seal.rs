@@ -49,6 +49,8 @@ pub struct Seals {
 
 pub struct Opened<'a> {
     pub from: ValidatorId,
+    /// The key that held that number.
+    pub key: NetworkKey,
     pub sequence: u64,
     pub version: u8,
     pub frame: &'a [u8],
@@ -90,6 +92,17 @@ impl Seals {
                 self.links.write()[peer.index()] = link;
             }
         }
+    }
+
+    /// The numbers that stand for other keys in this epoch than they do here.
+    pub(super) fn reassigned(&self, chain: &Chain) -> Vec<ValidatorId> {
+        let has_changed = |peer, key| self.link(peer, |it| it.peers_key != key) == Some(true);
+        chain
+            .peers()
+            .iter()
+            .filter(|(peer, it)| has_changed(*peer, it.network_key))
+            .map(|(peer, _)| peer)
+            .collect()
     }
 
     fn agree(&self, chain: &Chain, peer: ValidatorId, peers_key: NetworkKey) -> Option<Link> {
@@ -138,11 +151,12 @@ impl Seals {
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
         let (header, body, tag) = split(datagram)?;
         let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
-        let (cipher, nonce) = cipher(&self.link(from, |it| it.incoming)?, header)?;
+        let (key, incoming) = self.link(from, |it| (it.peers_key, it.incoming))?;
+        let (cipher, nonce) = cipher(&incoming, header)?;
         cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
         let mut sequence: [u8; 8] = *header.last_chunk()?;
         let version = std::mem::take(&mut sequence[7]);
-        Some(Opened { from, sequence: u64::from_le_bytes(sequence), version, frame: body })
+        Some(Opened { from, key, sequence: u64::from_le_bytes(sequence), version, frame: body })
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.

@@ -61,6 +61,8 @@ struct Shared {
     outbox: Mutex<Outbox<Vec<Bytes>>>,
     /// They have addresses of their own, and the directory paces them.
     notes: Mutex<Vec<(ValidatorId, SocketAddr, Bytes)>>,
+    /// Held from the opening of a batch of datagrams until their delivery.
+    receiving: Mutex<()>,
     queued: Condvar,
     stopping: AtomicBool,
 }
@@ -84,6 +86,7 @@ impl Transport {
             paths: Mutex::new(Paths::new(chain.peers().width())),
             outbox: Mutex::new(Outbox::new(chain.peers().width(), mbit_s, Instant::now())),
             notes: Mutex::default(),
+            receiving: Mutex::default(),
             queued: Condvar::new(),
             stopping: AtomicBool::new(false),
             seals,
@@ -100,11 +103,15 @@ impl Transport {
         Ok(transport)
     }
 
-    /// Takes the parameters and the peers of a new epoch.
+    /// Takes the parameters and the peers of a new epoch. Once it returns, nothing more is delivered from a key whose
+    /// number has gone to another.
     pub fn follow(&self, chain: &Chain) {
         *self.shared.rate.lock() = Rate::of(chain);
         self.shared.paths.lock().widen(chain.peers().width());
         self.shared.outbox.lock().widen(chain.peers().width());
+        let reassigned = self.shared.seals.reassigned(chain);
+        let _receiving = (!reassigned.is_empty()).then(|| self.shared.receiving.lock());
+        reassigned.into_iter().for_each(|peer| self.shared.paths.lock().forget(peer));
         self.shared.seals.admit(chain, |_| true);
     }
 
@@ -202,6 +209,7 @@ impl Shared {
         let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
         while !self.stopping.load(Relaxed) {
             listener.wait(IDLE_TIMEOUT);
+            let _receiving = self.receiving.lock();
             let (now, mut deliveries) = (Instant::now(), Vec::new());
             intake.rate = *self.rate.lock();
             listener.read(|datagram| deliveries.extend(intake.receive(datagram, now)));

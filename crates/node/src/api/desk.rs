@@ -186,7 +186,7 @@ impl Desk {
         while !lock(&self.files).watched.is_empty() {
             let reader = Arc::clone(api);
             let block = api.readers.run(LANE, move || reader.history.block(&reader.node.tip(), height)).await;
-            match api.check_not_halted().and(block) {
+            match api.check_branch().and(block) {
                 Ok(block) => return self.finalized(api, &block.finality, &block.transfers),
                 Err(Rejection::Busy(_)) => tokio::time::sleep(BUSY_READERS_PAUSE).await,
                 Err(halted @ Rejection::Refused(Refusal::Halted)) => return self.dismiss_all(&halted),

@@ -84,7 +84,7 @@ fn sit(api: &Api, cases: &mut Vec<Case>) -> Duration {
         settled.push((waiter, verdict));
     }
     // They are posted together, so that a stream finds many under one certificate.
-    let halted = api.check_not_halted();
+    let halted = api.check_branch();
     settled.into_iter().for_each(|(waiter, verdict)| waiter.settle(halted.clone().and(verdict).into()));
     arrived.elapsed()
 }

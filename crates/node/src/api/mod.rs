@@ -132,7 +132,7 @@ impl Api {
         work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
         let proof = self.read(caller, work).await;
-        self.check_not_halted().and(proof)
+        self.check_branch().and(proof)
     }
 
     /// Proves something from a final block. If the store lacks that, it is fetched from a peer that keeps it.
@@ -206,14 +206,20 @@ impl Api {
         if self.has_read_damage.load(Relaxed) { Err(Rejection::Damaged) } else { Ok(()) }
     }
 
-    /// Proofs stay true while a node is behind, so only a fork stops them.
     fn check_not_halted(&self) -> Result<(), Rejection> {
         if self.node.is_halted() { Err(Refusal::Halted.into()) } else { Ok(()) }
     }
 
+    /// Proofs stay true while a node is behind. So only a fork stops them, or a checkpoint that may be of another branch.
+    fn check_branch(&self) -> Result<(), Rejection> {
+        self.check_not_halted()?;
+        let is_in_doubt = self.node.status().doubt.is_some_and(tessel_replica::Doubt::is_of_the_branch);
+        if is_in_doubt { Err(Refusal::CatchingUp.into()) } else { Ok(()) }
+    }
+
     /// Guards every answer that would be stale if the node were behind.
     fn check_serving(&self) -> Result<(), Rejection> {
-        self.check_not_halted()?;
+        self.check_branch()?;
         self.node.status().phase.refusal().map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 }

@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tessel_client::Upstream;
-use tessel_protocol::{Chain, ValidatorId};
+use tessel_protocol::{Chain, Offence, ValidatorId};
 use tessel_replica::{Lookout, Machine, Message, Recipients, Status};
 use tokio::task::spawn_blocking;
 
@@ -44,6 +44,12 @@ impl Link {
         }
         self.upstreams.iter_mut().for_each(|it| it.enter(Chain::clone(chain)));
         self.peers.iter_mut().for_each(|it| it.enter(Arc::clone(chain)));
+        // Only now, when the transport has stopped hearing these numbers' last holders. A newcomer would be blamed for what they sent.
+        let before = chain.epoch().number.checked_sub(1).and_then(|it| chain.in_epoch(it));
+        if let Some(before) = before.filter(|_| self.is_seated) {
+            let reassigned = chain.epoch().newcomers.iter().filter(|&&it| before.peers().contains(it));
+            reassigned.for_each(|&number| self.inbox.forget(number));
+        }
     }
 
     /// The replica validates under this number from now on, or follows.
@@ -133,13 +139,17 @@ pub(super) async fn look_out(node: Handle, upstream: Upstream) {
 async fn compare_with(node: &Handle, upstream: &Upstream) -> Result<ControlFlow<()>> {
     let chain = node.chain();
     let mut call = Lookout::first_call(node.store(), &chain)?;
-    while let Some(answer) = exchange(upstream, &chain, &call).await? {
+    while let Some(answer) = exchange(upstream, &node.furthest(), &call).await? {
         let (store, chain, asked) = (node.store().clone(), Arc::clone(&chain), Arc::clone(&call));
         let read = move || anyhow::Ok(Lookout::after(&store, &chain, &asked, &borsh::from_slice(&answer)?)?);
         match spawn_blocking(read).await?? {
             Some(Lookout::Call(next)) => call = next,
             Some(Lookout::Found { epoch, offence }) => {
                 node.accuse(epoch, offence);
+                break;
+            }
+            Some(Lookout::Later { epoch, offence }) => {
+                follow_to_fork(node, upstream, epoch, offence).await?;
                 break;
             }
             None => break,
@@ -150,4 +160,19 @@ async fn compare_with(node: &Handle, upstream: &Upstream) -> Result<ControlFlow<
     } else {
         ControlFlow::Continue(())
     })
+}
+
+/// It takes all of the upstream's handovers, since those after the fork may show that its keys are retired.
+async fn follow_to_fork(node: &Handle, upstream: &Upstream, epoch: u32, offence: Offence) -> Result<()> {
+    let mut way = node.way_on();
+    loop {
+        let page = upstream.handovers(way.furthest().epoch().number).await?;
+        if page.is_empty() {
+            break;
+        }
+        way = spawn_blocking(move || way.follow(page)).await??;
+    }
+    let chain = way.furthest().in_epoch(epoch).context("its handovers do not lead to its fork")?;
+    node.accuse_later(way, epoch, spawn_blocking(move || offence.verify(&chain)).await??);
+    Ok(())
 }

@@ -7,12 +7,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::{Mutex, MutexGuard};
 use tessel_client::{Client, Error, Outcome, Seats, Upstream, Verifier};
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Keys, Node};
 use tessel_protocol::{Address, Certificate, Chain, Evidence, Exit, Newcomer, Offence, Receipt, SeatAction};
 use tessel_protocol::{
-    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Wallet, escrow, fixture,
+    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Vote, Wallet, escrow, fixture,
 };
 use tessel_replica::Phase;
 
@@ -23,6 +24,9 @@ const NODES: u16 = 8;
 const DEPOSIT: u64 = 1_000;
 const FOREVER: Slot = Slot(100_000);
 
+/// One network runs at a time, since several would starve each other of their short slots.
+static TURN: Mutex<()> = Mutex::new(());
+
 /// Node `K` has the keys of development validator `K`, and development wallet `K` is its owner.
 struct Network {
     nodes: BTreeMap<u16, Node>,
@@ -30,6 +34,7 @@ struct Network {
     addresses: Vec<SocketAddr>,
     configs: Vec<Config>,
     _folder: tempfile::TempDir,
+    _turn: MutexGuard<'static, ()>,
 }
 
 async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
@@ -45,6 +50,7 @@ async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
 
 impl Network {
     fn found() -> Self {
+        let _turn = TURN.lock();
         let parameters = fixture::PARAMETERS.with_seats(3, DEPOSIT, FOUNDERS);
         let plan = Plan {
             seed: rand::random(),
@@ -65,7 +71,7 @@ impl Network {
             devnet.write_home(&devnet::home(folder.path(), number), number, &config).unwrap()
         };
         let configs = (0..).map(ValidatorId).zip(&addresses).map(write).collect();
-        let mut network = Self { nodes: BTreeMap::new(), devnet, addresses, configs, _folder: folder };
+        let mut network = Self { nodes: BTreeMap::new(), devnet, addresses, configs, _folder: folder, _turn };
         (0..NODES).for_each(|number| network.start(number));
         network
     }
@@ -179,18 +185,20 @@ impl Network {
     }
 
     fn evidence_in(&self, chain: &Chain, founders: &[u16]) -> Evidence {
-        let [first, second] = [0, 1].map(|branch| {
-            let vote = fixture::justify(1, 2, branch);
-            let sign = |&founder| self.keys(founder).vote_key().sign(&chain.message(&Statement::Vote(vote)));
-            let shares = Vec::from_iter(founders.iter().map(sign));
-            let signature = chain.scheme().aggregate(&Vec::from_iter(&shares)).unwrap();
-            Certificate {
-                vote,
-                signers: chain.members().set_of(founders.iter().copied().map(ValidatorId)),
-                signature,
-            }
-        });
+        let [first, second] =
+            [0, 1].map(|branch| self.certify(chain, fixture::justify(1, 2, branch), founders));
         Evidence::of(Offence::votes(first, second), chain)
+    }
+
+    fn certify(&self, chain: &Chain, vote: Vote, founders: &[u16]) -> Certificate {
+        let sign = |&founder| self.keys(founder).vote_key().sign(&chain.message(&Statement::Vote(vote)));
+        let shares = Vec::from_iter(founders.iter().map(sign));
+        let signature = chain.scheme().aggregate(&Vec::from_iter(&shares)).unwrap();
+        Certificate {
+            vote,
+            signers: chain.members().set_of(founders.iter().copied().map(ValidatorId)),
+            signature,
+        }
     }
 }
 

@@ -121,13 +121,14 @@ impl Closed {
             return;
         }
         // E13: a fork that retired keys could have signed by themselves is only an offence.
-        let is_fork = offence.is_fork(chain) && !cx.chain.is_retired(chain.epoch().number);
+        let is_retired = || blocks.store().furthest(&cx.chain).is_retired(chain.epoch().number);
+        let is_fork = offence.is_fork(chain) && !is_retired();
         let offence = Offence::clone(offence);
         self.keep(Arc::clone(&evidence));
         if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
             cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));
-        } else if cx.chain.rules() >= Rules::V6 {
-            // E11: some leader must come to hold it.
+        } else if cx.chain.rules() >= Rules::V6 && !offence.is_fork(chain) {
+            // E11: some leader must come to hold it. A retired fork would halt a peer that is behind, so `seats` spreads that.
             let listeners = Recipients::Some(cx.some_peers(FANOUT_PEERS));
             cx.send_in(chain.epoch().id(), listeners, Message::Offence(offence.clone()));
         }
@@ -156,6 +157,8 @@ impl Closed {
     /// A slot has begun. No upstream ever asks a follower, so that hands the fork in.
     pub(super) fn enter(&mut self, cx: &mut Context) {
         self.warned.clear();
+        // Until this node halts, a number may yet go to another peer.
+        self.aware.retain(|_| self.fork.is_some());
         if self.has_forked(cx) {
             let unaware = Vec::from_iter(cx.peers.upstreams().filter(|it| !self.aware.contains(it)));
             unaware.into_iter().for_each(|upstream| self.show_fork(cx, upstream));

@@ -19,13 +19,16 @@ pub enum Lookout {
     Call(Arc<Message>),
     /// For [`Input::Offence`](crate::Input::Offence).
     Found { epoch: u32, offence: Verified<Offence> },
+    /// What is said to be a fork in a later epoch. The host fetches the upstream's handovers for a [`LaterFork`](crate::LaterFork).
+    Later { epoch: u32, offence: Offence },
 }
 
 impl Lookout {
     /// The first call of a slot: the fork that this node has halted on, or else a request for the upstream's.
     pub fn first_call(store: &Store, chain: &Chain) -> Result<Arc<Message>, StoreError> {
-        let evidence = store.evidence()?.filter(|evidence| evidence.halts(&store.furthest(chain)));
-        let fork = evidence.and_then(|it| it.fork(chain).cloned().zip(chain.in_epoch(it.epoch_number())));
+        let latest = &store.furthest(chain);
+        let evidence = store.evidence()?.filter(|evidence| evidence.halts(latest));
+        let fork = evidence.and_then(|it| it.fork(latest).cloned().zip(latest.in_epoch(it.epoch_number())));
         Ok(match fork {
             Some((fork, forked)) => Arc::new(Message::Offence(fork)).tagged(forked.epoch().id()),
             None => Arc::new(Message::Ask(Request::Fork)).tagged(chain.epoch().id()),
@@ -45,6 +48,9 @@ impl Lookout {
             When::Earlier(shared) if matches!(answer.bare(), Message::Status(_)) => Some(shared),
             When::Earlier(shared) => return Self::found(store, &shared, answer.bare()),
             When::Rival(number) => number.checked_sub(1).and_then(|before| chain.in_epoch(before)),
+            When::Later(epoch) if let Message::Offence(offence) = answer.bare() => {
+                return Ok(Some(Self::Later { epoch, offence: offence.clone() }));
+            }
             When::Later(_) => None,
         };
         let earlier = next.filter(|next| call.tag().is_some_and(|last| next.epoch().number < last.number));

@@ -25,6 +25,7 @@ use tessel_store::Store;
 use self::closed::Closed;
 use self::early::Early;
 use self::inherited::Inherited;
+pub use self::inherited::request_for_justification;
 pub use self::lookout::Lookout;
 use crate::chain::Blocks;
 use crate::context::Context;

@@ -11,7 +11,7 @@ mod presence;
 mod requests;
 mod standby;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_consensus::Signal;
@@ -31,6 +31,9 @@ use crate::interface::{Output, Recipients, Step};
 use crate::message::Message;
 use crate::work::{accounts, of_tip};
 
+/// How many offences a peer is shown in a slot.
+const MOST_SHOWN: usize = 4;
+
 #[derive(Default)]
 pub struct Seats {
     requests: Requests,
@@ -38,6 +41,8 @@ pub struct Seats {
     pub fetching: Fetching,
     /// By epoch, as long as it names anyone whom no final block has convicted.
     evidence: BTreeMap<u32, Arc<Evidence>>,
+    /// The peers that have been shown some of that since everything was last passed on.
+    told: BTreeSet<ValidatorId>,
     /// The slot in which everything was last passed on, and the epoch that the root was building in.
     passed_on: Option<(Slot, u32)>,
 }
@@ -94,6 +99,26 @@ impl Seats {
         self.evidence.insert(evidence.epoch_number(), evidence);
     }
 
+    /// E11: a peer has shown that it is in the present epoch, so no retired fork can halt it. Nodes compare notes only on
+    /// that epoch, so it is shown the offences of earlier ones until a final block has convicted.
+    pub fn on_status(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId) {
+        let present = cx.chain.epoch().number;
+        if self.evidence.range(..present).next().is_some()
+            && let Some(footing) = Footing::of(cx, blocks)
+            && self.told.insert(peer)
+        {
+            let harmless = self.evidence.range(..present).filter(|(_, it)| !it.halts(&cx.chain));
+            let open = harmless.flat_map(|(_, evidence)| footing.accusations(evidence));
+            for accusation in Vec::from_iter(open.take(MOST_SHOWN)) {
+                if let Operation::Accuse { epoch, offence, .. } = accusation
+                    && let Some(then) = cx.chain.in_epoch(epoch)
+                {
+                    cx.send_in(then.epoch().id(), Recipients::One(peer), Message::Offence(offence));
+                }
+            }
+        }
+    }
+
     /// From a client, or from a follower.
     pub fn on_submitted(&mut self, request: Verified<SeatRequest>) {
         self.requests.on_own(request);
@@ -123,6 +148,7 @@ impl Seats {
         let Some(footing) = Footing::of(cx, blocks) else { return };
         let now = (cx.turn(), footing.chain.epoch().number);
         let is_due = self.passed_on.replace(now) != Some(now);
+        self.told.retain(|_| !is_due);
         if !is_due && !self.requests.has_news() {
             return;
         }

@@ -216,3 +216,28 @@ fn a_checkpoint_after_a_rival_handover_halts_a_node_that_started_from_another() 
     }
     assert!(node.store.evidence().unwrap().unwrap().proves_fork(chain));
 }
+
+#[test]
+fn b672_a_checkpoint_brings_the_certificate_that_a_feed_needs_for_a_closing_block() {
+    let history = History::new(small(), 3, |_| true);
+    let chain = &history.chain;
+    let handover = fixture::handover(chain, fixture::header(chain, None, 5), chain.next_terms(), 2);
+    let (next, last) = (chain.after(&handover).unwrap(), handover.finality.last().clone());
+    let block = fixture::feed_block(&next, &[fixture::header(&next, None, 6)]);
+    let bare = TrustedCheckpoint::new(block.finality.header.clone(), block.finalization());
+    let lacking = TrustedCheckpoint { handovers: vec![handover], ..bare };
+    let mut whole =
+        TrustedCheckpoint { justifications: vec![fixture::quorum(chain, last.link())], ..lacking.clone() };
+    // The second node had started from an older file.
+    for files in [&[&whole][..], &[&lacking, &whole]] {
+        let mut node = Follower::new(&history, 1, PRUNING);
+        for &file in files {
+            node.settings.checkpoint = Some(file.clone().verify(chain).unwrap());
+            node.restart();
+            node.run(1_000, |_, _| None);
+            assert_eq!(node.store.justification(&last).unwrap().as_ref(), file.justifications.first());
+        }
+    }
+    whole.justifications[0].signers = tessel_protocol::Signers::none(1);
+    assert!(whole.verify(chain).is_err());
+}

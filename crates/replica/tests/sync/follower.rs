@@ -239,7 +239,7 @@ impl<'a> Follower<'a> {
     }
 }
 
-fn start(history: &History, store: &Store, upstreams: u16, settings: Settings, now: Time) -> Replica {
+pub fn start(history: &History, store: &Store, upstreams: u16, settings: Settings, now: Time) -> Replica {
     let state = store.load_state(&history.chain, || Ok(history.genesis.clone())).unwrap();
     let (chain, role) = (Arc::clone(&history.chain), Role::Follower { upstreams });
     Replica::new(Setup { chain, role, store: store.clone(), state, seed: now.0, settings }, now).unwrap()

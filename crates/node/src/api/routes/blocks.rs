@@ -133,7 +133,7 @@ pub async fn feed_stream(
     Query(Cursor { after }): Query<Cursor>,
     Query(wait): Query<Wait>,
 ) -> Result<Response, Rejection> {
-    api.check_not_halted()?;
+    api.check_branch()?;
     let follower =
         Follower { api, caller, after, patience: wait.or(Duration::MAX), last_block: Instant::now() };
     let lines = stream::unfold(Some(follower), |follower| async {

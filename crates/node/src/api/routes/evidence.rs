@@ -6,21 +6,25 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::{Extension, Json, extract::State};
 use tessel_client::EvidenceStatus;
+use tessel_ledger::Refusal;
 use tessel_protocol::{Chain, Evidence, EvidenceError, Offence};
 
 use super::{Called, Shared};
+use crate::api::callers::Caller;
 use crate::api::{Api, Rejection, extract};
 
 /// Room for a charge against each of 1,200 validators.
 const MAX_EVIDENCE_BYTES: usize = 4 << 20;
 const SYNC_TIME: Duration = Duration::from_secs(5);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NO_ROOM: Rejection = Rejection::Busy("its core has no room");
 const UNSYNCED: Rejection = Rejection::Busy("the evidence is not on its disk yet");
 
 /// Hand this node an evidence file.
 ///
 /// It verifies each offence that is news to it, at the caller's expense, and passes it on to its peers. It
 /// halts on proof of a fork, unless keys that have left could have signed it.
+/// If it has not reached the file's epoch, it takes only a fork, and only with the handovers that it lacks. Otherwise it says `catching_up`.
 /// The answer comes once all that is on its disk. Given in every phase.
 #[utoipa::path(post, path = "/v1/evidence", tag = "node", request_body = Evidence,
     responses((status = OK, body = EvidenceStatus, description = "The node holds all that the file proves.")))]
@@ -32,23 +36,55 @@ pub async fn hand_in(
     let text = extract::bytes(&caller, body, MAX_EVIDENCE_BYTES).await?;
     // The text keeps its room to the end, for the offences that are read from it.
     let _room = text.clone();
-    let (chain, news) = api.read(&caller, move |api, _| news(api, extract::parse(&text)?)).await?;
+    let evidence: Evidence = api.read(&caller, move |_, _| extract::parse(&text)).await?;
+    if evidence.epoch_number() > api.node.chain().epoch().number {
+        return halt_ahead(&api, &caller, evidence).await.map(Json);
+    }
+    let (chain, news) = api.read(&caller, move |api, _| news(api, evidence)).await?;
     // One turn for each, so that a long file waits for the readers and is cut short by the caller's rate.
     for offence in news.iter().cloned() {
         let (epoch, chain) = (chain.epoch().number, chain.clone());
         let verified = api.read(&caller, move |_, _| Ok(offence.verify(&chain)?)).await?;
         if !api.node.accuse(epoch, verified) {
-            return Err(Rejection::Busy("its core has no room"));
+            return Err(NO_ROOM);
         }
     }
     let synced = tokio::time::timeout(SYNC_TIME, once_held(&api, &chain, &news)).await;
     synced.map(Json).map_err(|_| UNSYNCED)
 }
 
+/// For a file of an epoch that this node has not reached.
+async fn halt_ahead(
+    api: &Arc<Api>,
+    caller: &Arc<Caller>,
+    mut evidence: Evidence,
+) -> Result<EvidenceStatus, Rejection> {
+    let (mut way, epoch) = (api.node.way_on(), evidence.epoch_number());
+    if evidence.chain != way.furthest().id() {
+        return Err(EvidenceError::WrongChain.into());
+    }
+    let known = way.furthest().epoch().number;
+    let is_false =
+        |error| Rejection::Malformed(format!("its handovers do not lead on from this node's: {error}"));
+    for handover in std::mem::take(&mut evidence.handovers).into_iter().filter(|it| it.terms.epoch > known) {
+        way = api.read(caller, move |_, _| way.follow(vec![handover]).map_err(is_false)).await?;
+    }
+    let chain = way.furthest().in_epoch(epoch).ok_or(Refusal::CatchingUp)?;
+    evidence.check_form(&chain)?;
+    let fork = evidence.fork(&chain).filter(|_| evidence.halts(way.furthest())).ok_or(Refusal::CatchingUp)?;
+    let (unverified, its_chain) = (fork.clone(), chain.clone());
+    let verified = api.read(caller, move |_, _| Ok(unverified.verify(&its_chain)?)).await?;
+    if !api.node.accuse_later(way, epoch, verified) {
+        return Err(NO_ROOM);
+    }
+    let synced = once_held(api, &chain, std::slice::from_ref(fork));
+    tokio::time::timeout(SYNC_TIME, synced).await.map_err(|_| UNSYNCED)
+}
+
 /// The evidence to serve. A node halts a sync before it has the proof on its disk, and must not deny it meanwhile.
 pub(super) async fn to_serve(api: &Api) -> Result<Arc<Evidence>, Rejection> {
     let synced = async {
-        while api.node.is_halted() && !held(api).halts(&api.node.chain()) {
+        while api.node.is_halted() && !held(api).halts(&api.node.furthest()) {
             tokio::time::sleep(SYNC_POLL_INTERVAL).await;
         }
         held(api)
@@ -83,7 +119,7 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
     loop {
         let (latest, held) = (held(api), held_in(api, chain));
         // After a fork a node takes no evidence of any other epoch.
-        if latest.epoch != held.epoch && latest.halts(&api.node.chain()) {
+        if latest.epoch != held.epoch && latest.halts(&api.node.furthest()) {
             return EvidenceStatus {
                 culprits: latest.charges.iter().map(|it| it.culprits.len()).sum(),
                 halted: true,
@@ -95,7 +131,7 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
             named.intersection(&culprits) == named && (has_fork || !offence.is_fork(chain))
         };
         if news.iter().all(is_held) {
-            return EvidenceStatus { culprits: culprits.count(), halted: held.halts(&api.node.chain()) };
+            return EvidenceStatus { culprits: culprits.count(), halted: held.halts(&api.node.furthest()) };
         }
         tokio::time::sleep(SYNC_POLL_INTERVAL).await;
     }

@@ -158,7 +158,7 @@ pub async fn account_feed(
     Query(wait): Query<Wait>,
 ) -> Result<Response, Rejection> {
     let search = search(&caller, chosen.addresses()?, Period::default());
-    api.check_not_halted().and(statements::check_kept(&api))?;
+    api.check_branch().and(statements::check_kept(&api))?;
     let (next, now) = (Position::start_of(after + 1), Instant::now());
     let watcher = Watcher {
         api,

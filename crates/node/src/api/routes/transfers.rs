@@ -116,7 +116,7 @@ pub async fn transfer(
     Query(wait): Query<Wait>,
     Query(Place { height, prefix }): Query<Place>,
 ) -> Result<Response, Rejection> {
-    api.check_not_halted()?;
+    api.check_branch()?;
     if prefix == Some(true) {
         let search = move |api: &Api, tip: &_| api.search(tip, |history| history.find_by_prefix(tip, &id));
         let absent = "this node holds no final transfer whose id starts so; it may still have been paid";
@@ -188,7 +188,7 @@ async fn submit_and_wait(
     transfers: Vec<SignedTransfer>,
     wait: Duration,
 ) -> Result<Vec<Letter>, Rejection> {
-    api.check_not_halted()?;
+    api.check_branch()?;
     caller.spend(0)?;
     caller.charge_transfers(transfers.len() as u32);
     let (start, (sender, mut mailbox)) = (Instant::now(), mailbox::open(Arc::clone(caller)));
