@@ -108,7 +108,7 @@ impl Approve {
             rules <= newest,
             "the node has the rules only up to version {newest}: first install a release that has version {rules}, and restart it"
         );
-        change.check(&chain)?;
+        change.check_approvable(&chain, chain.slot_at(tessel_node::now()))?;
         let held = config.approval().read(&chain).context("run `tessel upgrade withdraw` first")?;
         match held.filter(|held| held.check(&chain).is_ok()) {
             Some(held) if held == change => {

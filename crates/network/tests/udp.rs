@@ -22,27 +22,29 @@ struct End {
     deliveries: mpsc::Receiver<Delivery>,
 }
 
-/// The first three of so many validators.
-fn network(validators: u16) -> [End; 3] {
-    network_on(&chain("a", validators))
-}
-
-fn network_on(chain: &Chain) -> [End; 3] {
-    let ends = [0, 1, 2].map(|me| {
+impl End {
+    /// The validator of that number, with the key of `holder`.
+    fn start(chain: &Chain, me: u16, holder: u16) -> Self {
         let (socket, (sender, deliveries)) =
             (Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()), mpsc::channel());
         let setup = Setup {
             chain,
             me: ValidatorId(me),
-            secret: &secret(me),
+            secret: &secret(holder),
             socket: Arc::clone(&socket),
             wire: Box::new(UdpWire::new(Arc::clone(&socket))),
             mbit_s: 200,
             counters: Arc::default(),
             deliver: Box::new(move |batch| batch.into_iter().for_each(|one| drop(sender.send(one)))),
         };
-        End { transport: Transport::start(setup).unwrap(), socket, deliveries }
-    });
+        Self { transport: Transport::start(setup).unwrap(), socket, deliveries }
+    }
+}
+
+/// The first three of so many validators.
+fn network(validators: u16) -> [End; 3] {
+    let chain = chain("a", validators);
+    let ends = [0, 1, 2].map(|me| End::start(&chain, me, me));
     for (peer, theirs) in chain.validators().zip(&ends) {
         ends.iter().for_each(|end| end.transport.set_address(peer, theirs.socket.local_addr().unwrap()));
     }
@@ -234,28 +236,58 @@ fn dead_neighbours_neither_hold_up_nor_crowd_out_the_living() {
     assert!(ports.len() <= 2, "{ports:?}");
 }
 
-#[test]
-fn b658_a_key_that_has_left_cannot_mute_the_next_holder_of_its_number() {
+/// A chain in three epochs, in the last of which number 2 has gone to the holder of `secret(9)`.
+fn reseating() -> [Chain; 3] {
     let founded = chain("a", 3).genesis().clone();
     let named = |(number, entry)| ValidatorEntry { name: format!("v{number}"), ..entry };
     let validators = founded.validators.iter().cloned().enumerate().map(named).collect();
     let first = Chain::with_scheme(Genesis { validators, ..founded }, Box::new(fixture::Credulous)).unwrap();
-    let [end, ..] = network_on(&first);
+    let after = |chain: &Chain, round, left: &[u16], seated: &[u16]| {
+        let mut terms = fixture::terms(chain, fixture::PARAMETERS, left, seated);
+        terms.seated.iter_mut().for_each(|seat| seat.validator.network_key = secret(9).public());
+        chain.after(&fixture::handover(chain, fixture::header(chain, None, round), terms, 0)).unwrap()
+    };
+    let second = after(&first, 1, &[2], &[]);
+    let third = after(&second, 2, &[], &[2]);
+    [first, second, third]
+}
+
+#[test]
+fn b658_a_key_that_has_left_cannot_mute_the_next_holder_of_its_number() {
+    let epochs = reseating();
+    let end = End::start(&epochs[0], 0, 0);
     let vote = |chain: &Chain, holder, clock_us| {
         let seals = Seals::new(chain, ValidatorId(2), &secret(holder), clock_us);
         let datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"vote")[0]).unwrap();
         end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
         assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(2));
     };
-    vote(&first, 2, u64::MAX);
+    vote(&epochs[0], 2, u64::MAX);
+    epochs.iter().for_each(|chain| end.transport.follow(chain));
+    vote(&epochs[2], 9, 1);
+}
 
-    let mut chain = first.clone();
-    for (round, left, seated) in [(1, &[2][..], &[][..]), (2, &[], &[2])] {
-        let mut terms = fixture::terms(&chain, fixture::PARAMETERS, left, seated);
-        terms.seated.iter_mut().for_each(|seat| seat.validator.network_key = secret(9).public());
-        chain =
-            chain.after(&fixture::handover(&chain, fixture::header(&chain, None, round), terms, 0)).unwrap();
-        end.transport.follow(&chain);
+#[test]
+fn b667_the_address_that_a_validator_joined_with_is_soon_left_alone_unless_it_answers() {
+    let [.., chain] = reseating();
+    let [misled, other, newcomer] =
+        [(0, 0), (1, 1), (2, 9)].map(|(me, holder)| End::start(&chain, me, holder));
+    let (bystander, seat) = (UdpSocket::bind("127.0.0.1:0").unwrap(), ValidatorId(2));
+    bystander.set_read_timeout(Some(PATIENCE)).unwrap();
+    misled.transport.set_address(seat, bystander.local_addr().unwrap());
+    other.transport.set_address(seat, newcomer.socket.local_addr().unwrap());
+    newcomer.transport.set_address(ValidatorId(1), other.socket.local_addr().unwrap());
+    let vote =
+        |from: &End| from.transport.send(vec![seat], Priority::Urgent, Purpose::Own, noise(300, 0).into());
+    let is_a_probe = || bystander.recv(&mut [0; 1_500]).unwrap() < 50;
+    [&misled, &other].into_iter().for_each(vote);
+    assert_eq!([is_a_probe(), is_a_probe()].iter().filter(|&&it| it).count(), 1);
+    newcomer.deliveries.recv_timeout(PATIENCE).unwrap();
+
+    for pause_ms in [5_500, 300, 300] {
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        [&misled, &other].into_iter().for_each(vote);
+        assert!(is_a_probe());
+        newcomer.deliveries.recv_timeout(PATIENCE).unwrap();
     }
-    vote(&chain, 9, 1);
 }

@@ -64,6 +64,11 @@ pub enum ChangeError {
     BadSignature,
     #[error("a block that makes a change can hold no other operation")]
     Second,
+    #[error(
+        "beats are counted from the genesis, and with so many in a slot their numbers would soon run out, which stops \
+         the chain for good; at its age it can have at most {0} blocks in a slot"
+    )]
+    Beats(u32),
 }
 
 impl Change {
@@ -88,6 +93,14 @@ impl Change {
             return Err(ChangeError::NoSeats(to.rules));
         }
         deadline.is_none_or(|deadline| earliest <= deadline).then_some(()).ok_or(ChangeError::Deadline)
+    }
+
+    /// Whether a validator may approve it in this slot. More blocks in a slot must leave an eighth of the beats' numbers.
+    pub fn check_approvable(&self, chain: &Chain, slot: Slot) -> Result<(), ChangeError> {
+        self.check(chain)?;
+        let most =
+            (u32::MAX / 8 * 7 / slot.max(self.earliest).0.max(1)).max(self.from.blocks_per_slot.into());
+        if u32::from(self.to.blocks_per_slot) <= most { Ok(()) } else { Err(ChangeError::Beats(most)) }
     }
 
     /// How many must approve it, for a block of this slot. Five sixths leave a quorum that can run the new rules even

@@ -3,6 +3,9 @@
 //! A validator chooses its own address, and can ask from anywhere. So answers draw on a credit, which
 //! is renewed only when a sealed token that was sent to that address comes back. What the node sends
 //! of its own accord needs none, since no peer can make it more.
+//!
+//! The address of one who has joined was only named in its order, and no operator has listed it. It is used at once, since
+//! the chain may need that seat. But unless a token comes back within [`PROBATION`], it gets only probes until one does.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -17,12 +20,17 @@ const FIRST_CREDIT_BYTES: usize = 32 << 20;
 /// The same, for an address that has sent its token back.
 const RENEWED_CREDIT_BYTES: usize = 1 << 30;
 const PROBE_GAP: Duration = Duration::from_millis(250);
+/// The longest round trip of promise 5, and a second to spare.
+const PROBATION: Duration = Duration::from_secs(5);
 
 struct Path {
     address: SocketAddr,
     credit: usize,
     token: u64,
     probes: Budget,
+    is_proved: bool,
+    /// When the node first sent there of its own accord.
+    used_since: Option<Instant>,
 }
 
 pub(super) struct Paths(Vec<Option<Path>>);
@@ -51,6 +59,8 @@ impl Paths {
             *path = Some(Path {
                 address,
                 credit,
+                is_proved: false,
+                used_since: None,
                 token: rand::random(),
                 probes: Budget::new(Duration::ZERO, now),
             });
@@ -68,7 +78,13 @@ impl Paths {
             .is_some()
     }
 
-    /// A probe to send with an answer, if half the credit is gone and none has just been sent.
+    /// Whether an address that nobody vouches for may have a frame that is no answer.
+    pub fn tolerates(&mut self, peer: ValidatorId, now: Instant) -> bool {
+        self.path(peer)
+            .is_some_and(|path| path.is_proved || now < *path.used_since.get_or_insert(now) + PROBATION)
+    }
+
+    /// A probe to send with a frame, if half the credit is gone and none has just been sent.
     pub fn probe(&mut self, peer: ValidatorId, now: Instant) -> Option<Notice> {
         let (half, path) = (RENEWED_CREDIT_BYTES / self.0.len() / 2, self.path(peer)?);
         (path.credit < half && path.probes.try_spend(PROBE_GAP, now)).then_some(Notice::Probe(path.token))
@@ -77,7 +93,7 @@ impl Paths {
     pub fn on_echo(&mut self, peer: ValidatorId, token: u64) {
         let credit = RENEWED_CREDIT_BYTES / self.0.len();
         if let Some(path) = self.path(peer).filter(|path| path.token == token) {
-            (path.credit, path.token) = (credit, rand::random());
+            (path.credit, path.token, path.is_proved) = (credit, rand::random(), true);
         }
     }
 

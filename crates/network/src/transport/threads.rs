@@ -1,5 +1,6 @@
 //! The sending and the receiving thread.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -58,6 +59,8 @@ struct Shared {
     counters: Arc<Counters>,
     rate: Mutex<Rate>,
     paths: Mutex<Paths>,
+    /// The peers that are no founders. It is locked only within `paths`, or alone.
+    joined: Mutex<BTreeSet<ValidatorId>>,
     outbox: Mutex<Outbox<Vec<Bytes>>>,
     /// They have addresses of their own, and the directory paces them.
     notes: Mutex<Vec<(ValidatorId, SocketAddr, Bytes)>>,
@@ -85,6 +88,7 @@ impl Transport {
             rate: Mutex::new(Rate::of(chain)),
             paths: Mutex::new(Paths::new(chain.peers().width())),
             outbox: Mutex::new(Outbox::new(chain.peers().width(), mbit_s, Instant::now())),
+            joined: Mutex::new(joined(chain)),
             notes: Mutex::default(),
             receiving: Mutex::default(),
             queued: Condvar::new(),
@@ -107,6 +111,7 @@ impl Transport {
     /// number has gone to another.
     pub fn follow(&self, chain: &Chain) {
         *self.shared.rate.lock() = Rate::of(chain);
+        *self.shared.joined.lock() = joined(chain);
         self.shared.paths.lock().widen(chain.peers().width());
         self.shared.outbox.lock().widen(chain.peers().width());
         let reassigned = self.shared.seals.reassigned(chain);
@@ -147,6 +152,10 @@ impl Transport {
     }
 }
 
+fn joined(chain: &Chain) -> BTreeSet<ValidatorId> {
+    chain.peers().newer_than(chain.at_genesis().members()).collect()
+}
+
 impl Drop for Transport {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Relaxed);
@@ -176,11 +185,17 @@ impl Shared {
     fn address(&self, due: Vec<Departure<Bytes>>) -> Vec<(ValidatorId, SocketAddr, Bytes)> {
         let mut frames = std::mem::take(&mut *self.notes.lock());
         let (mut paths, now) = (self.paths.lock(), Instant::now());
+        let joined = self.joined.lock();
         for Departure { to, frame, is_answer } in due {
             let Some(address) = paths.address(to) else { continue };
             if is_answer && !is_notice(&frame) {
                 frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame())));
                 if !paths.spend(to, frame.len()) {
+                    continue;
+                }
+            } else if !is_answer && joined.contains(&to) {
+                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame())));
+                if !paths.tolerates(to, now) {
                     continue;
                 }
             }

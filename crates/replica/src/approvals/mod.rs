@@ -64,7 +64,7 @@ impl Approvals {
 
     /// Time goes by the last final block, on which validators agree whatever their clocks say.
     pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, sign: impl FnOnce(&Approval) -> Share) {
-        let own = self.own.filter(|change| change.check(&cx.chain).is_ok());
+        let own = self.own.filter(|change| change.check_approvable(&cx.chain, cx.slot()).is_ok());
         if blocks.is_halted() || (own.is_none() && self.heard.is_empty() && self.support.is_empty()) {
             return;
         }

@@ -103,3 +103,13 @@ fn nothing_is_signed_for_rules_that_this_release_lacks_or_a_change_that_is_void(
         assert_eq!(rig.review(), usize::from(change == good));
     }
 }
+
+#[test]
+fn b666_no_validator_approves_more_beats_than_an_old_chain_can_number() {
+    for (blocks_per_slot, sent) in [(40, 0), (20, 1)] {
+        let mut rig = Rig::new();
+        rig.bench.cx.now = rig.bench.cx.chain.start_of(Slot(u32::MAX / 40));
+        rig.approvals.set_own(&rig.bench.cx, Some(rig.change(blocks_per_slot)));
+        assert_eq!(rig.review(), sent);
+    }
+}
