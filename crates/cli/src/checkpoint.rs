@@ -81,8 +81,9 @@ async fn justifications(client: &Client, handovers: &[Handover]) -> Result<Vec<C
         };
         let answer = answer.map(|it| borsh::from_slice::<Message>(&it)).transpose();
         let answer = answer.context("the node's certificates cannot be read; ask a node of this release")?;
-        found
-            .extend(answer.iter().flat_map(Message::certificates).find(|it| it.vote == last.link()).cloned());
+        found.extend(
+            answer.iter().flat_map(|it| it.bare().certificates()).find(|it| it.vote == last.link()).cloned(),
+        );
     }
     Ok(found)
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessel_protocol::{Certificate, Chain, Evidence, Offence, Rules, ValidatorId, Verified};
+use tessel_protocol::{Certificate, Chain, EpochId, Evidence, Offence, Rules, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
 use crate::chain::Blocks;
@@ -30,6 +30,8 @@ pub struct Closed {
     /// The peers that were shown it in this slot, and those that have shown a fork themselves.
     warned: BTreeSet<ValidatorId>,
     aware: BTreeSet<ValidatorId>,
+    /// E13: new forks by retired keys, each with its epoch and the peers that it has been passed to so far.
+    retired: Vec<(EpochId, Offence, BTreeSet<ValidatorId>)>,
 }
 
 fn conflict(store: &Store, chain: &Chain, theirs: &Certificate) -> Result<Option<Offence>, StoreError> {
@@ -127,13 +129,25 @@ impl Closed {
         self.keep(Arc::clone(&evidence));
         if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
             cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));
-        } else if cx.chain.rules() >= Rules::V6 && !offence.is_fork(chain) {
-            // E11: some leader must come to hold it. A retired fork would halt a peer that is behind, so `seats` spreads that.
+        } else if offence.is_fork(chain) && !is_fork {
+            self.retired.push((chain.epoch().id(), offence.clone(), BTreeSet::new()));
+        } else if cx.chain.rules() >= Rules::V6 {
+            // E11: some leader must come to hold it.
             let listeners = Recipients::Some(cx.some_peers(FANOUT_PEERS));
             cx.send_in(chain.epoch().id(), listeners, Message::Offence(offence.clone()));
         }
         cx.notify(Notice::Accused { evidence, is_fork });
         cx.emit(Event::Accused { culprits: offence.culprits(chain), offence, fork: is_fork });
+    }
+
+    /// A peer has spoken from the present epoch. One that is behind may not know that a fork's keys are retired, and halt.
+    pub(super) fn on_present(&mut self, cx: &mut Context, peer: ValidatorId) {
+        self.retired.retain_mut(|(epoch, fork, told)| {
+            if cx.chain.is_retired(epoch.number) && told.insert(peer) {
+                cx.send_in(*epoch, Recipients::One(peer), Message::Offence(fork.clone()));
+            }
+            told.len() < FANOUT_PEERS.min(cx.peers.others())
+        });
     }
 
     /// `None` after a fork in any other epoch, whose proof must stay the last evidence that was written.

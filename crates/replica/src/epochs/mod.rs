@@ -90,6 +90,9 @@ impl Epochs {
             return Ok(None);
         }
         if matches!(when, When::Present) && !self.closed.has_forked(cx) {
+            if message.tag().is_some() {
+                self.closed.on_present(cx, from);
+            }
             return Ok(Some(message.into_bare()));
         }
         self.closed.warn(cx, from, message.bare());
