@@ -173,6 +173,9 @@ impl Watch {
                     continue;
                 }
                 Err(fork @ Error::Forked(_)) => bail!("{fork}, which `tessel evidence --out FILE` saves"),
+                Err(Error::Diverged) => {
+                    bail!("two nodes prove different final blocks; stop crediting and paying")
+                }
                 Err(error) => error,
             };
             let is_lacking = matches!(&error, Error::Node(it) if ["history_unavailable", "no_statements"].contains(&&*it.code));

@@ -9,14 +9,17 @@ use tessel_protocol::{
     AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
 };
 use tessel_protocol::{FinalityProof, Handover, Header, SignedTransfer, Transfer, TransferId};
+use tokio::time::timeout;
 
 use crate::endpoint::{PATIENCE, json};
+use crate::lookout::EVIDENCE_TIME;
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
-use crate::{ID_PREFIX_BYTES, TransferStatus, Verifier};
+use crate::{ID_PREFIX_BYTES, Problem, TransferStatus, Verifier};
 
 /// One node, whose receipts and proofs are checked before they are returned. Cheap to clone.
 ///
-/// A refusal or an expiry is only the node's word, until [`Client::failure`] proves it.
+/// A refusal or an expiry is only the node's word, until [`Client::failure`] proves it. Once a node has said `halted` and
+/// proved a fork, the same verifier's clients of other nodes answer [`Error::Forked`], and submit nothing.
 #[derive(Clone)]
 pub struct Client {
     endpoint: Endpoint,
@@ -65,7 +68,7 @@ impl Client {
     /// Submits a transfer, and waits up to `wait` (at most a minute) for it to be settled. Any "no"
     /// from the node, "busy" too, is returned as [`Outcome::Refused`].
     pub async fn submit(&self, signed: &SignedTransfer, wait: Duration) -> Result<Outcome, Error> {
-        match json(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
+        match self.call(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
             Ok(status) => self.check(signed.transfer.id(), status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
@@ -79,7 +82,7 @@ impl Client {
         wait: Duration,
     ) -> Result<Vec<Outcome>, Error> {
         let request = self.waiting(Method::POST, "/v1/transfers/batch", wait);
-        match json(request.json(&Batch { transfers: batch.to_vec() })).await {
+        match self.call(request.json(&Batch { transfers: batch.to_vec() })).await {
             Ok(BatchStatus { transfers }) if transfers.len() == batch.len() => {
                 let mut outcomes = Vec::new();
                 for (signed, status) in batch.iter().zip(transfers) {
@@ -105,7 +108,7 @@ impl Client {
 
     /// Looks a transfer up, waiting up to `wait` if it is pending. `None` if the node knows nothing of it.
     pub async fn transfer(&self, id: TransferId, wait: Duration) -> Result<Option<Outcome>, Error> {
-        let status = found(json(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
+        let status = found(self.call(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
         let Some(status) = status else { return Ok(None) };
         self.check(id, status).await.map(Some)
     }
@@ -122,7 +125,12 @@ impl Client {
     /// An account after the node's latest final block. `None` if the node says that it was never paid.
     pub async fn account_proof(&self, address: Address) -> Result<Option<AccountProof>, Error> {
         let path = format!("/v1/accounts/{address}/proof");
-        let Some(mut proof) = self.find::<AccountProof>(&path).await? else { return self.none().await };
+        let Some(mut proof) = found(
+            self.call::<AccountProof>(self.endpoint.request(Method::GET, &path).timeout(PATIENCE)).await,
+        )?
+        else {
+            return self.none().await;
+        };
         if proof.account.address != address {
             return Err(Error::nonsense("it is about another account"));
         }
@@ -170,7 +178,7 @@ impl Client {
         rival: Option<TransferId>,
     ) -> Result<FailureProof, Error> {
         let request = self.endpoint.request(Method::POST, "/v1/failures").timeout(PATIENCE);
-        let mut proof: FailureProof = json(request.json(&FailureRequest { transfer, rival })).await?;
+        let mut proof: FailureProof = self.call(request.json(&FailureRequest { transfer, rival })).await?;
         if proof.transfer != transfer {
             return Err(Error::nonsense("it is about another transfer"));
         }
@@ -239,7 +247,9 @@ impl Client {
 
     /// Its other charges are not checked, so this costs two signature checks however many it lists.
     pub(crate) async fn proved_fork(&self) -> Result<Option<Evidence>, Error> {
-        let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return Ok(None) };
+        let Some(evidence) = found(self.endpoint.get::<Evidence>("/v1/evidence").await)? else {
+            return Ok(None);
+        };
         let chain = &self.chain_in(evidence.epoch_number()).await?;
         let Some(fork) = evidence.fork(chain) else { return Ok(None) };
         fork.clone().verify(chain)?;
@@ -268,7 +278,47 @@ impl Client {
     }
 
     pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
-        found(self.endpoint.get(path).await)
+        found(self.heed(self.endpoint.get(path).await).await)
+    }
+
+    /// A request on which a payment depends.
+    async fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        self.check_unforked().await?;
+        let answer = self.heed(json(request).await).await;
+        self.check_unforked().await.and(answer)
+    }
+
+    /// Asks a node that says `halted` for its proof, since another may still serve the other branch.
+    pub(crate) async fn heed<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Node(problem)) = &answer {
+            self.heed_refusal(problem).await;
+        }
+        answer
+    }
+
+    async fn heed_refusal(&self, problem: &Problem) {
+        if problem.code == "halted"
+            && self.verifier.fork().is_none()
+            && let Ok(Some(fork)) = self.proof_of_halt().await
+        {
+            self.verifier.note_fork(fork, self.endpoint.id());
+        }
+    }
+
+    /// A node halts a moment before it has the proof on its disk.
+    async fn proof_of_halt(&self) -> Result<Option<Evidence>, Error> {
+        match self.try_fork().await {
+            Err(error) if error.is_passing() => self.try_fork().await,
+            answer => answer,
+        }
+    }
+
+    /// If another node has proved a fork, this one is told, unless it shows that the signers are retired.
+    pub(crate) async fn check_unforked(&self) -> Result<(), Error> {
+        let noted = self.verifier.fork().filter(|(_, prover)| *prover != self.endpoint.id());
+        let Some(fork) = self.unless_retired(noted.map(|(fork, _)| fork)).await? else { return Ok(()) };
+        _ = timeout(EVIDENCE_TIME, self.hand_in(&fork)).await;
+        Err(Error::Forked(fork.into()))
     }
 
     /// That there is nothing has no proof, which would show a wrong URL. So the node must say that it is of this chain.
@@ -285,6 +335,9 @@ impl Client {
 
     async fn check(&self, id: TransferId, mut status: TransferStatus) -> Result<Outcome, Error> {
         let mut named = status.id == id;
+        if let Outcome::Refused(problem) = &status.outcome {
+            self.heed_refusal(problem).await;
+        }
         if let Outcome::Finalized { receipt } = &mut status.outcome {
             self.complete(Arc::make_mut(&mut receipt.finality)).await?;
             self.verifier.receipt(receipt)?;

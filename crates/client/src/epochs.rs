@@ -44,6 +44,10 @@ impl Epochs {
         self.lock().handovers.iter().take(epoch as usize).cloned().collect()
     }
 
+    pub fn closing(&self, epoch: u32) -> Option<Handover> {
+        self.lock().handovers.get(epoch as usize).cloned()
+    }
+
     /// Takes those that are news, as far as they verify.
     fn add(&self, handovers: Vec<Handover>) -> Result<(), ProofError> {
         let followed = &mut *self.lock();

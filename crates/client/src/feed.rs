@@ -7,10 +7,12 @@ use reqwest::Method;
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
+use crate::branch::Mark;
 use crate::endpoint::{Lines, success};
 use crate::lookout::{Lookout, grace};
 use crate::pacer::{Pacer, Turn};
 use crate::parting::{Partings, is_past_the_close};
+use crate::resumable::Resumable;
 use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
@@ -25,6 +27,13 @@ const UNREAD_TIME: Duration = Duration::from_secs(5);
 
 /// Every final block after a cursor, each verified to be whole and to follow the one before.
 pub struct Feed {
+    reading: Resumable<Box<Reading>, Result<FeedBlock, Error>>,
+    cursor: Cursor,
+    lookout: Lookout,
+    stall: Duration,
+}
+
+struct Reading {
     nodes: Vec<Client>,
     pacer: Pacer,
     turn: Turn,
@@ -36,6 +45,8 @@ pub struct Feed {
     partings: Partings,
     fork: Option<Evidence>,
     stall: Duration,
+    /// How long nodes have been listened to in vain, since the last block or [`Error::Stalled`].
+    starved: Duration,
 }
 
 /// A node's stream of blocks.
@@ -52,21 +63,23 @@ impl Feed {
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let stall = stall_time(nodes[0].chain());
-        Self {
+        let reading = Reading {
             nodes,
             pacer,
             turn: Turn::default(),
             failures: 0,
             reader,
             link: None,
-            lookout,
+            lookout: lookout.clone(),
             partings,
             fork: None,
             stall,
-        }
+            starved: Duration::ZERO,
+        };
+        Self { cursor: reading.cursor(), reading: Resumable::new(reading.into()), lookout, stall }
     }
 
-    /// Sets how long [`Self::next`] waits at a node that has no block before it returns [`Error::Stalled`]. The
+    /// Sets how long [`Self::next`] waits at nodes that have no block before it returns [`Error::Stalled`]. The
     /// default is 15 slots, and at least 30 s.
     pub fn stalled_after(self, stall: Duration) -> Self {
         Self { stall, ..self }
@@ -76,7 +89,7 @@ impl Feed {
     ///
     /// **Save it after [`Error::Diverged`] and [`Error::Forked`] too.** It then records the fork, and stops such a feed.
     pub fn cursor(&self) -> Cursor {
-        Cursor { forks: self.forks(), ..self.reader.cursor().clone() }
+        self.cursor.clone()
     }
 
     /// The nodes whose evidence could not be read when they were last asked, by URL and with the reason. Blocks go on
@@ -88,11 +101,31 @@ impl Feed {
     /// Waits for the next block. After an error, the next call turns to another node, with no gap or repeat.
     /// A feed that is behind also leaves a node that brings less than two blocks in the time of one beat.
     ///
-    /// The other nodes are asked for evidence after a block has come, and before it is returned. Each has a slot to
-    /// answer, and three the first time. One that lets that pass is not waited for until it answers: see [`Self::unheard`].
+    /// The other nodes are asked for evidence and for their own blocks, after a block has come and before it is
+    /// returned. Each has a slot to answer, and three the first time.
+    /// One that lets that pass is not waited for until it answers: see [`Self::unheard`].
     ///
     /// [`Error::Forked`] is final. Each call from then on hands the evidence to every node, and returns it.
+    /// A call may be dropped, and the next goes on with it.
     pub async fn next(&mut self) -> Result<FeedBlock, Error> {
+        let stall = self.stall;
+        let call = move |mut reading: Box<Reading>| async move {
+            reading.stall = stall;
+            let block = reading.next().await;
+            (reading, block)
+        };
+        let (reading, block) = self.reading.call(call).await;
+        self.cursor = reading.cursor();
+        block
+    }
+}
+
+impl Reading {
+    fn cursor(&self) -> Cursor {
+        Cursor { forks: self.forks(), ..self.reader.cursor().clone() }
+    }
+
+    async fn next(&mut self) -> Result<FeedBlock, Error> {
         let start = Instant::now();
         let error = match self.fork.clone() {
             Some(evidence) => Error::Forked(evidence.into()),
@@ -119,7 +152,7 @@ impl Feed {
         let serving = self.pacer.serving();
         let chain = self.nodes[serving].verifier().latest().of(&block.finality.header);
         let patience = PATIENCE_SLOTS * chain.slot_duration();
-        self.failures = 0;
+        (self.failures, self.starved) = (0, Duration::ZERO);
         self.turn.covered += chain.beat_duration();
         self.turn.took += took;
         if self.turn.took < patience {
@@ -148,7 +181,7 @@ impl Feed {
     }
 
     /// If no node has the cursor's origin the feed goes on, since it may be on a branch that only this client was shown.
-    async fn reach_origin(&self) {
+    async fn reach_origin(&mut self) {
         let Some(trusted) = self.reader.cursor().epoch else { return };
         for node in &self.nodes {
             let (epochs, wait) = (node.verifier().epochs(), self.circuits() * grace(node.chain()));
@@ -168,6 +201,9 @@ impl Feed {
         let found = Box::pin(self.partings.inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
         match found {
             Some(evidence) => Err(Error::Forked(evidence.into())),
+            None if self.forks().is_empty() && read == Err(Error::Diverged) => Err(Error::Undecided(
+                "a node shows a second past, by keys that have retired since; ask again".into(),
+            )),
             None if self.forks().is_empty() => read,
             None => Err(Error::Diverged),
         }
@@ -180,7 +216,7 @@ impl Feed {
     async fn read(&mut self) -> Result<FeedBlock, Error> {
         let node = self.nodes[self.pacer.serving()].clone();
         if self.link.is_none() {
-            self.lookout.ask(self.pacer.serving()).await?;
+            self.lookout.ask(self.pacer.serving(), None).await?;
         }
         if !self.reader.is_searching() {
             if !self.forks().is_empty() {
@@ -188,12 +224,15 @@ impl Feed {
             }
             let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
             let streamed = timeout(patience, self.stream(&node)).await;
-            let (mut link, mut block) =
-                streamed.map_err(|_| Error::Unreachable("it brings no block".into()))??;
+            let Ok(streamed) = streamed else { return Err(self.starve(&node, patience).await) };
+            let (mut link, mut block) = streamed?;
             let began = Instant::now();
             self.complete(&node, &mut block).await?;
-            self.clear(&mut link, grace(node.chain()) / 2).await?;
+            let mark = Mark::of(&block.finality.header);
+            self.clear(&mut link, mark, grace(node.chain()) / 2).await?;
+            self.check_rivals(&node, &block, mark).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
+                self.lookout.pass(mark);
                 // A node hangs up on a stream that is left unread for long.
                 self.link = (began.elapsed() < UNREAD_TIME).then_some(link);
                 return Ok(block);
@@ -206,18 +245,44 @@ impl Feed {
 
     /// Asks the other nodes for evidence, unless that was done lately, and after the last line had come. The stream is
     /// read on meanwhile, so in a feed that catches up many blocks share the next question.
-    async fn clear(&mut self, link: &mut Link, lately: Duration) -> Result<(), Error> {
-        if link.lines.taken() <= link.cleared && link.cleared_at.elapsed() < lately {
+    async fn clear(&mut self, link: &mut Link, mark: Mark, lately: Duration) -> Result<(), Error> {
+        if self.lookout.covers(self.pacer.serving(), mark.height)
+            && link.lines.taken() <= link.cleared
+            && link.cleared_at.elapsed() < lately
+        {
             return Ok(());
         }
         let received = link.lines.received();
         tokio::select! {
             biased;
-            answer = self.lookout.ask(self.pacer.serving()) => answer?,
+            answer = self.lookout.ask(self.pacer.serving(), Some(mark)) => answer?,
             never = link.lines.read_ahead() => match never {},
         }
         (link.cleared, link.cleared_at) = (received, Instant::now());
         Ok(())
+    }
+
+    /// Why a node has had its turn and brought no block. Once that has gone on for long, it is asked.
+    async fn starve(&mut self, node: &Client, waited: Duration) -> Error {
+        self.starved += waited;
+        if self.starved >= self.stall
+            && let Ok(why) =
+                timeout(grace(node.chain()), stall(node, self.reader.cursor().height, self.starved)).await
+        {
+            self.starved = Duration::ZERO;
+            return why;
+        }
+        Error::Unreachable("it brings no block".into())
+    }
+
+    async fn check_rivals(&mut self, node: &Client, block: &FeedBlock, mark: Mark) -> Result<(), Error> {
+        let Some(SeenFork { epoch, mut ends }) = self.lookout.rival(mark).await else { return Ok(()) };
+        // A forged block has rivals too.
+        let chain = node.verifier().chain_in(mark.epoch)?;
+        block.verify(&chain, &Cursor::before(&chain, &block.finality.header))?;
+        ends.extend((epoch == mark.epoch).then(|| block.finalization()));
+        self.partings.note(epoch, &ends);
+        if self.forks().is_empty() { Ok(()) } else { Err(Error::Diverged) }
     }
 
     /// Ends only with an error, which is at best [`Error::Forked`].
@@ -275,8 +340,12 @@ impl Feed {
     fn check_epoch(&mut self, latest: &Chain, chain: &Chain, block: &FeedBlock) -> Result<(), Error> {
         let (header, cursor) = (&block.finality.header, self.reader.cursor());
         let (theirs, ours) = (header.epoch(), cursor.epoch.map_or(0, |it| it.number));
-        // A cursor that holds no certificate may just be wrong.
-        if !is_past_the_close(latest, header) && (theirs == ours || cursor.finalized_by.is_none()) {
+        // A cursor that holds no certificate may just be wrong. One at an origin never holds any.
+        let is_at_origin = cursor.epoch.is_some_and(|it| it.origin == cursor.checkpoint.hash);
+        let is_elsewhere = Cursor::before(chain, header).epoch != cursor.epoch;
+        if !(is_past_the_close(latest, header)
+            || is_elsewhere && (is_at_origin || cursor.finalized_by.is_some()))
+        {
             return Ok(());
         }
         // E13: retired keys could otherwise start a search, after which no block is credited.
@@ -284,7 +353,11 @@ impl Feed {
             return Err(ProofError::BrokenChain.into());
         }
         block.verify(chain, &Cursor::before(chain, header))?;
-        self.partings.note(ours.min(theirs), &[]);
+        // Two epochs of one number began with rival blocks of the one before.
+        self.partings.note(
+            if ours == theirs && is_elsewhere { ours.saturating_sub(1) } else { ours.min(theirs) },
+            &[],
+        );
         // The reader would credit one that follows. Any other may convict by itself.
         if header.parent == cursor.checkpoint { Err(Error::Diverged) } else { Ok(()) }
     }

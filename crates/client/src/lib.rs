@@ -13,6 +13,7 @@
 //!
 //! Submitting is idempotent. After any [`Error`], send the same transfer again, to any node.
 
+mod branch;
 mod client;
 mod endpoint;
 mod epochs;
@@ -28,6 +29,7 @@ mod payment_request;
 mod pipeline;
 mod reader;
 mod resolver;
+mod resumable;
 mod runs;
 mod seats;
 mod statement;

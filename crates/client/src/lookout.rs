@@ -1,12 +1,15 @@
-//! A node on one branch of a fork can serve it on time for ever, so a feed or a watch asks its other nodes for evidence.
+//! A node on one branch of a fork can serve it on time for ever, so a feed or a watch asks its other nodes for evidence,
+//! and for their own blocks.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, select_all, try_join_all};
-use tessel_protocol::{Chain, Evidence};
+use tessel_protocol::{Chain, Evidence, Height, SeenFork};
 use tokio::time::{sleep, timeout};
 
+use crate::branch::{Branch, Mark, rival};
 use crate::{Client, Error};
 
 /// However short the slots, a round trip takes time.
@@ -17,11 +20,16 @@ const TURN_GRACES: u32 = 2;
 const FIRST_TURN_GRACES: u32 = 6;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How long the nodes have to take evidence.
-const EVIDENCE_TIME: Duration = Duration::from_secs(5);
+pub(crate) const EVIDENCE_TIME: Duration = Duration::from_secs(5);
+/// So many of the latest marks are kept, to be compared with nodes that are behind.
+const TRAIL_MARKS: usize = 20_000;
 
+/// A clone shares all but the trail.
+#[derive(Clone)]
 pub(crate) struct Lookout {
     watches: Vec<Arc<Watch>>,
     grace: Duration,
+    trail: BTreeMap<Height, Mark>,
     /// This outlives each link, or a node could end the questions by hanging up.
     alarm: Shared<BoxFuture<'static, Evidence>>,
 }
@@ -40,6 +48,7 @@ struct Record {
     trouble: Option<Error>,
     /// A fork that it has proved, while it has yet to say whether the signers are retired.
     suspected: Option<Evidence>,
+    branch: Branch,
 }
 
 /// What a node has to open a stream, and the unit of its other waits.
@@ -52,7 +61,12 @@ impl Lookout {
         let watch = |node: &Client| Arc::new(Watch { node: node.clone(), record: Mutex::default() });
         let watches = Vec::from_iter(nodes.iter().map(watch));
         let first = select_all(watches.iter().map(|watch| Arc::clone(watch).ask_each_slot().boxed()));
-        Self { watches, grace, alarm: first.map(|(evidence, ..)| evidence).boxed().shared() }
+        Self {
+            watches,
+            grace,
+            trail: BTreeMap::new(),
+            alarm: first.map(|(evidence, ..)| evidence).boxed().shared(),
+        }
     }
 
     /// Ends once any node proves a fork, however slow it is.
@@ -61,10 +75,10 @@ impl Lookout {
     }
 
     /// Asks every node but the `serving` one and the silent ones, which are left to [`Self::alarm`]. It asks all at
-    /// once, so that those which hang cost one wait between them.
-    pub async fn ask(&self, serving: usize) -> Result<(), Error> {
+    /// once, so that those which hang cost one wait between them. With a `mark`, it asks for their blocks too.
+    pub async fn ask(&self, serving: usize, mark: Option<Mark>) -> Result<(), Error> {
         let due = self.watches.iter().enumerate().filter(|(at, it)| *at != serving && !it.record().is_silent);
-        try_join_all(Vec::from_iter(due.map(|(_, watch)| watch.give_turn(self.grace)))).await?;
+        try_join_all(Vec::from_iter(due.map(|(_, watch)| watch.give_turn(self.grace, mark)))).await?;
         match self.watches.iter().any(|watch| watch.suspected().is_some()) {
             true => Err(Error::Undecided(
                 "a node has proved a fork, and none has shown yet that its signers are retired; credit nothing \
@@ -72,6 +86,34 @@ impl Lookout {
                     .into(),
             )),
             false => Ok(()),
+        }
+    }
+
+    /// Whether every node that has a block of this height was asked for it.
+    pub fn covers(&self, serving: usize, height: Height) -> bool {
+        let is_short = |watch: &Watch| watch.record().branch.unseen.is_some_and(|first| first <= height);
+        !self.watches.iter().enumerate().any(|(at, watch)| at != serving && is_short(watch))
+    }
+
+    /// A final block, if a node proves one, that rivals this mark or an earlier one. Its signers may be retired.
+    pub async fn rival(&self, mark: Mark) -> Option<SeenFork> {
+        let dissent = |watch: &Arc<Watch>| {
+            let branch = &mut watch.record().branch;
+            let (&height, &hash) = branch.hashes.range(..=mark.height).next_back()?;
+            let ours = if height == mark.height { mark } else { *self.trail.get(&height)? };
+            // What it cannot prove is not looked into again.
+            (ours.checkpoint.hash != hash).then(|| branch.hashes.clear())?;
+            Some(timeout(TURN_GRACES * self.grace, Arc::clone(watch).prove_rival(ours)))
+        };
+        let proofs = Vec::from_iter(self.watches.iter().filter_map(dissent));
+        join_all(proofs).await.into_iter().flatten().flatten().max_by_key(|fork| fork.epoch)
+    }
+
+    /// The mark has been verified.
+    pub fn pass(&mut self, mark: Mark) {
+        self.trail.insert(mark.height, mark);
+        if self.trail.len() > TRAIL_MARKS {
+            self.trail.pop_first();
         }
     }
 
@@ -89,9 +131,9 @@ impl Lookout {
 
 impl Watch {
     /// Fails only on a fork.
-    async fn give_turn(&self, grace: Duration) -> Result<(), Error> {
+    async fn give_turn(&self, grace: Duration, mark: Option<Mark>) -> Result<(), Error> {
         let graces = if self.record().has_had_a_turn { TURN_GRACES } else { FIRST_TURN_GRACES };
-        let answer = timeout(graces * grace, self.insist()).await;
+        let answer = timeout(graces * grace, self.insist(mark)).await;
         let mut record = self.record();
         (record.has_had_a_turn, record.is_silent) = (true, answer.is_err());
         if record.is_silent {
@@ -102,10 +144,10 @@ impl Watch {
 
     /// A node that is busy may be writing the proof, so it is asked until it answers. After any other failure it is
     /// asked once more, unless it has been failing, since a dead node must not slow every block.
-    async fn insist(&self) -> Option<Evidence> {
+    async fn insist(&self, mark: Option<Mark>) -> Option<Evidence> {
         loop {
             let was_failing = self.record().trouble.is_some();
-            match self.ask().await {
+            match self.ask(mark).await {
                 Ok(fork) => return fork,
                 Err(Error::Node(crate::Problem { retry: true, .. }) | Error::Undecided(_)) => {}
                 Err(_) if was_failing => return None,
@@ -115,8 +157,14 @@ impl Watch {
         }
     }
 
-    async fn ask(&self) -> Result<Option<Evidence>, Error> {
-        let answer = self.look().await;
+    async fn ask(&self, mark: Option<Mark>) -> Result<Option<Evidence>, Error> {
+        // Proof of a fork ends both, so it does not wait for the node's blocks.
+        let evidence = async { self.look().await?.map_or(Ok(()), |fork| Err(Error::Forked(fork.into()))) };
+        let answer = match tokio::try_join!(evidence, self.read_branch(mark).map(Ok)).and_then(|((), it)| it)
+        {
+            Err(Error::Forked(fork)) => Ok(Some(*fork)),
+            answer => answer.map(|()| None),
+        };
         let mut record = self.record();
         record.is_silent &= answer.is_err();
         record.trouble = answer.as_ref().err().cloned();
@@ -132,6 +180,27 @@ impl Watch {
         self.node.unless_retired(self.suspected()).await
     }
 
+    async fn prove_rival(self: Arc<Self>, ours: Mark) -> Option<SeenFork> {
+        loop {
+            match rival(&self.node, ours).await {
+                Err(error) if error.is_passing() => sleep(RETRY_AFTER).await,
+                proved => return proved.ok()?,
+            }
+        }
+    }
+
+    async fn read_branch(&self, mark: Option<Mark>) -> Result<(), Error> {
+        let Some(mark) = mark else { return Ok(()) };
+        self.record().branch.unseen = None;
+        match Branch::at(&self.node, mark).await {
+            Ok(branch) => self.record().branch = branch,
+            // It has no blocks of that time to show.
+            Err(Error::Node(it)) if !["busy", "rate_limited", "halted"].contains(&&*it.code) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn suspected(&self) -> Option<Evidence> {
         self.record().suspected.clone().filter(|fork| fork.halts(&self.node.verifier().latest()))
     }
@@ -139,7 +208,7 @@ impl Watch {
     async fn ask_each_slot(self: Arc<Self>) -> Evidence {
         loop {
             sleep(self.node.chain().slot_duration()).await;
-            if let Ok(Some(evidence)) = self.ask().await {
+            if let Ok(Some(evidence)) = self.ask(None).await {
                 return evidence;
             }
         }
@@ -163,8 +232,8 @@ mod tests {
         let endpoint = Endpoint::from_address(&format!("http://{}", hung.local_addr().unwrap()), None);
         let node = Client::at(endpoint.unwrap(), Verifier::new(fixture::credulous_chain(4)));
         let lookout = Lookout::new(&[node.clone(), node], Duration::from_millis(10));
-        assert_eq!(lookout.ask(0).await, Ok(()));
+        assert_eq!(lookout.ask(0, None).await, Ok(()));
         assert_eq!(lookout.unheard().len(), 1);
-        assert_eq!(lookout.ask(0).now_or_never(), Some(Ok(())));
+        assert_eq!(lookout.ask(0, None).now_or_never(), Some(Ok(())));
     }
 }

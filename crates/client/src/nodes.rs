@@ -10,6 +10,7 @@ use futures_util::stream::{self, SelectAll, Stream, StreamExt};
 use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::lookout::EVIDENCE_TIME;
 use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier, Watch};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
@@ -89,6 +90,16 @@ impl Nodes {
     /// Follows up to [`MAX_ADDRESSES`](crate::MAX_ADDRESSES) accounts, after a height or else from now on.
     pub fn watch(&self, addresses: &[Address], after: Option<Height>) -> Watch {
         Watch::new(self.clients.clone(), addresses, after)
+    }
+
+    /// Fails with [`Error::Forked`] once any node has said `halted` and proved why, after telling the others. One of
+    /// them may instead show that the signers are retired. Otherwise it asks nothing.
+    pub async fn check_unforked(&self) -> Result<(), Error> {
+        let fork = || self.clients[0].verifier().fork();
+        if fork().is_some() {
+            join_all(self.clients.iter().map(|it| timeout(EVIDENCE_TIME, it.check_unforked()))).await;
+        }
+        fork().map_or(Ok(()), |(fork, _)| Err(Error::Forked(fork.into())))
     }
 
     /// The first answer to a question. A node that says "not yet" is asked again until `deadline`.
@@ -216,6 +227,7 @@ impl Nodes {
                 biased;
                 () = sleep_until(end.into()) => break,
                 Some((node, (worth, answer))) = turns.next() => {
+                    self.check_unforked().await?;
                     let heard = match worth {
                         Worth::Conclusive => Heard::Served,
                         Worth::Pending => Heard::Pending,

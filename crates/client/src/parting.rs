@@ -75,6 +75,9 @@ async fn convict(
     let held = cursor.finalized_by.clone().filter(|_| ours == shared);
     let mut others = Vec::from_iter(held.into_iter().chain(fork.ends));
     others.extend(ends.iter().flatten().map(FeedBlock::finalization));
+    // The branch whose handover the client holds may no longer be on show. A link that passes it conflicts with this alone.
+    let closed = witness.verifier().epochs().closing(shared).map(|it| it.finality.certificate);
+    others.extend(closed.map(|finalize| Finalization { justify: finalize.clone(), finalize }));
     others.retain(|end| end.target() != their_end.target());
     others.dedup_by_key(|end| end.target());
     for other in others {
@@ -97,7 +100,7 @@ async fn within<T>(wait: Duration, step: impl Future<Output = Option<T>>) -> Opt
 }
 
 /// The epoch that a node closes with another final block than the client knows.
-async fn parting(node: &Client) -> Option<u32> {
+pub(crate) async fn parting(node: &Client) -> Option<u32> {
     let mut ours = node.verifier().latest();
     loop {
         let before = ours.in_epoch(ours.epoch().number.checked_sub(1)?)?;
@@ -142,7 +145,7 @@ async fn block_at(node: &Client, height: Height) -> Option<FeedBlock> {
     node.find(&format!("/v1/blocks/{height}")).await.ok()?
 }
 
-async fn handover_after(node: &Client, chain: &Chain) -> Option<Handover> {
+pub(crate) async fn handover_after(node: &Client, chain: &Chain) -> Option<Handover> {
     let page: HandoverPage =
         node.find(&format!("/v1/handovers?after={}", chain.epoch().number)).await.ok()??;
     page.handovers.into_iter().next()

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use tessel_protocol::{Chain, FinalityProof, Handover, Header, ProofError, Receipt, Transfer, Verified};
+use tessel_protocol::{
+    Chain, Evidence, FinalityProof, Handover, Hash, Header, ProofError, Receipt, Transfer, Verified,
+};
 
 use crate::epochs::Epochs;
 use crate::runs::{MOST_DESCENDANTS, Runs};
@@ -24,6 +26,8 @@ pub struct Verifier {
     epochs: Arc<Epochs>,
     checked: Arc<Mutex<VecDeque<Verified<FinalityProof>>>>,
     runs: Arc<Runs>,
+    /// What a node that said `halted` has proved, and its [id](Endpoint::id).
+    fork: Arc<Mutex<Option<(Evidence, Hash)>>>,
     most_descendants: u32,
 }
 
@@ -35,6 +39,7 @@ impl Verifier {
             epochs,
             checked: Arc::default(),
             runs: Arc::default(),
+            fork: Arc::default(),
             most_descendants: MOST_DESCENDANTS,
         }
     }
@@ -53,6 +58,16 @@ impl Verifier {
 
     pub(crate) async fn reach(&self, node: &Endpoint, epoch: u32) -> Result<Chain, Error> {
         self.epochs.reach(node, epoch).await
+    }
+
+    pub(crate) fn note_fork(&self, evidence: Evidence, prover: Hash) {
+        *self.fork.lock().unwrap_or_else(PoisonError::into_inner) = Some((evidence, prover));
+    }
+
+    /// Unless its signers have turned out to be retired.
+    pub(crate) fn fork(&self) -> Option<(Evidence, Hash)> {
+        let noted = self.fork.lock().unwrap_or_else(PoisonError::into_inner);
+        noted.as_ref().filter(|(it, _)| it.halts(&self.latest())).cloned()
     }
 
     pub(crate) fn epochs(&self) -> &Epochs {

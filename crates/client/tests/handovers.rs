@@ -159,14 +159,19 @@ async fn b510_a_nodes_evidence_stays_in_the_cursor_until_its_signers_prove_retir
 #[tokio::test]
 async fn b445_no_block_is_credited_from_beyond_the_known_close_of_its_epoch() {
     let chain = chain();
-    for (left, error) in [(&[][..], Error::Diverged), (&[1, 2, 3], ProofError::BrokenChain.into())] {
+    for left in [&[][..], &[1, 2, 3]] {
         let verifier = Verifier::new(Arc::clone(&chain));
         let (closed, after) = node(&chain, &[1, 2, 4], 2, left);
         Nodes::new(&[closed], &verifier).unwrap().feed(after[1].clone()).next().await.unwrap();
 
         let (open, cursors) = node(&chain, &[1, 3, 7], 0, &[]);
         let mut feed = Nodes::new(&[open], &verifier).unwrap().feed(cursors[0].clone());
-        assert_eq!(outcome(&mut feed).await.err(), Some(error));
+        match outcome(&mut feed).await.unwrap_err() {
+            Error::Forked(evidence) => {
+                assert!(left.is_empty() && evidence.verify(&chain).is_ok() && evidence.proves_fork(&chain))
+            }
+            error => assert!(!left.is_empty() && error == ProofError::BrokenChain.into(), "{error}"),
+        }
     }
 }
 
@@ -191,4 +196,27 @@ async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
             Client::new(&node(&chain, &[1, 2], 2, left).0, Verifier::new(Arc::clone(&chain))).unwrap();
         assert_eq!(client.try_fork().await.unwrap().is_some(), halts);
     }
+}
+
+#[tokio::test]
+async fn b788_a_cursor_at_a_closing_block_records_the_fork_that_another_branch_shows() {
+    let chain = chain();
+    for their_close in [0, 3] {
+        let (_, cursors) = node(&chain, &[1, 2], 2, &[]);
+        let (other, _) = node(&chain, &[1, 3, 7, 8], their_close, &[]);
+        let mut feed =
+            Nodes::new(&[other], &Verifier::new(Arc::clone(&chain))).unwrap().feed(cursors[1].clone());
+        assert_eq!(feed.next().await.err(), Some(Error::Diverged), "{their_close}");
+        assert_eq!(feed.cursor().forks[0].epoch, 0);
+    }
+}
+
+#[tokio::test]
+async fn b790_the_handover_that_a_client_has_verified_convicts_once_its_branch_has_gone() {
+    let (chain, verifier) = (chain(), Verifier::new(chain()));
+    let (gone, cursors) = node(&chain, &[1, 2, 4, 6], 2, &[]);
+    Nodes::new(&[gone], &verifier).unwrap().feed(cursors[1].clone()).next().await.unwrap();
+    let (other, _) = node(&chain, &[1, 3, 7, 8, 9], 7, &[]);
+    let end = outcome(&mut Nodes::new(&[other], &verifier).unwrap().feed(cursors[2].clone())).await;
+    assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{end:?}");
 }

@@ -217,3 +217,32 @@ async fn b182_a_feed_that_cannot_go_on_says_why() {
     let stopped = tokio::time::timeout(Duration::from_secs(60), feed(idle).next()).await;
     assert!(matches!(&stopped, Ok(Err(Error::Stalled { why, .. })) if why.contains("later")), "{stopped:?}");
 }
+
+#[tokio::test]
+async fn b789_calls_that_are_dropped_still_get_past_a_hung_node() {
+    let (chain, hung) = (quick_chain(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let lines = blocks(&chain, 1..=BLOCKS).into_iter().map(line).collect();
+    let urls = [node(lines, Duration::ZERO).0, format!("http://{}", hung.local_addr().unwrap())];
+    let mut feed =
+        Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    for _ in 0..300 {
+        if let Ok(Ok(_)) = tokio::time::timeout(2 * SLOT, feed.next()).await {
+            return;
+        }
+    }
+    panic!("no block came");
+}
+
+#[tokio::test]
+async fn b789_a_feed_with_several_nodes_says_that_the_chain_has_stalled() {
+    let (chain, heartbeat) = (quick_chain(), serde_json::to_string(&FeedUpdate::Heartbeat).unwrap() + "\n");
+    let urls = [(); 2].map(|()| node(vec![heartbeat.clone(); 1_000], SLOT).0);
+    let nodes = Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap();
+    let mut feed = nodes.feed(Cursor::genesis(&chain)).stalled_after(15 * SLOT);
+    for _ in 0..20 {
+        if let Err(Error::Stalled { .. }) = feed.next().await {
+            return;
+        }
+    }
+    panic!("it only blames its nodes");
+}

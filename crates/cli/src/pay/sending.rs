@@ -59,6 +59,7 @@ impl Sender<'_> {
         }
         let (mut failures, mut refusals) = (0, 0);
         while self.payroll.unpaid().next().is_some() {
+            all.check_unforked().await?;
             let (before, left) = (self.payroll.paid(), give_up.saturating_sub(last_paid.elapsed()));
             let patience =
                 if nodes.len() > 1 { left.min(PATIENCE * (1 + failures / nodes.len() as u32)) } else { left };

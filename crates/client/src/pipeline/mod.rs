@@ -186,7 +186,7 @@ impl Reader {
             Some(ending) => ending,
             None => self.send_batches().await,
         };
-        let answer = match ending {
+        let answer = match self.client.heed(ending).await {
             Ok(()) => return,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
@@ -200,6 +200,7 @@ impl Reader {
 
     /// Returns `Ok` only once the connection is idle and marked closed.
     async fn converse(&self, queue: mpsc::UnboundedReceiver<SignedTransfer>) -> Result<(), Error> {
+        self.client.check_unforked().await?;
         let request = self.client.endpoint().request(Method::POST, "/v1/transfers/stream");
         let request = request.header(CONTENT_TYPE, "application/x-ndjson").body(lines_of(queue));
         let mut updates = Lines::new(success(request).await?);
@@ -207,6 +208,9 @@ impl Reader {
             match updates.next().await? {
                 Update::Pending { lines } => self.accept(&lines),
                 Update::Finalized { finality, included } => self.finalize(*finality, included).await?,
+                Update::Refused { problem, .. } | Update::Closed { problem } if problem.code == "halted" => {
+                    return Err(Error::Node(problem));
+                }
                 Update::Refused { line, problem } => self.take(line)?.settle(Ok(Outcome::Refused(problem))),
                 Update::Expired { line } => self.take(line)?.settle(Ok(Outcome::Expired)),
                 Update::Heartbeat if self.close_if_idle() => return Ok(()),
@@ -224,6 +228,7 @@ impl Reader {
     }
 
     async fn finalize(&self, mut finality: FinalityProof, included: Vec<Inclusion>) -> Result<(), Error> {
+        self.client.check_unforked().await?;
         self.client.complete(&mut finality).await?;
         let block = self.client.verifier().finality(&finality)?;
         for inclusion in included {

@@ -9,6 +9,7 @@ use tessel_protocol::{
     Account, AccountNumber, Address, Height, ProofError, Receipt, StateSummary, Time, merkle,
 };
 
+use crate::branch::Mark;
 use crate::{Error, Position, ProvedAccount};
 
 /// A verified transfer, as it bears on one account.
@@ -27,6 +28,8 @@ pub struct Standing {
     pub height: Height,
     /// When that block's beat began.
     pub time: Time,
+    /// The genesis has none.
+    pub(super) mark: Option<Mark>,
     /// How many accounts the chain had.
     opened: u32,
     accounts: BTreeMap<Address, (AccountNumber, Account)>,
@@ -34,7 +37,7 @@ pub struct Standing {
 
 impl Standing {
     pub(super) fn new(
-        height: Height,
+        mark: Option<Mark>,
         time: Time,
         state: StateSummary,
         proved: Vec<ProvedAccount>,
@@ -44,7 +47,13 @@ impl Standing {
             is_in.then_some((account.address, (number, account))).ok_or(ProofError::NotIncluded)
         };
         let accounts = proved.into_iter().map(check).collect::<Result<_, _>>()?;
-        Ok(Self { height, time, opened: state.accounts, accounts })
+        Ok(Self {
+            height: mark.map_or(Height(0), |it| it.height),
+            mark,
+            time,
+            opened: state.accounts,
+            accounts,
+        })
     }
 
     /// `None` if the node says that the address had no account.

@@ -12,6 +12,7 @@ use tessel_protocol::{Address, Chain, FinalityProof, Header, Height, Receipt, Ti
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::branch::Mark;
 use crate::endpoint::PATIENCE;
 use crate::feed::stall_time;
 use crate::{Balances, Client, Entry, EntryBlock, EntryPage, Error, Neighbours, Period, Position, Utc};
@@ -176,7 +177,7 @@ impl Client {
                 {
                     tokio::time::sleep(RETRY_AFTER).await
                 }
-                answer => return answer,
+                answer => return self.heed(answer).await,
             }
         }
     }
@@ -191,8 +192,8 @@ impl Client {
     async fn check_balances(&self, Balances { finality, accounts }: Balances) -> Result<Standing, Error> {
         let genesis = self.chain().genesis();
         match self.check_header(finality).await? {
-            Some((time, header)) => Standing::new(header.height, time, header.state, accounts),
-            None => Standing::new(Height(0), genesis.start, genesis.state, accounts),
+            Some((time, header)) => Standing::new(Some(Mark::of(&header)), time, header.state, accounts),
+            None => Standing::new(None, genesis.start, genesis.state, accounts),
         }
     }
 

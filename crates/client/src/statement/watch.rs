@@ -3,17 +3,24 @@
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use tessel_protocol::{Address, Evidence, Height};
+use tessel_protocol::{Address, Cursor, Height};
 use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
+use crate::branch::Mark;
 use crate::endpoint::{Lines, success};
 use crate::feed::{stall, stall_time};
 use crate::lookout::{Lookout, grace};
-use crate::{AccountUpdate, Client, Error, Utc};
+use crate::resumable::Resumable;
+use crate::{AccountUpdate, Client, Error, Feed, Utc};
 
 /// The transfers of some accounts as they become final, in statements that follow one another with no gap.
 pub struct Watch {
+    watching: Resumable<Box<Watching>, Result<Statement, Error>>,
+    lookout: Lookout,
+}
+
+struct Watching {
     nodes: Vec<Client>,
     serving: usize,
     /// How long the serving node has taken over statements that were stale when they came.
@@ -26,13 +33,14 @@ pub struct Watch {
     standing: Option<Standing>,
     lines: Option<Lines>,
     lookout: Lookout,
-    fork: Option<Box<Evidence>>,
+    fork: Option<Error>,
 }
 
 impl Watch {
     pub(crate) fn new(nodes: Vec<Client>, addresses: &[Address], after: Option<Height>) -> Self {
-        Self {
-            lookout: Lookout::new(&nodes, grace(nodes[0].chain())),
+        let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
+        let watching = Watching {
+            lookout: lookout.clone(),
             nodes,
             serving: 0,
             lagged: Duration::ZERO,
@@ -42,18 +50,33 @@ impl Watch {
             standing: None,
             lines: None,
             fork: None,
-        }
+        };
+        Self { watching: Resumable::new(watching.into()), lookout }
     }
 
     /// Waits for the next statement, of which one comes every few seconds even if it is empty. The first is empty, and
     /// says where the watch starts. To resume in another program, keep the `closing.height` of the last.
     ///
-    /// After an error, the next call turns to another node, with no gap or repeat. The other nodes are asked for evidence
-    /// before any transfer is returned, as by [`Feed::next`](crate::Feed::next), and [`Error::Forked`] is final.
+    /// After an error, the next call turns to another node, with no gap or repeat. The other nodes are asked before any
+    /// transfer is returned, as by [`Feed::next`](crate::Feed::next). [`Error::Forked`] and [`Error::Diverged`] are final.
+    /// A call may be dropped, and the next goes on with it.
     pub async fn next(&mut self) -> Result<Statement, Error> {
-        if let Some(evidence) = &self.fork {
-            return Err(Error::Forked(evidence.clone()));
-        }
+        let call = |mut watching: Box<Watching>| async move {
+            let statement = watching.next().await;
+            (watching, statement)
+        };
+        self.watching.call(call).await.1
+    }
+
+    /// As [`Feed::unheard`](crate::Feed::unheard).
+    pub fn unheard(&self) -> Vec<(String, Error)> {
+        self.lookout.unheard()
+    }
+}
+
+impl Watching {
+    async fn next(&mut self) -> Result<Statement, Error> {
+        self.fork.clone().map_or(Ok(()), Err)?;
         let (began, alarm) = (Instant::now(), self.lookout.alarm());
         let read = tokio::select! {
             biased;
@@ -62,15 +85,29 @@ impl Watch {
         };
         match &read {
             Ok(statement) => self.note_pace(&statement.closing, began.elapsed()),
-            Err(Error::Forked(evidence)) => self.lookout.tell_all(self.fork.insert(evidence.clone())).await,
+            Err(fork @ (Error::Forked(_) | Error::Diverged)) => self.fork = Some(fork.clone()),
             Err(_) => self.change_node(),
+        }
+        if let Err(Error::Forked(evidence)) = &read {
+            self.lookout.tell_all(evidence).await;
         }
         read
     }
 
-    /// As [`Feed::unheard`](crate::Feed::unheard).
-    pub fn unheard(&self) -> Vec<(String, Error)> {
-        self.lookout.unheard()
+    /// A feed finds the culprits, and learns on the way whether they are retired.
+    async fn check_rivals(&mut self, mark: Mark) -> Result<(), Error> {
+        let Some(fork) = self.lookout.rival(mark).await else { return Ok(()) };
+        let (epoch, verifier) = (fork.epoch, self.nodes[0].verifier().clone());
+        let cursor =
+            Cursor { height: mark.height - 1, forks: vec![fork], ..Cursor::genesis(verifier.chain()) };
+        let mut nodes = self.nodes.clone();
+        nodes.rotate_left(self.serving);
+        if !verifier.latest().is_retired(epoch)
+            && let Err(proved @ Error::Forked(_)) = Feed::new(nodes, cursor).next().await
+        {
+            return Err(proved);
+        }
+        if verifier.latest().is_retired(epoch) { Ok(()) } else { Err(Error::Diverged) }
     }
 
     /// While the watch is behind the clock the nodes take turns, so none can hold it back by doling out true statements.
@@ -97,8 +134,12 @@ impl Watch {
         self.overruns += u32::from(read.is_err());
         let (statement, lines) =
             read.map_err(|_| Error::Unreachable("it does not finish a statement".into()))??;
-        if !statement.postings.is_empty() {
-            self.lookout.ask(self.serving).await?;
+        if let Some(mark) = statement.closing.mark {
+            if !statement.postings.is_empty() {
+                self.lookout.ask(self.serving, Some(mark)).await?;
+                self.check_rivals(mark).await?;
+            }
+            self.lookout.pass(mark);
         }
         (self.standing, self.lines, self.overruns) = (Some(statement.closing.clone()), lines, 0);
         Ok(statement)

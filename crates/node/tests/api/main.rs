@@ -1,5 +1,6 @@
 //! The HTTP API, over real sockets: around a [`stage`] for its races and limits, and around real nodes.
 
+mod branches;
 mod crowding;
 mod disks;
 mod failover;

@@ -1,0 +1,79 @@
+//! A client whose nodes are honest, and on different branches of a fork.
+
+use std::time::Instant;
+
+use tessel_client::Nodes;
+use tessel_protocol::{Cursor, Height, Wallet};
+use tessel_replica::Input;
+
+use crate::stage::WALLETS;
+use crate::*;
+
+/// A node with so many blocks, whose second pays this amount. What it is handed waits in its queue.
+fn branch(amount: u64, blocks: u32) -> Stage {
+    let stage = stage();
+    stage.handle.store().keep_statements(&stage.chain, 1_000).unwrap();
+    stage.core().finalize();
+    stage.core().receive(stage.transfer(0, 0, |it| it.amount = amount));
+    (1..blocks).for_each(|_| _ = stage.core().finalize());
+    stage.core().queue = Some(Vec::new());
+    stage
+}
+
+fn was_told(stage: &Stage) -> bool {
+    stage.core().queue.iter().flatten().any(|it| matches!(it, Input::Offence { .. }))
+}
+
+#[test]
+fn b786_a_feed_credits_no_block_whose_rival_another_node_has() {
+    for blocks in [2, 9] {
+        let (private, public) = (branch(900, 3), branch(1, blocks));
+        private.run(async {
+            let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+            let mut feed = nodes.feed(Cursor::genesis(&private.chain));
+            feed.next().await.unwrap();
+            assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+            assert!(was_told(&public));
+        });
+    }
+}
+
+#[test]
+fn b786_a_feed_stops_once_a_slower_branch_has_a_rival_of_a_block_that_it_has_passed() {
+    let (private, public) = (branch(900, 4), branch(1, 1));
+    private.run(async {
+        let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+        let mut feed = nodes.feed(Cursor::genesis(&private.chain));
+        while feed.next().await.unwrap().finality.header.height < Height(4) {}
+        public.core().finalize();
+        private.core().finalize();
+        assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+    });
+}
+
+#[test]
+fn b786_a_watch_brings_no_transfer_of_a_branch_that_another_node_is_not_on() {
+    let (private, public) = (branch(900, 3), branch(1, 9));
+    private.run(async {
+        let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+        let mut watch = nodes.watch(&[Wallet::dev(WALLETS - 1).address()], Some(Height(1)));
+        watch.next().await.unwrap();
+        assert!(matches!(watch.next().await, Err(Error::Forked(_))));
+    });
+}
+
+#[test]
+fn b787_no_transfer_is_called_paid_once_a_node_has_proved_why_it_halted() {
+    let (halted, other) = (branch(900, 3), branch(5, 3));
+    halted.core().convict(0..3, 1..4);
+    other.run(async {
+        let nodes = Nodes::new(&[&halted.url, &other.url], other.client.verifier()).unwrap();
+        let paid = other.payment(0, 0);
+        other.core().queue = None;
+        assert_eq!(word(other.client.submit(&paid, LONG).await), "finalized");
+        other.core().queue = Some(Vec::new());
+        assert!(matches!(nodes.send(&paid, Instant::now() + LONG).await, Err(Error::Forked(_))));
+        assert!(was_told(&other));
+        assert!(matches!(other.client.pipeline().submit(paid).settled().await, Err(Error::Forked(_))));
+    });
+}
