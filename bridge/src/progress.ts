@@ -16,7 +16,7 @@ export interface Progress {
   unregistered?: Proof[];
   /** Those whose mints a reorganization could still take back. */
   minted: Proof[];
-  /** How many deposits `leave` has noted. */
+  /** How many transfers `leave` has noted. */
   left: number;
 }
 
@@ -53,7 +53,7 @@ export function saveProgress(file: string, progress: Progress): void {
 }
 
 /**
- * Notes deposits that the relayer will not carry. Anyone can make many, so they are appended to a file of their own.
+ * Notes deposits that the relayer will not carry, and refunds. Anyone can make many, so they go to a file of their own.
  * Call it before the progress is saved: a crash then tears or repeats a line, and loses none.
  */
 export function leave(file: string, progress: Progress, deposits: Transfer[]): void {
@@ -66,7 +66,7 @@ export function leave(file: string, progress: Progress, deposits: Transfer[]): v
   progress.left += deposits.length;
 }
 
-/** Every deposit up to the cursor that this relayer has not seen minted for good. Some may be repeated. */
+/** Every deposit up to the cursor that this relayer has not seen minted for good, and each refund. Some may be repeated. */
 export async function* unpaidIn(
   file: string,
   { waiting, unregistered = [], minted }: Progress,

@@ -31,6 +31,8 @@ const PAUSE_MS = 1000;
 const REST_FACTOR = 8;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
+/** How long a node has to show the handovers of its branch. */
+const WITNESS_MS = 20_000;
 /** A deposit that fails rests twice as long each time, up to this. */
 const LONGEST_REST_MS = 600_000;
 
@@ -40,6 +42,8 @@ export interface RelayOptions {
   leastAmount: bigint;
   vouchers: Vouchers;
   log: (line: string) => void;
+  /** A new client for each node by itself. One client holds the handovers of one branch only. */
+  witnesses?: () => Client[];
 }
 
 /**
@@ -51,7 +55,7 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
     try {
       if ((await bridge.finalFreeze()) !== undefined) return;
       if (await bridge.read("frozen")) continue;
-      evidence ??= await carry(bridge, client, options);
+      evidence ??= await carryOrContest(bridge, client, options);
     } catch (error) {
       if ([Astray, Invalid, Unavailable].some((kind) => error instanceof kind)) throw error;
       options.log(`trying again: ${wordsOf(error)}`);
@@ -66,6 +70,52 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
           evidence = undefined;
       });
     options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
+  }
+}
+
+/**
+ * As `carry`. A feed that has seen two branches may search for the culprits without end. The contract needs none if a
+ * branch has closed an epoch, so meanwhile it is shown each node's handovers.
+ */
+async function carryOrContest(
+  bridge: Bridge,
+  client: Client,
+  options: RelayOptions,
+): Promise<Evidence | undefined> {
+  const over = new AbortController();
+  let contesting: Promise<void> | undefined;
+  try {
+    return await new Promise((resolve, reject) => {
+      const onFork = () =>
+        (contesting ??= contest(bridge, options, over.signal).then(() => resolve(undefined)));
+      carry(bridge, client, options, onFork).then(resolve, reject);
+    });
+  } finally {
+    over.abort();
+    // The key makes one transaction at a time.
+    await contesting;
+  }
+}
+
+/** Returns once the contract is frozen, or `over` has aborted. */
+async function contest(bridge: Bridge, { log, witnesses }: RelayOptions, over: AbortSignal): Promise<void> {
+  log("ALARM: the chain has forked. Unless the bridge is frozen soon, have the watchers close it");
+  const clients = witnesses?.() ?? [];
+  for (let turn = 0; !over.aborted; turn++) {
+    try {
+      await sleep(PAUSE_MS, undefined, { signal: over });
+      if (await bridge.read("frozen")) return;
+      const witness = clients[turn % clients.length];
+      if (!witness) continue;
+      const timeUp = AbortSignal.timeout(WITNESS_MS);
+      // A branch that has stalled has no recent block, and its handovers serve as well.
+      await witness
+        .chainNow({ signal: AbortSignal.any([over, timeUp]) })
+        .catch(() => timeUp.aborted || over.throwIfAborted());
+      await follow(bridge, witness.chainOf(), log);
+    } catch (error) {
+      if (!over.aborted && !isFrozen(error)) log(`cannot freeze: ${wordsOf(error)}`);
+    }
   }
 }
 
@@ -89,6 +139,7 @@ export async function carry(
   bridge: Bridge,
   client: Client,
   options: RelayOptions,
+  afterFork: () => unknown = () => {},
 ): Promise<Evidence | undefined> {
   const { file, leastAmount, log } = options;
   const [vault, progress] = [await vaultOf(bridge), await loadProgress(file, bridge)];
@@ -122,7 +173,10 @@ export async function carry(
   };
   const onDropped = ({ transfer }: Proof) =>
     log(`${transferId(transfer)} waits again: EVM_RPC no longer shows its mint`);
-  const onFork = (cursor: Cursor) => saveProgress(file, { ...progress, cursor });
+  const onFork = (cursor: Cursor) => {
+    saveProgress(file, { ...progress, cursor });
+    afterFork();
+  };
 
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor, { onFork })) {
@@ -136,7 +190,7 @@ export async function carry(
       if (head) await review(bridge, client, progress, head, reviewed, options);
 
       const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
-      const left = depositsIn(block, vault).filter((deposit) => !isWanted(deposit));
+      const left = dealingsIn(block, vault).filter((each) => !(isDeposit(each, vault) && isWanted(each)));
       leave(file, progress, left);
       const deposits = [];
       for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
@@ -156,25 +210,13 @@ export async function carry(
   return undefined;
 }
 
-/** All that was paid to the vault after `cursor`, up to now. */
-export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Transfer[]> {
-  const [vault, now, deposits] = [
-    await vaultOf(bridge),
-    client.chain.timeOf(client.chain.beatNow()),
-    [] as Transfer[],
-  ];
-  for await (const { block } of client.blocks(cursor)) {
-    deposits.push(...depositsIn(block, vault));
-    const { header } = block.finality;
-    if (client.chainOf(header).timeOf(header.beat) >= now) break;
-  }
-  return deposits;
-}
-
-const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
+export const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
 const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
-const depositsIn = ({ transfers }: FeedBlock, vault: string) =>
-  transfers.filter((each) => isDeposit(each, vault));
+/** The vault's deposits, and those of its payments that may be refunds. */
+export const dealingsIn = ({ transfers }: FeedBlock, vault: string): Transfer[] =>
+  transfers.filter(
+    (each) => isDeposit(each, vault) || (each.from === vault && each.to !== vault && !each.tag),
+  );
 
 function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Proof[] {
   const deposits: Proof[] = [];

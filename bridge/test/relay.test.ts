@@ -11,7 +11,7 @@ import { type Client, Forked, type Header, abridged, checkpointOf, transferId } 
 import { MAX_DESCENDANTS, type Proof } from "../src/bridge.js";
 import { freezeArguments } from "../src/calldata.js";
 import { loadProgress, unpaidIn } from "../src/progress.js";
-import { refundsAmong } from "../src/refunds.js";
+import { owedAmong, rowOf } from "../src/refunds.js";
 import { carry, relay } from "../src/relay.js";
 import { Unvouched } from "../src/vouchers.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
@@ -206,7 +206,9 @@ test("deposits wait for the watchers, and those that can never be minted are lis
   t.mock.method(performance, "now", () => nowMs);
   const absent = t.mock.fn(() => ((nowMs += 30_000), Promise.reject(new Unvouched("none signs"))));
   const refunds = async () =>
-    (await refundsAmong(bridge, unpaidIn(file, await loadProgress(file, bridge)))).sort();
+    (await owedAmong(bridge, unpaidIn(file, await loadProgress(file, bridge)), await bridge.finalFreeze()))
+      .map(rowOf)
+      .sort();
   const rowsOf = (...places: number[]) =>
     places.map((at) => `refund-${transferId(all[at]!)},${all[at]!.from},${all[at]!.amount}`).sort();
 

@@ -5,13 +5,15 @@ import { appendFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 
-import type { Client, Transfer } from "tessel-sdk";
+import { type Client, type Transfer, linkOf } from "tessel-sdk";
 
 import { type Proof, Refused } from "../src/bridge.js";
 import { Reverted } from "../src/evm.js";
+import { follow } from "../src/follow.js";
 import { carry, relay } from "../src/relay.js";
 import { command, listen, saved } from "./commands.js";
 import { finalizeAll, startEvm } from "./evm.js";
+import { VAULT } from "./forge.js";
 import { Scene, credulous, forge, until } from "./scene.js";
 
 const evm = await startEvm();
@@ -129,4 +131,58 @@ test("B619: a relayer outlasts requests that fail for good", async (t) => {
   await finalizeAll(evm);
   await relaying;
   assert.deepEqual(lines.slice(0, 2), Array(2).fill("trying again: bad gateway"));
+});
+
+test(
+  "B729: a relayer whose feed finds no culprits freezes the bridge by the other branch's handover",
+  { timeout: 120_000 },
+  async () => {
+    const { bridge, lines, options } = await stage();
+    await follow(bridge, forge.next().chain);
+    const searching = {
+      async *blocks(cursor: unknown, { onFork }: { onFork: (cursor: unknown) => void }) {
+        onFork(cursor);
+        yield new Promise(() => {});
+      },
+    };
+    const witness = { chainNow: async () => {}, chainOf: () => forge.next([0]).chain } as unknown as Client;
+    const relaying = relay(bridge, searching as unknown as Client, {
+      ...options,
+      witnesses: () => [witness],
+    });
+    await until(() => bridge.read("frozen"));
+    await finalizeAll(evm);
+    await relaying;
+    assert.match(lines[0]!, /^ALARM/);
+  },
+);
+
+test("B731: after a fork, refunds reads a halted node's blocks, and leaves out what the vault has paid back", async (t) => {
+  const { bridge, file } = await stage();
+  const [refunded, owed] = ["7", "9"].map((amount, nonce) =>
+    forge.deposit(0n, { tag: null, amount, nonce: `${nonce}` }),
+  );
+  const transfers = [refunded!, owed!, { ...refunded!, from: VAULT, to: refunded!.from }];
+  const finality = forge.finality([forge.header(undefined, transfers)]);
+  const block = {
+    kind: "block",
+    version: 3,
+    finality,
+    justification: forge.certify(linkOf(finality.header)),
+    transfers,
+  };
+  const answers: Record<string, object> = {
+    "/v1/status": { height: 1 },
+    "/v1/blocks/1": block,
+    "/v1/evidence": forge.fork(),
+  };
+  const halted = await listen(t, ({ url }, response) =>
+    response.end(JSON.stringify(answers[url!] ?? { code: "halted" })),
+  );
+  const { stdout, stderr } = await command(["refunds", halted, "--file", `${file}.none`], {
+    EVM_RPC: evm.rpc,
+    BRIDGE: bridge.address,
+  });
+  assert.match(stdout, /^id,to,amount\nrefund-.*,9\n$/);
+  assert.match(stderr, /paid it back.*,7$/m);
 });

@@ -37,6 +37,7 @@ export { type Tree, treeOf } from "./tree.js";
 
 // For a program that questions each node by itself, such as a bridge's watcher, within the client's own bounds.
 export { hiding, httpUrl, secretsIn } from "./endpoint.js";
+export { headerAt } from "./branch.js";
 export { forkIn } from "./evidence.js";
 export { type Ask, Nodes } from "./nodes.js";
 export { abridged, isAbridged } from "./runs.js";

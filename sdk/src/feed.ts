@@ -1,10 +1,11 @@
 // Following the chain block by block, through nodes that may be slow on purpose.
 
+import { Branch, headerAt } from "./branch.js";
 import type { Chain } from "./chain.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, forked, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, Evidence, FeedBlock, Finalization } from "./formats.js";
-import { epochOf, roleOf } from "./header.js";
+import { checkpointOf, epochOf, roleOf } from "./header.js";
 import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
@@ -44,6 +45,9 @@ export class Feed {
   #refusals: Refusals;
   readonly #checkedHeaders = new Map<string, number>();
   #proofs: Proofs = { inherited: [] };
+  #branch: Branch | undefined;
+  /** For each node, the last of its blocks from before the remembered ones that the serving node was found to share. */
+  readonly #shared = new Map<number, string>();
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -54,12 +58,13 @@ export class Feed {
     this.#signal = signal;
     this.#pacer = new Pacer(nodes.urls.length);
     this.#refusals = new Refusals(nodes.urls);
-    this.#lookout = new Lookout(nodes, timeoutMs, signal);
+    this.#lookout = new Lookout(nodes, timeoutMs, signal, (node, over) => this.#compare(node, over));
   }
 
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep | ForkStep> {
     const lookout = this.#lookout;
+    this.#branch = new Branch(cursor);
     this.#proofs = { inherited: (cursor.ahead ?? []).concat(cursor.finalized_by ?? []) };
     try {
       if (cursor.epoch) await this.#nodes.reachOrigin(cursor.epoch, this.#signal);
@@ -68,8 +73,8 @@ export class Feed {
       if (!this.#inquest) cursor = unforked;
       for (;;) {
         if (this.#inquest) {
-          const stopped = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
-          if (stopped !== cursor) yield { cursor: (cursor = stopped) };
+          cursor = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
+          yield { cursor };
           await this.#inquire(this.#inquest);
         }
         const serving = this.#pacer.node;
@@ -78,6 +83,7 @@ export class Feed {
         for (const step of steps) {
           const finalMs = this.#finalBy(this.#lastTimeIn(step.block), cameMs);
           await lookout.clear(finalMs, step === steps[0] ? serving : undefined);
+          if (this.#inquest) break;
           cursor = step.cursor;
           yield step;
         }
@@ -137,14 +143,45 @@ export class Feed {
   }
 
   #open(inquest: Inquest | undefined): void {
+    if (!inquest || this.#inquest) return;
+    const [{ chain, sides }, { epochs }] = [inquest, this.#nodes];
+    // No node may show that handover again. It has no justification, but the other branch's link can convict without one.
+    const closed =
+      chain !== epochs.latest && epochs.chainIn(chain.epoch.number + 1).handover!.finality.certificate;
+    if (closed && sides.length < 2) sides.push({ justify: closed, finalize: closed });
     this.#inquest = inquest;
-    if (inquest) this.#nodes.sightings.add({ epoch: inquest.chain.epoch.number, ends: [...inquest.sides] });
+    this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides] });
+  }
+
+  /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
+  async #compare(node: number, signal: AbortSignal): Promise<void> {
+    const [branch, serving] = [this.#branch, this.#pacer.node];
+    if (!branch || node === serving) return;
+    const at = <T>(which: number, turn: (ask: Ask) => Promise<T>) =>
+      this.#nodes.withDeadline(which, signal, this.#timeoutMs, turn);
+    await at(node, async (ask) => {
+      const { height, hash } = await branch.sample(ask);
+      let [cursor, ours] = [branch.tip, branch.hashAt(height)];
+      if (height === 0 || (hash && hash === (ours ?? this.#shared.get(node)))) return;
+      if (!ours) {
+        if (hash === checkpointOf(await at(serving, (own) => headerAt(height, own))).hash)
+          return void this.#shared.set(node, hash);
+        ({ cursor } = await at(serving, (own) => blockAt(height, own)));
+        ours = cursor.checkpoint.hash;
+      }
+      try {
+        const theirs = await blockAt(height, ask);
+        if (theirs.cursor.checkpoint.hash !== ours) this.#open(this.#inquestInto(cursor, theirs.block, node));
+      } catch (trouble) {
+        if (trouble instanceof Invalid) this.#open(await this.#inquestIntoHandovers(ask, node));
+      }
+    });
   }
 
   /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
   async #inquire(inquest: Inquest): Promise<never> {
     const epoch = inquest.chain.epoch.number;
-    const blockAt = async (ask: Ask, height: number) => {
+    const blockIn = async (ask: Ask, height: number) => {
       try {
         const json = await ask(`/v1/blocks/${height}`);
         // A later epoch may have another origin than the client knows.
@@ -155,16 +192,16 @@ export class Feed {
         throw trouble;
       }
     };
-    const hasBothSides = inquest.sides.length === 2;
+    const hasBothSides = inquest.sides.filter(({ justify }) => justify.vote.kind === "justify").length === 2;
     const closingBlock = async (ask: Ask) => {
       const handover = hasBothSides ? undefined : (await ask(`/v1/handovers?after=${epoch}`)).handovers?.[0];
-      return handover && blockAt(ask, parse(u32, handover.finality?.header?.height));
+      return handover && blockIn(ask, parse(u32, handover.finality?.header?.height));
     };
     for (let node = inquest.witness; ; node = (node + 1) % this.#nodes.urls.length) {
       this.#lookout.check();
       await this.#nodes.once(node, this.#signal, (ask) =>
         inquest.search(
-          (height) => blockAt(ask, height),
+          (height) => blockIn(ask, height),
           () => closingBlock(ask),
         ),
       );
@@ -182,7 +219,7 @@ export class Feed {
     const attempt = async (ask: Ask) => {
       const verified = await this.#fetch(cursor, ask).catch(async (trouble) => {
         if (trouble instanceof Invalid)
-          this.#open(await this.#inquestIntoHandovers(ask).catch(() => undefined));
+          this.#open(await this.#inquestIntoHandovers(ask, this.#pacer.node).catch(() => undefined));
         throw trouble;
       });
       if (verified.length === 0) return undefined;
@@ -230,7 +267,7 @@ export class Feed {
         if (proofs.furthest) checkOneBranch(chain, proofs.furthest, step.block);
       }
       if (!follows(chain, step.block, cursor)) {
-        this.#open(this.#inquestInto(cursor, step.block));
+        this.#open(this.#inquestInto(cursor, step.block, this.#pacer.node));
         return [];
       }
       if (roleOf(step.block.finality.header) === "closing") {
@@ -248,11 +285,12 @@ export class Feed {
     }
     await this.#lookout.checkServer(this.#pacer.node);
     this.#proofs = proofs;
+    for (const step of steps) this.#branch?.extend(step.cursor);
     return steps;
   }
 
-  /** For a final block that has the height after the cursor's, and does not follow it. */
-  #inquestInto(cursor: Cursor, block: FeedBlock): Inquest {
+  /** For a final block that a node has shown, and that is not on the cursor's branch. */
+  #inquestInto(cursor: Cursor, block: FeedBlock, witness: number): Inquest {
     // A cursor that neither holds a certificate nor is at a closing block may just be wrong.
     const isAtOrigin = cursor.checkpoint.hash === cursor.epoch?.origin;
     ensure(cursor.finalized_by || isAtOrigin, "the block does not follow the cursor");
@@ -266,17 +304,17 @@ export class Feed {
       chain,
       sides.filter((side) => !!side),
       cursor.height,
-      this.#pacer.node,
+      witness,
     );
   }
 
   /** The blocks of a branch that has made another handover look forged. */
-  async #inquestIntoHandovers(ask: Ask): Promise<Inquest | undefined> {
+  async #inquestIntoHandovers(ask: Ask, witness: number): Promise<Inquest | undefined> {
     const { epochs } = this.#nodes;
     const chain = await epochs.parting(ask);
     if (!chain) return undefined;
     epochs.checkLive(chain);
-    return new Inquest(chain, [], epochs.chainIn(chain.epoch.number + 1).epoch.height, this.#pacer.node);
+    return new Inquest(chain, [], epochs.chainIn(chain.epoch.number + 1).epoch.height, witness);
   }
 
   #chainOf({ finality }: FeedBlock): Chain {
@@ -311,6 +349,11 @@ export class Feed {
 function endsAfter(block: FeedBlock, { furthest = block, inherited }: Proofs): Finalization[] {
   const { round } = block.finality.certificate.vote.target;
   return [...inherited, endOf(furthest)].filter(({ finalize }) => finalize.vote.target.round > round);
+}
+
+export async function blockAt(height: number, ask: Ask): Promise<FeedStep> {
+  const json = await ask(`/v1/blocks/${height}`);
+  return paced(checkFeedBlock(await ask.complete(json.finality), height, json, new Map()));
 }
 
 function withFork(cursor: Cursor, epoch: number, ends: Finalization[]): Cursor {

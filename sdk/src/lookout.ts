@@ -1,6 +1,6 @@
-// A node on one branch of a fork can serve it on time for ever, so a feed asks all its nodes for evidence before it
-// yields what one has served. A node has a whole turn to answer. One that lets it pass is still asked, and is not waited
-// for until it answers again, or it could stop any feed.
+// A node on one branch of a fork can serve it on time for ever, so a feed asks all its nodes for evidence, and for
+// their own branches, before it yields what one has served. A node has a whole turn to answer. One that lets it pass is
+// still asked, and is not waited for until it answers again, or it could stop any feed.
 
 import type { Nodes } from "./nodes.js";
 import type { Forked } from "./trouble.js";
@@ -31,7 +31,15 @@ interface Watch {
   silence?: AbortSignal | undefined;
 }
 
+/** For how long each of a client's nodes has left earlier feeds unanswered. Or short feeds would each wait anew, in vain. */
+const silencesMs = new WeakMap<Nodes, number[]>();
+
+/** Sets a node's branch against the feed's. */
+type Compare = (node: number, signal: AbortSignal) => Promise<void>;
+
 export class Lookout {
+  readonly #compare: Compare;
+  readonly #silencesMs: number[];
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
   readonly #signal: AbortSignal | undefined;
@@ -41,8 +49,10 @@ export class Lookout {
   #clearedMs = -Infinity;
   #fork: Forked | undefined;
 
-  constructor(nodes: Nodes, timeoutMs: number, signal: AbortSignal | undefined) {
+  constructor(nodes: Nodes, timeoutMs: number, signal: AbortSignal | undefined, compare: Compare) {
     this.#nodes = nodes;
+    this.#compare = compare;
+    silencesMs.set(nodes, (this.#silencesMs = silencesMs.get(nodes) ?? nodes.urls.map(() => 0)));
     this.#timeoutMs = timeoutMs;
     this.#signal = signal;
     this.#watches = nodes.urls.map(() => ({ askedMs: -Infinity, repaidMs: 0 }));
@@ -105,10 +115,15 @@ export class Lookout {
       const cancelGrace = afterInput(Math.max(this.#nodes.chain.genesis.slot_ms / 2, MIN_GRACE_MS), () => {
         if (watch.silence && this.#watches.some(({ hearing }) => !hearing)) silence.abort();
       });
-      const cancelTurn = afterInput(MAX_TURN_MS, () => ((watch.isMute = true), resolve()));
+      const [askedMs, leftMs] = [
+        Date.now(),
+        Math.max(MAX_TURN_MS - this.#silencesMs[node]!, MIN_GRACE_MS / 2),
+      ];
+      const cancelTurn = afterInput(leftMs, () => ((watch.isMute = true), resolve()));
       void this.#question(node).then(() => {
         cancelGrace();
         cancelTurn();
+        this.#silencesMs[node] = closed.aborted ? this.#silencesMs[node]! + Date.now() - askedMs : 0;
         watch.hearing = watch.silence = undefined;
         resolve();
       });
@@ -120,6 +135,8 @@ export class Lookout {
     const pausesMs = watch.failure ? [] : [...RETRY_PAUSES_MS];
     // A timer may be a little early by this clock.
     const isOver = () => Date.now() - askedMs >= 0.99 * Math.min(this.#timeoutMs, MAX_TURN_MS);
+    // A node that does not show its branch proves nothing by that.
+    const comparing = this.#compare(node, closed).catch(() => {});
     for (;;) {
       try {
         const fork = await this.#nodes.forkAt(node, closed, this.#timeoutMs);
@@ -137,6 +154,7 @@ export class Lookout {
         await new Promise((resume) => setTimeout(resume, pausesMs.shift()));
       }
     }
+    await comparing;
     const repaidMs = Math.max(watch.repaidMs, askedMs) + REST_FACTOR * (Date.now() - askedMs);
     Object.assign(watch, { askedMs, repaidMs, isMute: isOver() });
   }

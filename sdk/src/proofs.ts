@@ -84,8 +84,9 @@ function checkExpected(transfer: Transfer, expected: Expected): void {
     if (!names.some((known) => known === name))
       throw new TypeError(`a receipt can be checked for from, to, amount and tag, and not for ${name}`);
   // A field may be a getter or inherited, as in the rows of many database libraries.
-  const given = names.filter((name) => name in expected || expected[name] !== undefined);
-  if (given.length === 0 && Object.prototype.toString.call(expected) !== "[object Object]")
+  const given = names.filter((name) => name in Object(expected) || expected?.[name] !== undefined);
+  // An order that was not found, or a promise of one, must not pass for `{}`.
+  if (given.length === 0 && expected?.constructor !== Object)
     throw new TypeError("give what is expected as an object with from, to, amount or tag");
   for (const name of given) {
     const value = expected[name] as string;
@@ -96,12 +97,12 @@ function checkExpected(transfer: Transfer, expected: Expected): void {
 }
 
 /** `receipt.transfer` was paid. Anyone can have a true receipt for something else, so say what you expect. */
-export function verifyReceipt(chain: Chain, json: unknown, expected: Expected = {}): Receipt {
+export function verifyReceipt(chain: Chain, json: unknown, ...expected: [expected?: Expected]): Receipt {
   const isFailure = (json as FailureProof | null)?.kind === "failure";
   ensure(!isFailure, "that is no receipt: it claims that a transfer was NOT paid");
   const receipt = outline(Receipt, json);
   checkChain(chain, receipt.transfer);
-  checkExpected(receipt.transfer, expected);
+  if (expected.length > 0) checkExpected(receipt.transfer, expected[0]!);
   checkIncluded(receipt);
   checkFinality(chain, receipt.finality);
   return receipt;

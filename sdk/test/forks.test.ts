@@ -205,3 +205,39 @@ test("no block is yielded until every node has been asked for evidence, at the s
   [nowMs, evidence] = [nowMs + 3_600_000, pinned("a fork by double vote")];
   await assert.rejects(feed.next(), Forked);
 });
+
+test("B728: a feed credits nothing of a branch while another node shows another, longer or shorter", async (t) => {
+  const showing = (blocks: FeedBlock[], handed: unknown[]) => {
+    const [headers, routes] = [blocks.map(({ finality }) => finality.header), holder(blocks, handed)];
+    const numberIn = ({ url }: IncomingMessage) => parseInt(url!.split("/")[3]!);
+    return node(t, {
+      ...routes,
+      "/v1/status": { height: blocks.length },
+      "/v1/blocks/": (request: IncomingMessage) =>
+        request.url!.includes("summary")
+          ? { header: headers[numberIn(request) - 1] }
+          : routes["/v1/blocks/"](request),
+      "/v1/headers/": (request: IncomingMessage) => {
+        const header = headers.find(({ round }) => round === numberIn(request));
+        return header ? { headers: [header] } : NOT_FOUND;
+      },
+    });
+  };
+  const served = branch(t, run(8, 2));
+  for (const [rounds, start] of [
+    [run(20, 1), 0],
+    [run(20, 3), 0],
+    [run(4, 7), 0],
+    [run(4, 7), 6],
+  ] as const) {
+    const handed: unknown[] = [];
+    await provedFork(
+      [await showing(served, []), await showing(branch(t, rounds), handed)],
+      cursorAfter(served.slice(0, start)),
+    );
+    assert.equal(handed.length, 1);
+  }
+  const urls = [await showing(served, []), await showing(served.slice(0, 3), [])];
+  for await (const { cursor } of new Client(chain, urls).blocks(cursorAfter(served.slice(0, 6))))
+    if (cursor.height === 8) break;
+});

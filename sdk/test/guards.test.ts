@@ -21,7 +21,7 @@ test("B726: an expected field is checked though it is a getter or inherited", ()
     Object.defineProperty({}, "to", { value: walletOf(9).address }),
   ])
     assert.throws(() => verifyReceipt(chain, receipt, expected), Invalid);
-  for (const expected of [new Map([["amount", "999"]]), Promise.resolve({ amount: "999" })])
+  for (const expected of [undefined, new Map([["amount", "999"]]), Promise.resolve({ amount: "999" })])
     assert.throws(() => verifyReceipt(chain, receipt, expected as object), TypeError);
 });
 

@@ -355,3 +355,16 @@ test("B622: a fee is that of the latest epoch, though the first node is behind",
   await client.leastFee(pinned("a new wallet").account.address, options);
   assert.equal(client.chainOf().epoch.number, handovers.length);
 });
+
+test("B729: the handover that a client holds convicts, though its branch is gone", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const [gone, real] = [branch(chain, [1, 2, 4, 6], 4), branch(chain, [1, 3, 7, 8, 9, 10], 8)];
+  const { cursor } = verifyFeed(chain, { kind: "feed", ...gone });
+  const told = new AbortController();
+  const onTrouble = (_: string, why: unknown) => /lacks the block/.test(String(why)) && told.abort(why);
+  const client = new Client(chainOf(chain, gone), [await nodeWith(t, real.handovers, holding(real.blocks))], {
+    onTrouble,
+  });
+  await assert.rejects(client.blocks(cursor, told).next(), Forked);
+});

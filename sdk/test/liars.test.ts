@@ -189,7 +189,10 @@ test("a feed yields no page after another node has proof of a fork, though its o
   );
   const blocks: FeedBlock[] = pinned("three blocks").blocks;
   const pages = blocks.map((block, after) => [`/v1/feed?after=${after}`, { blocks: [block] }]);
-  const [finder, none] = [{ "/v1/evidence": { charges: [] } }, { "/": { code: "not_found" } }];
+  const [finder, none] = [
+    { "/v1/evidence": { charges: [] }, "/v1/status": { height: 0 } },
+    { "/": { code: "not_found" } },
+  ];
   const urls = await Promise.all(
     [{ ...Object.fromEntries(pages), ...none }, { "/": { charges: [] } }, finder].map((it) => node(t, it)),
   );

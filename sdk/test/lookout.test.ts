@@ -93,6 +93,7 @@ test("B720: a node that is always slow does not keep a feed from catching up", a
   t.mock.method(Date, "now", () => nowMs);
   // It takes nearly its whole turn twice. The feed must then go on while its third question is open.
   const slow = await node(t, {
+    "/v1/status": NOT_FOUND,
     "/": () => (++asked > 2 ? sleep(9500, fork, { ref: false }) : ((nowMs += 9000), NOT_FOUND)),
   });
   const honest = await node(t, { "/v1/feed": pinned("three blocks"), "/": NOT_FOUND });
@@ -149,4 +150,13 @@ test("B721: a node that has proved a fork cannot take that back by naming an epo
     "/": () => sleep(200, NOT_FOUND),
   });
   assert.ok((await new Nodes(chain, [url], HANG_MS).forkAt(0, t.signal, HANG_MS)) instanceof Forked);
+});
+
+test("a client whose feeds are all short still gets past a node that hangs", async (t) => {
+  const client = new Client(chain, [await unaware(t), await node(t, {})], quiet);
+  for (let feeds = 0; ; feeds++) {
+    assert.ok(feeds < 20, "each feed waits for it anew");
+    const feed = client.blocks(chain.firstCursor, { signal: AbortSignal.timeout(4000) });
+    if (await feed.next().catch(() => undefined)) return void (await feed.return(undefined));
+  }
 });

@@ -204,3 +204,10 @@ test(
     await Promise.all(calls.map((call) => assert.rejects(call, { name: "AbortError" })));
   },
 );
+
+test("B730: options of null mean their defaults, so no id is forgotten", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal, JSON.parse('{"forgetAfterDays":null,"journalBytes":1}'));
+  for (const id of ["a", "b", "c", "a"]) await queue.pay(order(id));
+  assert.equal(ledger.amounts.length, 3);
+});
