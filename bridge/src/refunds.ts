@@ -1,54 +1,54 @@
 // The deposits that the contract can never pay. Tessel has no contracts, so only the vault's holder can send them back.
 
-import { Client, type Cursor, Forked, Nodes, type Transfer, transferId, verifyFeedBlock } from "tessel-sdk";
+import { type Client, type Cursor, type Transfer, transferId } from "tessel-sdk";
 
 import type { Bridge } from "./bridge.js";
 import { checkNothingIsLost, loadProgress, unpaidIn } from "./progress.js";
 import { dealingsIn, vaultOf } from "./relay.js";
 
-const ANSWER_MS = 30_000;
-
 type Warn = (line: string) => void;
 
-/** The vault's dealings after a relayer's cursor, as far as they have been read. */
-interface Reading {
-  vault: string;
-  cursor: Cursor;
-  dealings: Transfer[];
-  isForked: boolean;
+export interface Refunds {
+  /** Lines of `id,to,amount`. */
+  rows: string[];
+  /** Why some may be missing, if no later run could find them. */
+  lack: string | undefined;
 }
 
-/** Lines of `id,to,amount`, by a relayer's file, and with URLs up to now. Throws if any line may be missing. */
+/** What is owed by a relayer's file, and with a client up to now. Throws if another run could list more. */
 export async function allRefunds(
   bridge: Bridge,
   file: string,
-  urls: string[],
+  client: Client | undefined,
   warn: Warn,
-): Promise<string[]> {
+): Promise<Refunds> {
   checkNothingIsLost(file);
-  const [vault, progress] = [await vaultOf(bridge), await loadProgress(file, bridge)];
-  const reading: Reading = {
-    vault,
-    cursor: progress.cursor,
-    dealings: [],
-    isForked: !!progress.cursor.forks,
-  };
-  for await (const transfer of unpaidIn(file, progress)) reading.dealings.push(transfer);
-  if (urls.length > 0) await readOn(bridge, urls, reading, warn);
+  const [vault, progress, dealings] = [
+    await vaultOf(bridge),
+    await loadProgress(file, bridge),
+    [] as Transfer[],
+  ];
+  const { cursor, isCutShort } = progress;
+  // What was left under this name for an earlier bridge may still be there.
+  for await (const each of unpaidIn(file, progress))
+    if (each.chain === bridge.chain.id && [each.from, each.to].includes(vault)) dealings.push(each);
+  if (client) for await (const each of dealingsSince(client, vault, cursor)) dealings.push(each);
   const frozenIn = await bridge.finalFreeze();
   if (frozenIn === undefined && (await bridge.read("frozen")))
     throw new Error(
       "the bridge is frozen, and EVM_RPC does not show that to be final: run this again once it does",
     );
 
-  const { cursor, dealings, isForked } = reading;
-  if (urls.length === 0 || isForked) warn(`This lists deposits up to height ${cursor.height}.`);
+  if (!client) warn(`This lists deposits up to height ${cursor.height}.`);
   const owed = await owedAmong(
     bridge,
     dealings.filter(({ from }) => from !== vault),
     frozenIn,
   );
-  return (isForked ? lessRefunded(owed, dealings, vault, warn) : owed).map(rowOf);
+  const lack =
+    isCutShort &&
+    `this list is not whole: the relayer was at height ${cursor.height} when the chain halted. Find later deposits from the vault's balances, with \`tessel state --height\``;
+  return { rows: (cursor.forks ? lessRefunded(owed, dealings, vault, warn) : owed).map(rowOf), lack };
 }
 
 export const rowOf = (deposit: Transfer): string =>
@@ -87,50 +87,13 @@ function lessRefunded(owed: Transfer[], dealings: Transfer[], vault: string, war
   return [...open.values()];
 }
 
-async function readOn({ chain }: Bridge, urls: string[], reading: Reading, warn: Warn): Promise<void> {
-  const onTrouble = (url: string, why: unknown) => warn(`${url}: ${why}`);
-  if (!reading.isForked) await readFeed(new Client(chain, urls, { onTrouble }), reading);
-  if (reading.isForked) await readBranch(new Nodes(chain, urls, ANSWER_MS, onTrouble), reading);
-}
-
-/** Up to now, or to the first sign of a fork. */
-async function readFeed(client: Client, reading: Reading): Promise<void> {
-  const [now, forked] = [client.chain.timeOf(client.chain.beatNow()), new AbortController()];
-  try {
-    for await (const { block, cursor } of client.blocks(reading.cursor, {
-      signal: forked.signal,
-      onFork: () => forked.abort(),
-    })) {
-      reading.dealings.push(...dealingsIn(block, reading.vault));
-      reading.cursor = cursor;
-      const { header } = block.finality;
-      if (client.chainOf(header).timeOf(header.beat) >= now) return;
-    }
-  } catch (error) {
-    if (!(error instanceof Forked || forked.signal.aborted)) throw error;
-    reading.isForked = true;
-  }
-}
-
-/** A feed stops at a fork, but nodes still serve their blocks one by one. Each node's must follow on from the last's. */
-async function readBranch(nodes: Nodes, reading: Reading): Promise<void> {
-  for (const [node, url] of nodes.urls.entries()) {
-    try {
-      const { height } = await nodes.withDeadline(node, undefined, ANSWER_MS, (ask) => ask("/v1/status"));
-      while (!(reading.cursor.height >= height)) {
-        const { block, cursor } = await nodes.withDeadline(node, undefined, ANSWER_MS, async (ask) => {
-          const json = await ask(`/v1/blocks/${reading.cursor.height + 1}`);
-          return verifyFeedBlock(await ask.complete(json.finality), reading.cursor, json);
-        });
-        reading.dealings.push(...dealingsIn(block, reading.vault));
-        reading.cursor = cursor;
-      }
-    } catch (cause) {
-      throw new Error(
-        `${url} does not show block ${reading.cursor.height + 1}: ${cause}. ` +
-          "List an archive of the branch that was kept. If the relayer read the other, name a new --file",
-        { cause },
-      );
-    }
+async function* dealingsSince(client: Client, vault: string, cursor: Cursor): AsyncGenerator<Transfer> {
+  const now = client.chain.timeOf(client.chain.beatNow());
+  const onFork = () =>
+    Promise.reject(new Error("the chain has forked: run the relayer until it ends, and give no URL"));
+  for await (const { block } of client.blocks(cursor, { onFork })) {
+    yield* dealingsIn(block, vault);
+    const { header } = block.finality;
+    if (client.chainOf(header).timeOf(header.beat) >= now) return;
   }
 }

@@ -174,7 +174,8 @@ export async function carry(
   const onDropped = ({ transfer }: Proof) =>
     log(`${transferId(transfer)} waits again: EVM_RPC no longer shows its mint`);
   const onFork = (cursor: Cursor) => {
-    saveProgress(file, { ...progress, cursor });
+    progress.cursor = cursor;
+    saveProgress(file, progress);
     afterFork();
   };
 
@@ -204,10 +205,24 @@ export async function carry(
       saveProgress(file, progress);
     }
   } catch (error) {
-    if (error instanceof Forked) return error.evidence as Evidence;
+    if (error instanceof Forked) {
+      const evidence = error.evidence as Evidence;
+      if (isBefore(progress.cursor, evidence)) saveProgress(file, { ...progress, isCutShort: true });
+      return evidence;
+    }
     if (!isFrozen(error)) throw error;
   }
   return undefined;
+}
+
+/** Whether both of a fork's votes build on blocks that are later than the cursor. */
+function isBefore({ checkpoint }: Cursor, { charges }: Evidence): boolean {
+  const votes = charges.flatMap(({ offence }) =>
+    offence.kind === "votes" ? [offence.first.vote, offence.second.vote] : [],
+  );
+  return votes.every(
+    (vote) => checkpoint.round < (vote.kind === "justify" ? vote.source.round : vote.target.round - 1),
+  );
 }
 
 export const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));

@@ -175,6 +175,7 @@ test("B23: a relayer proves a fork again if its freeze is taken back, and ends o
     throw new Forked({ culprits: [], fork: true }, evidence);
   });
   const client = { chain: forge.chain, blocks } as unknown as Client;
+  t.after(() => rmSync(join(tmpdir(), bridge.address), { force: true }));
   const [before, log] = [await evm.provider.send("evm_snapshot", []), t.mock.fn()];
   const relaying = relay(bridge, client, {
     file: join(tmpdir(), bridge.address),

@@ -5,7 +5,7 @@ import { appendFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { type Client, type Transfer, linkOf } from "tessel-sdk";
+import { type Client, Forked, type Transfer, Wallet } from "tessel-sdk";
 
 import { type Proof, Refused } from "../src/bridge.js";
 import { Reverted } from "../src/evm.js";
@@ -13,8 +13,8 @@ import { follow } from "../src/follow.js";
 import { carry, relay } from "../src/relay.js";
 import { command, listen, saved } from "./commands.js";
 import { finalizeAll, startEvm } from "./evm.js";
-import { VAULT } from "./forge.js";
-import { Scene, credulous, forge, until } from "./scene.js";
+import { VAULT, finalize } from "./forge.js";
+import { RECIPIENT, Scene, credulous, forge, until } from "./scene.js";
 
 const evm = await startEvm();
 
@@ -36,6 +36,7 @@ async function stage(changes: Partial<Transfer> = {}) {
     file,
     lines,
     options,
+    feedOf,
     deposits: feedOf({ transfers, finality: forge.receipt(transfers).finality }),
     nothing: feedOf({ transfers: [] }),
     refunds: (env: NodeJS.ProcessEnv = {}, shell?: string) =>
@@ -157,32 +158,55 @@ test(
   },
 );
 
-test("B731: after a fork, refunds reads a halted node's blocks, and leaves out what the vault has paid back", async (t) => {
-  const { bridge, file } = await stage();
+/** A feed that stops at once, for a fork in this round. */
+function forkedIn(round: number): Client {
+  const [first, second] = ["a", "b"].map((branch) => forge.certify(finalize(round, branch)));
+  const blocks = (cursor: object, { onFork }: { onFork: (cursor: object) => void }) => {
+    onFork({ ...cursor, forks: [{ epoch: 0, ends: [] }] });
+    throw new Forked(
+      { culprits: [], fork: true },
+      { charges: [{ offence: { kind: "votes", first, second } }] },
+    );
+  };
+  return { blocks } as unknown as Client;
+}
+
+test("B731: after a fork, refunds leaves out what the vault has paid back", async () => {
+  const { bridge, options, feedOf, refunds } = await stage();
   const [refunded, owed] = ["7", "9"].map((amount, nonce) =>
     forge.deposit(0n, { tag: null, amount, nonce: `${nonce}` }),
   );
-  const transfers = [refunded!, owed!, { ...refunded!, from: VAULT, to: refunded!.from }];
-  const finality = forge.finality([forge.header(undefined, transfers)]);
-  const block = {
-    kind: "block",
-    version: 3,
-    finality,
-    justification: forge.certify(linkOf(finality.header)),
-    transfers,
-  };
-  const answers: Record<string, object> = {
-    "/v1/status": { height: 1 },
-    "/v1/blocks/1": block,
-    "/v1/evidence": forge.fork(),
-  };
-  const halted = await listen(t, ({ url }, response) =>
-    response.end(JSON.stringify(answers[url!] ?? { code: "halted" })),
+  await carry(
+    bridge,
+    feedOf({ transfers: [refunded, owed, { ...refunded, from: VAULT, to: refunded!.from }] }),
+    options,
   );
-  const { stdout, stderr } = await command(["refunds", halted, "--file", `${file}.none`], {
-    EVM_RPC: evm.rpc,
-    BRIDGE: bridge.address,
-  });
+  await carry(bridge, forkedIn(1), options);
+  const { stdout, stderr } = await refunds();
   assert.match(stdout, /^id,to,amount\nrefund-.*,9\n$/);
   assert.match(stderr, /paid it back.*,7$/m);
+});
+
+test("B732: refunds lists nothing that was left under the same name for another vault", async () => {
+  const { bridge, file, options, deposits, refunds } = await stage({ tag: null });
+  writeFileSync(
+    `${file}.left`,
+    JSON.stringify(forge.deposit(0n, { tag: null, amount: "7", to: Wallet.dev(2).address })),
+  );
+  await carry(bridge, deposits, options);
+  assert.match((await refunds()).stdout, /^id,to,amount\nrefund-.*,5\n$/);
+});
+
+test("known_b734: refunds cannot list what the relayer had not read before a halt, and fails", async () => {
+  const { bridge, options, refunds } = await stage();
+  await carry(bridge, forkedIn(50), options);
+  await assert.rejects(refunds(), { stdout: "id,to,amount\n", stderr: /this list is not whole/ });
+});
+
+test("B735: a frozen bridge hands out no tag", async () => {
+  const { bridge } = await stage();
+  await bridge.freeze(forge.fork());
+  await assert.rejects(command(["register", RECIPIENT], { EVM_RPC: evm.rpc, BRIDGE: bridge.address }), {
+    stderr: /is frozen/,
+  });
 });

@@ -73,8 +73,8 @@ export class Feed {
       if (!this.#inquest) cursor = unforked;
       for (;;) {
         if (this.#inquest) {
-          cursor = withFork(cursor, this.#inquest.chain.epoch.number, this.#inquest.sides);
-          yield { cursor };
+          const { chain, sides, isProved } = this.#inquest;
+          if (isProved) yield { cursor: (cursor = withFork(cursor, chain.epoch.number, sides)) };
           await this.#inquire(this.#inquest);
         }
         const serving = this.#pacer.node;
@@ -150,7 +150,7 @@ export class Feed {
       chain !== epochs.latest && epochs.chainIn(chain.epoch.number + 1).handover!.finality.certificate;
     if (closed && sides.length < 2) sides.push({ justify: closed, finalize: closed });
     this.#inquest = inquest;
-    this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides] });
+    if (inquest.isProved) this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides] });
   }
 
   /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
@@ -299,12 +299,16 @@ export class Feed {
     if (ours <= theirs && originOf(chain, cursor) !== chain.origin.hash) chain = chain.previous ?? chain;
     this.#nodes.epochs.checkLive(chain);
     const shared = chain.epoch.number;
+    const home = this.#nodes.epochs.chainIn(Math.min(ours, this.#nodes.epochs.latest.epoch.number));
+    const isProved = originOf(home, cursor) === home.origin.hash;
+    if (isProved && cursor.finalized_by) checkOwn(home, cursor.finalized_by);
     const sides = [ours === shared && cursor.finalized_by, theirs === shared && endOf(block)];
     return new Inquest(
       chain,
       sides.filter((side) => !!side),
       cursor.height,
       witness,
+      isProved,
     );
   }
 
@@ -354,6 +358,15 @@ function endsAfter(block: FeedBlock, { furthest = block, inherited }: Proofs): F
 export async function blockAt(height: number, ask: Ask): Promise<FeedStep> {
   const json = await ask(`/v1/blocks/${height}`);
   return paced(checkFeedBlock(await ask.complete(json.finality), height, json, new Map()));
+}
+
+/** A cursor of epoch 0 names no origin, so only its certificate shows whose it is. */
+function checkOwn(chain: Chain, { finalize }: Finalization): void {
+  try {
+    chain.checkQuorum(finalize);
+  } catch (cause) {
+    throw new Invalid("the cursor is of another chain than the genesis", { cause });
+  }
 }
 
 function withFork(cursor: Cursor, epoch: number, ends: Finalization[]): Cursor {

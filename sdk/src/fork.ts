@@ -67,6 +67,8 @@ export class Inquest {
     readonly height: number,
     /** The node that showed the other branch. */
     readonly witness: number,
+    /** False if one branch is only the cursor's word. That may be another chain's, so nothing is then recorded. */
+    readonly isProved = true,
   ) {}
 
   /** Bisects one node's verified blocks for the link at each side, since it may be on either. Always throws. */
@@ -108,6 +110,8 @@ export class Inquest {
         else break;
       }
     }
+    if (!this.isProved)
+      throw new Error("the cursor is of another chain than the genesis, or else the chain has FORKED");
     throw new Error("the chain has FORKED, and this node lacks the block that names the culprits");
   }
 }

@@ -368,3 +368,19 @@ test("B729: the handover that a client holds convicts, though its branch is gone
   });
   await assert.rejects(client.blocks(cursor, told).next(), Forked);
 });
+
+test("B733: the cursor of another chain is not taken for a fork", async (t) => {
+  const { cursor } = verifyFeed(chain, saved("three epochs from the genesis"));
+  trustSignatures(t);
+  const other = new Chain({ ...first.genesis, name: "other" });
+  const { blocks } = branch(
+    other,
+    Array.from({ length: cursor.height + 2 }, (_, at) => at + 1),
+  );
+  const told = new AbortController();
+  const onTrouble = (_: string, why: unknown) => /FORKED/.test(String(why)) && told.abort(why);
+  const client = new Client(other, [await nodeWith(t, [], holding(blocks))], { onTrouble });
+  const onFork = () => assert.fail("a fork was recorded");
+  await assert.rejects(client.blocks(cursor, { signal: told.signal, onFork }).next(), /another chain/);
+  for await (const _ of client.blocks(other.firstCursor, { ...options, onFork })) break;
+});
