@@ -15,3 +15,18 @@ The SDK is unchanged, and cannot tell: that backup agrees with the chain in ever
 **Attacked.** An independent tester followed the new steps, and both orders were paid. With the wrong backup the unique index caught it, 5 times of 5.
 
 **Found by** an independent attack on the fixes of the bridge and the queue.
+
+## The SDK's part
+
+A reading of this entry, by a model, held that new steps are no fix. The harm is that B is reported paid while A, which the backup calls paid, is still owed.
+
+**Fix.** A seal's tag now has 32 random bits, and 28 that are shared among the hashes of its first 14 orders' ids. `reconcile` gives a lost transfer to the order that they name.
+Where they do not settle it, with 14 bits or more, the journal notes the other equal orders as rivals. `pay` then pays all of them before it reports any, and `cancel` is false for them. So whichever backup comes back, each order that is called paid has a payment.
+
+**Not taken.** A hash of the whole batch cannot be checked without trying every subset of the open orders. A mark for each order would double the fees. A transfer has no spare field for an id.
+
+**Cost.** Two seals of batches that begin alike have the same tag once in 2^32 times, where it was 2^64.
+
+**What is left. Open:** after a guess, that backup can still give two orders the same receipt, though both are paid. `skip` and `closedBy` are still believed.
+
+**Tests.** Two named B148 in `sdk/test/orders.test.ts`, seen to fail without the fix. `known_b148` shows the rest.

@@ -1,0 +1,13 @@
+# B727. The SDK paid a development wallet's pasted address on a real chain
+
+**Found by** a reading of the journal and the code, by a model.
+
+**How it showed.** Anyone can derive those keys, and the SDK knew only the wallets that its own process had made.
+
+**Cause.** An address does not show where its key came from.
+
+**Fix.** It also knows the 1,000 that a devnet funds. Deriving them takes about 0.15 s, once, at the first check on a real chain. The test vectors' chain, `fixture`, is exempt.
+
+**What is left.** **Open:** later numbers are unknown, of which there are four billion.
+
+**Test.** B727 in `sdk/test/guards.test.ts`. Seen to fail without the fix. `known_b727` shows the rest.

@@ -1,0 +1,13 @@
+# B731. After a fork, every earlier refund was listed and paid again
+
+**Found by** an independent test of the clients across real forks, by a model.
+
+**How it showed.** The guide's steps refunded a deposit of 7,000 a second time on the successor chain.
+
+**Cause.** The list relied on the payer's journal, which is of one chain.
+
+**Fix.** The relayer also notes the vault's untagged payments. After a fork, `refunds` leaves out a deposit that a later payment of the same amount to its sender matches, and names both on standard error.
+
+**What is left.** Refunds that an earlier release's relayer saw are not noted. An equal payment for another reason is taken for a refund.
+
+**Test.** B731 in `bridge/test/setbacks.test.ts`. Seen to fail without the fix.
