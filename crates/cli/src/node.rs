@@ -75,20 +75,28 @@ impl Init {
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
         config.follower = (!self.follow.is_empty()).then_some(FollowerConfig { upstreams: self.follow });
-        let config = config.write(&self.home)?;
         if me.is_none() {
+            config.write(&self.home)?;
             text += "\nIts key has no seat yet. Ask for one with `tessel validator join` or `rotate`.";
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
-        let mut signer = config.open_signer(&chain)?;
+        // The config comes last, so that a run which fails before it can be repeated.
+        ensure!(!file.exists(), "{} exists already: move it aside to write another", file.display());
+        let (unwritten, config) = (config.clone(), config.rooted_at(&self.home));
+        unwritten.checked_text()?;
+        let is_first = !config.record_path().exists();
+        let mut signer = config.open_signer_with(&keys, &chain)?;
         // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
         let late_ms = now().since(chain.genesis().start);
-        match late_ms {
-            _ if config.store_path().exists() => {}
-            0 => signer.found()?,
-            1..=LATEST_FOUNDING_MS => signer.found_late()?,
-            _ => {}
-        }
+        let founded = match late_ms {
+            _ if config.store_path().exists() => Ok(()),
+            0 => signer.found(),
+            1..=LATEST_FOUNDING_MS => signer.found_late(),
+            _ => Ok(()),
+        };
+        // The next run would take half a record for a lost one.
+        founded.inspect_err(|_| _ = is_first.then(|| fs::remove_file(config.record_path())))?;
+        unwritten.write(&self.home)?;
         if signer.marks().is_none() {
             text += "\nThe chain has started, and this validator has no signing record. It will join a live chain by \
                      itself.\nIf you are moving it, run `tessel signer import` first.";

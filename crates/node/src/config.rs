@@ -242,8 +242,7 @@ impl Config {
 
     /// Creates `config.toml` in `home`, and returns the config as the node will read it.
     pub fn write(&self, home: &Path) -> Result<Self> {
-        let text = toml::to_string(self)?;
-        Self::parse(&text)?;
+        let text = self.checked_text()?;
         let mut upstreams = self.follower.iter().flat_map(|follower| &follower.upstreams);
         let holds_key = upstreams.any(|url| Endpoint::new(url).is_ok_and(|it| it.may_hold_key()));
         let mode = if holds_key { files::PRIVATE } else { files::PUBLIC };
@@ -251,7 +250,13 @@ impl Config {
         Self::read(home)
     }
 
-    fn rooted_at(mut self, home: &Path) -> Self {
+    /// Its file's text, if a node would accept that.
+    pub fn checked_text(&self) -> Result<String> {
+        let text = toml::to_string(self)?;
+        Self::parse(&text).map(|_| text)
+    }
+
+    pub fn rooted_at(mut self, home: &Path) -> Self {
         let of_validator =
             self.validator.iter_mut().flat_map(|validator| [&mut validator.key, &mut validator.peers]);
         let paths = [&mut self.genesis, &mut self.accounts, &mut self.data].into_iter();

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_ledger::State;
 use tessel_node::files::{Draft, PUBLIC};
-use tessel_protocol::{ChainId, Height, MAX_BODY_BYTES};
+use tessel_protocol::{ChainId, Header, Height, MAX_BODY_BYTES};
 use tessel_replica::OldBlock;
 use tessel_store::Heights;
 
@@ -74,8 +74,25 @@ impl Stopped {
         state: &State,
         mut take: impl FnMut(OldBlock) -> Result<()>,
     ) -> Result<()> {
+        let mut false_ones = Heights::new();
+        self.records(path, |header, record| {
+            let height = header.height;
+            let block = OldBlock::check(&self.chain, header.into(), record.into(), state);
+            false_ones.extend(block.is_none().then(|| one(height)));
+            block.map_or(Ok(()), &mut take)
+        })?;
+        ensure!(
+            false_ones.is_empty(),
+            "it is damaged: its bodies of {} do not match their headers",
+            describe(&false_ones)
+        );
+        Ok(())
+    }
+
+    /// Hands on each record of a file, unchecked, with the store's header for it.
+    pub fn records(&self, path: &Path, mut take: impl FnMut(Header, Vec<u8>) -> Result<()>) -> Result<()> {
         const SHORT: &str = "it is cut short";
-        let (mut file, mut false_ones) = (BufReader::new(File::open(path)?), Heights::new());
+        let mut file = BufReader::new(File::open(path)?);
         let start = <([u8; MAGIC.len()], ChainId, Contents)>::deserialize_reader(&mut file).ok();
         let (_, chain, Contents { first, last, blocks }) =
             start.filter(|it| it.0 == MAGIC).context("it is not from `tessel history export`")?;
@@ -88,20 +105,12 @@ impl Stopped {
             );
             let header = self.store.final_header(height)?.filter(|_| height <= self.last);
             let header = header.with_context(|| {
-                format!("this node has yet to get the header at height {height}: let it catch up first")
+                format!("this node lacks what leads to height {height}: let it catch up first, or import the earlier files too")
             })?;
             let mut record = vec![0; length as usize];
             file.read_exact(&mut record).context(SHORT)?;
-            match OldBlock::check(&self.chain, header.into(), record.into(), state) {
-                None => false_ones.insert(one(height)),
-                Some(block) => take(block)?,
-            }
+            take(header, record)?;
         }
-        ensure!(
-            false_ones.is_empty(),
-            "it is damaged: its bodies of {} do not match their headers",
-            describe(&false_ones)
-        );
         ensure!(
             file.stream_position()? == file.seek(SeekFrom::End(0))?,
             "it is damaged: there is more after its last block"

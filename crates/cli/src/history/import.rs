@@ -1,11 +1,15 @@
 //! Putting exported eras back, or only checking them.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tessel_ledger::State;
+use tessel_node::founding;
+use tessel_protocol::Height;
 use tessel_replica::OldBlock;
-use tessel_store::{Batch, Heights};
+use tessel_store::{Batch, Heights, StoreError};
 
 use super::{Stopped, describe, one, runs};
 use crate::printout::{Format, Printout};
@@ -15,8 +19,8 @@ const BATCH_BYTES: usize = 16_000_000;
 const BATCH_BLOCKS: usize = 512;
 
 impl Stopped {
-    pub fn import(&self, paths: &[PathBuf], format: Format) -> Result<Printout> {
-        let (state, forgotten, mut added) = (self.state()?, self.forgotten_below()?, Heights::new());
+    pub fn import(mut self, paths: &[PathBuf], format: Format) -> Result<Printout> {
+        let (state, forgotten, mut added) = (self.reach(paths)?, self.forgotten_below()?, Heights::new());
         for path in paths {
             let (mut pending, mut looked_over) = (Pending::default(), None);
             let read = self.read(path, &state, |block| {
@@ -35,10 +39,10 @@ impl Stopped {
                     return Ok(());
                 }
                 added.insert(one(height));
-                pending.add(self, block)
+                pending.add(&self, block)
             });
             // What came before a fault has been checked, and may be nowhere else.
-            pending.write(self)?;
+            pending.write(&self)?;
             read.with_context(|| {
                 format!("cannot import all of {}, having added {}", path.display(), describe(&added))
             })?;
@@ -50,8 +54,36 @@ impl Stopped {
         ))
     }
 
-    pub fn check(&self, paths: &[PathBuf]) -> Result<Printout> {
-        let (state, mut sound, mut faults) = (self.state()?, Heights::new(), Vec::new());
+    /// The state that checks the files' blocks, whose height becomes `last`. The store may have lost bodies that lead to
+    /// its own, or have gone back for lack of them. The files then supply those.
+    fn reach(&mut self, paths: &[PathBuf]) -> Result<State> {
+        let (anchored, chain) =
+            (self.store.anchored()?.map_or(Height(0), |it| it.height), self.chain.at_genesis());
+        let end = self.store.confirmed_height().min(anchored);
+        if let Some(Ok(state)) = (end <= self.last).then(|| self.state()) {
+            return Ok(state);
+        }
+        self.last = end;
+        let (saved, mut spare) = (self.store.snapshot_heights()?.first().copied(), HashMap::new());
+        for path in paths {
+            // The next reading reports what is wrong with a file.
+            _ = self.records(path, |header, record| {
+                let body = || OldBlock::take_body(&self.chain, &header, &mut record.into());
+                spare.extend(
+                    (Some(header.height) > saved).then(body).flatten().map(|body| (header.height, body)),
+                );
+                Ok(())
+            });
+        }
+        let genesis = || founding::read_accounts(&self.config.accounts, chain).map_err(StoreError::damaged);
+        let (height, state) =
+            self.store.state_by(chain, genesis, end, |height| spare.get(&height).cloned())?;
+        self.last = height;
+        Ok(state)
+    }
+
+    pub fn check(mut self, paths: &[PathBuf]) -> Result<Printout> {
+        let (state, mut sound, mut faults) = (self.reach(paths)?, Heights::new(), Vec::new());
         for path in paths {
             let read = self.read(path, &state, |block| {
                 sound.insert(one(block.header.height));
@@ -79,7 +111,12 @@ struct Pending {
 impl Pending {
     fn add(&mut self, home: &Stopped, OldBlock { header, body, transfers }: OldBlock) -> Result<()> {
         self.bytes += body.len();
-        self.batch.recover(header, body, transfers);
+        // A store that has gone back applies its later blocks at the next start.
+        if home.store.applied()?.is_some_and(|tip| header.height <= tip.height) {
+            self.batch.recover(header, body, transfers);
+        } else {
+            self.batch.block(header, body, transfers);
+        }
         if self.bytes >= BATCH_BYTES || self.batch.steps().len() >= BATCH_BLOCKS {
             self.write(home)
         } else {

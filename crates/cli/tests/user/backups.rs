@@ -190,3 +190,21 @@ fn b772_what_another_chain_has_given_up_in_this_home_counts_for_nothing() {
     let below = |it: Paid| it.shell.json("history list --home v0")["forgotten_below"].take();
     assert_eq!([first, second].map(below), [65, 1]);
 }
+
+#[test]
+fn b773_an_export_brings_back_the_blocks_since_the_last_snapshot_even_after_a_start_has_gone_back() {
+    for has_started in [false, true] {
+        let paid = Paid::new(0);
+        let shell = &paid.shell;
+        let files: Vec<String> =
+            serde_json::from_value(shell.json("history export --home v0 --out saved")["files"].take())
+                .unwrap();
+        let reached = shell.json("state --home v0")["height"].as_u64();
+        fs::remove_file(shell.path("v0/data/store/eras")).unwrap();
+        if has_started {
+            shell.start("node --home v0").wait_until(|| shell.answers(&paid.url));
+        }
+        shell.ok(&format!("history import --home v0 {}", files.join(" ")));
+        paid.run_until(|it| it["height"].as_u64() > reached && it["history_start"] == 1);
+    }
+}

@@ -105,3 +105,30 @@ fn b684_b687_neither_a_restart_nor_a_pause_is_shown_as_the_chains_fault() {
     let missed = rounds().into_iter().filter(|it| begins_after(it, 2_000) && !begins_after(it, 5_000));
     assert_eq!(Vec::from_iter(missed.filter(|it| it.finalized_ms.or(it.proposed_ms).is_some())), []);
 }
+
+#[test]
+fn b776_an_init_that_could_not_write_the_record_can_be_run_again() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), 3_600);
+    std::fs::remove_file(shell.path("v0/config.toml")).unwrap();
+    std::fs::remove_dir_all(shell.path("v0/data")).unwrap();
+    shell.write("v0/data", "in the way");
+    shell.fails("init --home v0 --network net", "signing record");
+    std::fs::remove_file(shell.path("v0/data")).unwrap();
+    assert_eq!(shell.json("init --home v0 --network net")["marks"]["target"], 0);
+}
+
+/// A founder in its peers file is up, but only an upstream can show a newcomer the handover that seats it.
+#[test]
+fn known_b774_a_newcomer_with_an_empty_store_needs_an_upstream_and_says_so() {
+    let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
+    found(&shell, &addresses[..1], -5);
+    let (own, [founder, url, gone]) = (addresses[1], [0, 1, 2].map(|it| format!("http://{}", addresses[it])));
+    shell.ok(&format!("keys new --home new --name new --address {own}"));
+    shell.ok(&format!(
+        "init --home new --network net --udp {own} --address {own} --http {own} --follow {gone}"
+    ));
+    let mut nodes = ["v0", "new"].map(|home| shell.start(&format!("node --home {home}")));
+    nodes[1].wait_until(|| shell.answers(&url) && shell.status(&founder).1["height"].as_u64() > Some(5));
+    assert!(shell.status(&url).1["detail"].to_string().contains("no upstream has answered"));
+}

@@ -181,14 +181,16 @@ fn call_off(store: &Path) -> io::Result<()> {
 
 /// Removes a folder in the store, or a link and any folder that this store has made for it.
 fn discard(name: &Path) -> io::Result<()> {
-    if let Some(folder) = linked_folder(name)? {
-        match owner::of(name)? {
-            Owner::This if owner::is_made_by_a_store(&folder) => OsFs.remove_folder(&folder)?,
-            _ => tracing::warn!(
-                "this store no longer uses {}, and leaves it, since another may",
-                folder.display()
-            ),
+    let remove_own = || match linked_folder(name)? {
+        Some(folder) if owner::is_made_by_a_store(&folder) && owner::of(name)? == Owner::This => {
+            OsFs.remove_folder(&folder)
         }
+        Some(_) => Err(io::Error::other("this store did not make it")),
+        None => Ok(()),
+    };
+    // A disk is often left because it is failing, and that must not stop the node.
+    if let Err(why) = remove_own() {
+        tracing::warn!("{} is no longer used, and was not removed: {why}", fs::read_link(name)?.display());
     }
     OsFs.remove_folder(name)?;
     files::sync_name(name)

@@ -168,3 +168,13 @@ fn b253_a_start_gives_up_on_a_disk_that_does_not_answer_and_names_it() {
     let error = within(Duration::from_millis(50), pipe, |it| _ = File::open(it)).unwrap_err();
     assert!(error.to_string().contains("hung does not end"), "{error}");
 }
+
+/// A file stands for the read-only disk, since not even root can remove that as a folder.
+#[test]
+fn b775_an_old_folder_that_cannot_be_read_or_removed_holds_up_no_start() {
+    let (_folder, config, [disk, old]) = home();
+    let (moved, stuck) = (place(&config, Some(&disk)).unwrap(), old.join("tessel-eras-1"));
+    symlink(&stuck, config.store_path().join(PREVIOUS)).and_then(|()| fs::write(&stuck, "")).unwrap();
+    assert_eq!(place(&config, Some(&disk)).unwrap(), moved);
+    assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
+}

@@ -20,9 +20,7 @@ pub struct OldBlock {
 impl OldBlock {
     /// `later` is the state after this block, or after any later one. `chain` too is in its epoch or a later one.
     pub fn check(chain: &Chain, header: Arc<Header>, mut record: Bytes, later: &State) -> Option<Self> {
-        let (chain, size) = (&chain.of(&header), header.body.size());
-        let body = (size <= record.len()).then(|| record.split_to(size))?;
-        (Body::new(chain.rules(), body.clone()).name() == header.body).then_some(())?;
+        let (body, chain) = (Self::take_body(chain, &header, &mut record)?, &chain.of(&header));
         let transfers =
             Transfers::expand(&body, &record, chain.slot_of(header.beat), chain.id(), later).ok()?;
         (transfers.root() == header.transfers_root).then(|| Self {
@@ -30,6 +28,12 @@ impl OldBlock {
             body,
             transfers: transfers.into(),
         })
+    }
+
+    /// Takes the body off a record, if it is the header's. That needs no state, and leaves the nonces unchecked.
+    pub fn take_body(chain: &Chain, header: &Header, record: &mut Bytes) -> Option<Bytes> {
+        let body = (header.body.size() <= record.len()).then(|| record.split_to(header.body.size()))?;
+        (Body::new(chain.of(header).rules(), body.clone()).name() == header.body).then_some(body)
     }
 
     /// `None` if the store lacks the body, or has a damaged one.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Replay, State, StateError, Threads, take_back};
 use tessel_protocol::{Chain, Header, Height, StateSummary};
 
@@ -32,6 +33,28 @@ impl Store {
         }
         self.resume_index(&state)?;
         Ok(state)
+    }
+
+    /// The latest state up to `end` that the newest snapshot leads to, if `spare` gives the bodies that are lost here.
+    pub fn state_by(
+        &self,
+        chain: &Chain,
+        genesis: impl FnOnce() -> Result<State, StoreError>,
+        end: Height,
+        spare: impl Fn(Height) -> Option<Bytes>,
+    ) -> Result<(Height, State), StoreError> {
+        let (mut height, state) =
+            self.load_newest(chain)?.map_or_else(|| genesis().map(|it| (Height(0), it)), Ok)?;
+        let (mut replay, mut expected) = (Replay::after(&state.summary()), state.summary());
+        while height < end
+            && let Some(header) = self.header_at(height + 1)?
+            && let Some(body) = spare(header.height).or_else(|| self.body(&header.checkpoint()).ok()?)
+            && replay.push(self.slot_of(chain, &header), &body).is_ok()
+        {
+            (height, expected) = (header.height, header.state);
+        }
+        let state = Some(replay.finish(&state)).filter(|state| state.summary() == expected);
+        Ok((height, state.ok_or_else(|| damaged("state", height, "does not match its header"))?))
     }
 
     /// Adds the blocks to the newest snapshot as that is read, so that nothing is hashed or held twice.
