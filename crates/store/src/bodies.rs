@@ -153,7 +153,7 @@ impl Store {
     }
 
     /// Earlier releases could file a rival's body under a block, with a checksum that matches. One of the two is empty.
-    fn check_fit(&self, block: &Checkpoint, place: &Place) -> Result<(), StoreError> {
+    pub(crate) fn check_fit(&self, block: &Checkpoint, place: &Place) -> Result<(), StoreError> {
         let bytes = place.body.parts[Part::Body as usize].0;
         match self.header(block)?.filter(|header| header.body.bytes != bytes) {
             Some(Header { height, .. }) => {

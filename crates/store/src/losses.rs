@@ -146,8 +146,10 @@ impl Store {
     }
 
     fn take_back_each(&self, places: &[Place]) -> Result<(), StoreError> {
+        // These need no file. Among other lost ones they stay, or a lost disk would leave millions of runs.
+        let are_empty = places.iter().all(|place| place.body.size() == 0);
         for place in places {
-            if self.can_read(place)? {
+            if are_empty || self.can_read(place)? {
                 self.take_back(place);
             }
         }
@@ -166,8 +168,11 @@ impl Store {
     }
 
     fn take_back(&self, place: &Place) {
-        let (mut recent, height) = (self.shared.recent.write(), place.body.height);
-        if !recent.rejected.contains(&height) {
+        let height = place.body.height;
+        let header = self.header_at(height).ok().flatten();
+        let fits = header.is_some_and(|header| self.check_fit(&header.checkpoint(), place).is_ok());
+        let mut recent = self.shared.recent.write();
+        if fits && !recent.rejected.contains(&height) {
             recent.manifest.lost.remove(height..height + 1);
             recent.has_new_losses = true;
         }

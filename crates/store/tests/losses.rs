@@ -96,6 +96,18 @@ fn b740_one_failed_read_loses_nothing_and_a_body_comes_back_with_its_disk() {
     assert_eq!(start_after_a_survey(&store), Height(1));
 }
 
+#[test]
+fn b746_empty_bodies_do_not_stay_lost_for_want_of_their_file() {
+    let (world, disk, mut blocks) = (&CHAIN.0, Arc::new(MemoryFs::default()), Vec::new());
+    (1..=21).for_each(|height| blocks.push(world.block(blocks.last(), height, height % 2)));
+    let store = start(&disk, HEALING);
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    disk.remove(&find(&disk, &blocks[0].body).0).unwrap();
+    assert_eq!(start_after_a_survey(&store), Height(5));
+    [0, 2].into_iter().for_each(|place| fetch_again(&store, &blocks[place]));
+    assert_eq!(start_after_a_survey(&store), Height(1));
+}
+
 /// Whatever has happened, no search passes over a block in silence, and each block is either held or known to be lost.
 fn check_searches(store: &Store, blocks: &[Block]) {
     let (inventory, all) = (store.inventory(), Height(1)..Height(blocks.len() as u32 + 1));

@@ -11,7 +11,7 @@ use tessel_store::Heights;
 use super::stock::{covers, one, within};
 use crate::context::Context;
 use crate::era::Era;
-use crate::message::{Holding, Request};
+use crate::message::{Holding, MAX_HELD_RUNS, Request};
 
 /// For how many slots peers are asked. A follower waits for its upstreams' own census too.
 const ASKING_SLOTS: u32 = 3;
@@ -29,6 +29,8 @@ pub(super) struct Census {
     asked: BTreeSet<ValidatorId>,
     /// `None` for one that is struck off.
     answers: BTreeMap<ValidatorId, Option<Answer>>,
+    /// Answers that have more runs than one message takes, and the height from which each goes on.
+    unfinished: BTreeMap<ValidatorId, (Height, Answer)>,
     /// Offers are taken up from here on, and then from the start, so that the same false ones are not always first.
     first_taken: Height,
     opened_at: Time,
@@ -56,6 +58,7 @@ impl Census {
             keepers,
             asked,
             answers: BTreeMap::new(),
+            unfinished: BTreeMap::new(),
             first_taken,
             opened_at: cx.now,
             age: 0,
@@ -76,22 +79,43 @@ impl Census {
     }
 
     fn ask(&self, cx: &mut Context) {
-        let heights = self.era.heights();
-        for &peer in self.asked.iter().filter(|peer| !self.answers.contains_key(peer)) {
-            cx.ask(peer, Request::Holding { start: heights.start, end: heights.end });
-        }
+        self.asked
+            .iter()
+            .filter(|peer| !self.answers.contains_key(peer))
+            .for_each(|&it| self.ask_one(cx, it));
+    }
+
+    fn ask_one(&self, cx: &mut Context, peer: ValidatorId) {
+        cx.ask(peer, Request::Holding { start: self.awaited_from(peer), end: self.era.heights().end });
+    }
+
+    fn awaited_from(&self, peer: ValidatorId) -> Height {
+        self.unfinished.get(&peer).map_or(self.era.start(), |(next, _)| *next)
     }
 
     /// Says whether the answer was awaited.
-    pub fn on_answer(&mut self, from: ValidatorId, holding: &Holding) -> bool {
-        let is_awaited = holding.start == self.era.start()
-            && self.asked.contains(&from)
-            && !self.answers.contains_key(&from);
-        if is_awaited {
-            let held = within(&holding.heights(), self.era.heights());
-            self.answers.insert(from, Some(Answer { held, is_kept: holding.is_kept, denials: 0 }));
+    pub fn on_answer(&mut self, cx: &mut Context, from: ValidatorId, holding: &Holding) -> bool {
+        if holding.start != self.awaited_from(from)
+            || !self.asked.contains(&from)
+            || self.answers.contains_key(&from)
+        {
+            return false;
         }
-        is_awaited
+        let (end, earlier) = (self.era.heights().end, self.unfinished.remove(&from));
+        let held = within(&holding.heights(), holding.start..end);
+        let next = held.last().map(|last| last.end).filter(|&next| held.len() == MAX_HELD_RUNS && next < end);
+        let answer = match earlier {
+            Some((_, earlier)) => Answer { held: &earlier.held | &held, ..earlier },
+            None => Answer { held, is_kept: holding.is_kept, denials: 0 },
+        };
+        match next {
+            Some(next) => {
+                self.unfinished.insert(from, (next, answer));
+                self.ask_one(cx, from);
+            }
+            None => _ = self.answers.insert(from, Some(answer)),
+        }
+        true
     }
 
     pub fn on_given(&mut self, peer: ValidatorId) {

@@ -179,7 +179,7 @@ impl History {
 
     pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, holding: &Holding) {
         let era = Era::of(&cx.limits, holding.start);
-        let is_news = self.censuses.get_mut(&era).is_some_and(|census| census.on_answer(from, holding));
+        let is_news = self.censuses.get_mut(&era).is_some_and(|census| census.on_answer(cx, from, holding));
         if is_news && self.wants_any(cx, era) {
             if let Some(rest) = self.rests.get_mut(&era).filter(|rest| !rest.denied.is_empty()) {
                 rest.denied = without(&rest.denied, &holding.heights());
