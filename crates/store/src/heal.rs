@@ -8,7 +8,7 @@ use tessel_protocol::{Chain, Checkpoint, Height};
 
 use crate::files::{DAMAGED, Folder};
 use crate::log::Log;
-use crate::record::{Record, Tip, Tips};
+use crate::record::{Item, Kind, Record, Tip, Tips};
 use crate::{ERA_BLOCKS, Store, StoreError};
 
 /// Beyond this many blocks, a peer's snapshot is the quicker way to a state.
@@ -39,12 +39,23 @@ pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Re
 
 impl Store {
     /// Lowers the applied tip to the last block that sound bodies lead to from the state at `start`, and drops later snapshots.
-    pub(crate) fn go_back(&self, chain: &Chain, start: Height, cause: &str) -> Result<(), StoreError> {
+    /// If it `has_gone_forward`, peers have had their chance.
+    pub(crate) fn go_back(
+        &self,
+        chain: &Chain,
+        start: Height,
+        has_gone_forward: bool,
+        cause: &str,
+    ) -> Result<(), StoreError> {
         let (_turn, tips) = (self.shared.snapshots.turn.lock(), self.tips());
+        let last = match has_gone_forward || self.follow(chain)?.size() == 1 {
+            true => tips.applied.height,
+            false => tips.applied.height.min(start + MOST_REPLAYED_BLOCKS),
+        };
         let header_of = |height| self.header_at(height);
         let mut applied =
             header_of(start)?.map_or(Tip { height: start, block: chain.origin() }, |it| Tip::of(&it));
-        while applied.height < tips.applied.height.min(start + MOST_REPLAYED_BLOCKS)
+        while applied.height < last
             && let Some(next) = header_of(applied.height + 1)?.map(|header| Tip::of(&header))
             && self.is_sound(&next.block)?
         {
@@ -62,6 +73,25 @@ impl Store {
             "the store cannot give its last state, so it goes back; check the disk"
         );
         Ok(())
+    }
+
+    /// Raises the applied tip over the sound bodies that an earlier start went back behind. Says whether there were any.
+    pub(crate) fn go_forward(&self) -> Result<bool, StoreError> {
+        let tips = self.tips();
+        let (mut applied, held) = (tips.applied, self.recent().manifest.held.clone());
+        while held.contains(&(applied.height + 1))
+            && let Some(next) = self.header_at(applied.height + 1)?
+            && let Some(Item::Body(place)) = self.item(self.key(next.round, Kind::Body))?
+            && self.check_fit(&next.checkpoint(), &place).is_ok()
+            && (place.body.size() == 0 || self.can_read(&place)?)
+        {
+            applied = Tip::of(&next);
+        }
+        if applied != tips.applied {
+            let records = vec![Record::Tips(Tips { applied, ..tips })];
+            self.append(&mut self.shared.writer.lock(), records, Vec::new(), || ())?;
+        }
+        Ok(applied != tips.applied)
     }
 
     /// Finds the damage that would stop a node just after its start.

@@ -178,7 +178,7 @@ impl Store {
         }
     }
 
-    fn can_read(&self, place: &Place) -> Result<bool, StoreError> {
+    pub(crate) fn can_read(&self, place: &Place) -> Result<bool, StoreError> {
         let extents = place.extents();
         let read = move |file: Reader| extents.into_iter().try_for_each(|it| file.checked(it).map(drop));
         match self.read_in_time(*place, read) {

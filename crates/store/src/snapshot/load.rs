@@ -19,10 +19,11 @@ impl Store {
         chain: &Chain,
         genesis: impl FnOnce() -> Result<State, StoreError>,
     ) -> Result<State, StoreError> {
+        let has_gone_forward = self.shared.options.heals && self.go_forward()?;
         let state = match self.load_at_once(chain) {
             Ok(Some(state)) => state,
             Err(error) if !error.is_damage() => return Err(error),
-            _ => self.load_in_steps(chain, genesis)?,
+            _ => self.load_in_steps(chain, has_gone_forward, genesis)?,
         };
         if self.shared.options.heals {
             self.drop_damaged_newest()?;
@@ -77,6 +78,7 @@ impl Store {
     fn load_in_steps(
         &self,
         chain: &Chain,
+        has_gone_forward: bool,
         genesis: impl FnOnce() -> Result<State, StoreError>,
     ) -> Result<State, StoreError> {
         let heals = self.shared.options.heals;
@@ -85,14 +87,14 @@ impl Store {
             Ok(None) => (Height(0), genesis()?),
             Err(StoreError::Damaged(cause)) if heals => {
                 let state = genesis()?;
-                self.go_back(chain, Height(0), &cause)?;
+                self.go_back(chain, Height(0), has_gone_forward, &cause)?;
                 (Height(0), state)
             }
             Err(error) => return Err(error),
         };
         match self.replay_to_tip(chain, state.clone(), start) {
             Err(StoreError::Damaged(cause)) if heals => {
-                self.go_back(chain, start, &cause)?;
+                self.go_back(chain, start, has_gone_forward, &cause)?;
                 self.replay_to_tip(chain, state, start)
             }
             state => state,
