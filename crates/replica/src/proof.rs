@@ -3,15 +3,26 @@
 //! Any number of blocks can become final by one certificate, and each one's proof holds the headers of
 //! all the later ones. So they share one copy, which is read once.
 
-use tessel_protocol::{FinalityProof, Header};
+use tessel_protocol::{FinalityProof, Header, Height};
 use tessel_store::{Store, StoreError};
 
 /// A block whose proof needs more descendants than this is in a gap.
 pub const TOLERATED_DESCENDANTS: u32 = 16;
 
-/// Whether a block's finalize certificate can be left out without making a gap.
+/// Whether a block's finalize certificate can be left out without making a gap, among blocks that all have one.
 pub fn is_between_proofs(header: &Header) -> bool {
     !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
+}
+
+/// The same among those of this store, whose old packs keep other certificates than that rule would.
+pub fn is_covered_nearby(store: &Store, header: &Header) -> Result<bool, StoreError> {
+    let kept = store.final_header(Height(header.height.0.next_multiple_of(TOLERATED_DESCENDANTS)))?;
+    Ok(is_between_proofs(header)
+        && match kept {
+            Some(kept) => store.finalization(&kept)?.is_some(),
+            // The last final block is nearer still.
+            None => true,
+        })
 }
 
 #[derive(Default)]

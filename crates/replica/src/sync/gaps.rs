@@ -9,7 +9,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Header, Height, Slot, Vote, encode};
+use tessel_protocol::{Header, Height, Slot, encode};
 use tessel_store::{Store, StoreError};
 
 use super::CatchUp;
@@ -49,6 +49,8 @@ struct Note {
     /// Lowest first.
     unsearched: Vec<Range<u32>>,
     stretches: Vec<Stretch>,
+    /// A note that lacks this byte passed over closed epochs. It does not decode, so the search begins anew.
+    version: u8,
 }
 
 /// It takes one turn in a slot, which reads at most two stretches and asks for at most one.
@@ -75,21 +77,20 @@ impl Gaps {
         Ok(())
     }
 
+    /// Whether a certificate at this height may close a known gap.
+    pub fn wants(&self, Height(height): Height) -> bool {
+        let mut stretches = self.note.stretches.iter().map(|it| &it.heights);
+        stretches.any(|it| (it.start..it.end + TOLERATED_DESCENDANTS).contains(&height))
+    }
+
     fn search(&mut self, cx: &mut Context, store: &Store) -> Step {
-        let (Note { top, unsearched, stretches }, last) = (&mut self.note, last_searchable(store)?);
+        let (Note { top, unsearched, stretches, .. }, last) = (&mut self.note, last_searchable(store)?);
         if last > *top {
             let start =
                 unsearched.pop_if(|below| below.end == *top + 1).map_or(*top + 1, |below| below.start);
             unsearched.push(start..last + 1);
             *top = last;
         }
-        // The certificates of an epoch that has closed are no longer taken.
-        let first = cx.chain.epoch().height.0 + 1;
-        stretches.retain(|stretch| stretch.heights.start >= first);
-        unsearched.retain_mut(|heights| {
-            heights.start = heights.start.max(first);
-            heights.start < heights.end
-        });
         let mut room = cx.limits.segment_headers.min(STRETCH_BLOCKS) as u32;
         while let Some(highest) = unsearched.last_mut().filter(|_| room > 0) {
             let heights = highest.start.max(highest.end.saturating_sub(room))..highest.end;
@@ -188,9 +189,7 @@ fn first_in_gap(store: &Store, heights: Range<u32>) -> Result<Option<Header>, St
 
 fn last_certified(store: &Store, heights: RangeInclusive<u32>) -> Result<Option<u32>, StoreError> {
     for height in heights.rev() {
-        if let Some(header) = store.final_header(Height(height))?
-            && store.certificate_for(Vote::Finalize { target: header.checkpoint() })?.is_some()
-        {
+        if store.next_finalized(Height(height)..=Height(height))?.is_some() {
             return Ok(Some(height));
         }
     }

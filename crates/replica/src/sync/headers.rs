@@ -102,7 +102,7 @@ impl Headers {
             cx,
             rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(),
             false,
-            Round(0),
+            Round(u32::MAX),
         );
         wants.into_iter().rev().take(BACKFILL_REQUESTS).collect()
     }
@@ -175,7 +175,9 @@ impl Headers {
         }
         let held = blocks.get(&link.target());
         if !needs_certificates(cx, blocks, header) {
-            if body.is_some() && held.is_some_and(|held| !held.is_whole()) {
+            if !is_skipped && body.is_none() && fills_old_gap(blocks, block)? {
+                self.waiting.insert(header.round, (from, block.clone()));
+            } else if body.is_some() && held.is_some_and(|held| !held.is_whole()) {
                 self.waiting
                     .insert(header.round, (from, JustifiedBlock { finalized: None, ..block.clone() }));
             }
@@ -284,11 +286,19 @@ impl CatchUp {
     }
 }
 
-/// Of an epoch that has closed only bodies are of use, unless this node started from a checkpoint after it.
+/// Of an epoch that has closed only bodies and some finalize certificates are of use, unless this node started from a checkpoint after it.
 fn needs_certificates(cx: &Context, blocks: &Blocks, header: &Header) -> bool {
     header.epoch() == cx.chain.epoch().number
         || (blocks.lacks_earlier(cx, header.round)
             && header.epoch() == cx.chain.of_round(header.round).epoch().number)
+}
+
+/// Whether a block of a closed epoch is final here, and comes with a finalize certificate that the store lacks.
+fn fills_old_gap(blocks: &Blocks, block: &JustifiedBlock) -> Result<bool, tessel_store::StoreError> {
+    let (store, height) = (blocks.store(), block.header.height);
+    Ok(block.finalized.is_some()
+        && store.final_header(height)?.as_ref() == Some(&block.header)
+        && store.next_finalized(height..=height)?.is_none())
 }
 
 /// The batch is of one epoch. Leaves out each certificate that is known, or that a child in the batch carries.
@@ -302,11 +312,16 @@ fn news_in(
     let (carried, mut segment): (Vec<_>, _) = (carried.map(|it| it.vote).collect(), Segment::default());
     for JustifiedBlock { header, justified, finalized, body } in batch {
         let Certificate { vote, .. } = justified;
+        let closed_epoch = Some(header.epoch()).filter(|&epoch| epoch < cx.chain.epoch().number);
         if !needs_certificates(cx, blocks, &header) {
+            if let Some(finalized) = finalized.filter(|_| closed_epoch.is_some()) {
+                segment.closed_epoch = closed_epoch;
+                segment.certificates.push(finalized);
+            }
             segment.bodies.extend(body.map(|body| (vote.target(), body)));
             continue;
         }
-        segment.closed_epoch = Some(header.epoch()).filter(|&epoch| epoch < cx.chain.epoch().number);
+        segment.closed_epoch = closed_epoch;
         let is_news = !carried.contains(&vote) && !blocks.certificates().knows(&vote)?;
         segment.certificates.extend(is_news.then_some(justified).into_iter().chain(finalized));
         segment.bodies.extend(body.map(|body| (vote.target(), body)));

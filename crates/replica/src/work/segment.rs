@@ -8,7 +8,7 @@ use tessel_protocol::{Certificate, Chain, Checkpoint, Header, MAX_BODY_BYTES, Ve
 
 #[derive(Default)]
 pub struct Segment {
-    /// That of its headers and certificates, if it has closed. They then fill the hole before a trusted checkpoint.
+    /// That of its headers and certificates, if it has closed. They then fill a hole or a gap.
     pub closed_epoch: Option<u32>,
     pub headers: Vec<Header>,
     /// Those that no header here carries.

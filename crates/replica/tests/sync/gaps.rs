@@ -47,3 +47,15 @@ fn certificates_that_nobody_has_are_asked_for_ever_more_rarely_and_a_short_run_n
         assert_eq!(asked, expected);
     }
 }
+
+/// An old pack keeps the last certificate of each 16 rounds, which is seldom at a height that is a multiple of 16.
+#[test]
+fn b661_a_latecomer_takes_the_certificates_that_its_upstream_has_kept() {
+    let history = History::new(small(), 399, |height| height % 16 == 15);
+    let (upstream, mut archive) = (history.store(), Follower::new(&history, 1, ARCHIVE));
+    let is_for_a_gap = |request: &Request| matches!(request, Request::Pieces { source: Source::Headers { is_sparse: false, .. }, indices } if indices[0] < 350);
+    archive
+        .run(MINUTE_MS, |_, request| history.answer(&upstream, request).filter(|_| !is_for_a_gap(request)));
+    assert_eq!(archive.height(), 399);
+    assert!(longest_proof(&archive) <= 32, "{} descendants", longest_proof(&archive));
+}
