@@ -89,10 +89,10 @@ impl FinalityProof {
         Some(Self { header, descendants: self.descendants.ending(self.descendants.len() - at), certificate })
     }
 
-    /// What a node sends in its place: with no descendants, if it has more than `most`. Trailing headers are not final,
-    /// so no node could give those later, and a proof that has any stays whole.
+    /// What a node sends in its place: with no descendants, if it has more than `most`. That of a closing block is in its
+    /// handover too, and stays whole.
     pub fn abridged(mut self, most: usize) -> Self {
-        if self.descendants.len() > most && !self.last().is_trailing() {
+        if self.descendants.len() > most && self.descendants.first().is_some_and(|it| !it.is_trailing()) {
             self.descendants = Descendants::default();
         }
         self

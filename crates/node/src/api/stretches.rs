@@ -31,17 +31,10 @@ impl Stretches {
         // From a known stretch's first height on, the search has been made.
         let unsearched = height..=known.as_ref().map_or(Height(u32::MAX), |(first, _)| near.max(*first));
         let (first, end) = match (store.next_finalized(unsearched)?, known) {
-            // It ends in trailing headers, which have the heights of the next epoch's and are never left out.
-            (Some((last, certificate)), _)
-                if store
-                    .final_header(last)?
-                    .is_some_and(|it| it.checkpoint() != certificate.vote.target()) =>
-            {
-                return store.finality_proof(height);
-            }
             (Some((last, certificate)), _) => {
                 let kept = u32::try_from(self.most).unwrap_or(u32::MAX).min(last.0 - height.0);
                 let mut headers = store.final_headers(last - kept..=last)?;
+                headers.extend(headers.last().map(|last| store.trailing(last)).unwrap_or_default());
                 (
                     height,
                     FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate },
@@ -50,13 +43,13 @@ impl Stretches {
             (None, Some((first, end))) => (first.min(height), self.lengthened(store, height, end)?),
             (None, None) => return Ok(None),
         };
-        if end.last().height > near {
+        if last_final(&end) > near {
             let mut known = lock(&self.known);
-            known.retain(|(_, other)| other.last().height != end.last().height);
+            known.retain(|(_, other)| last_final(other) != last_final(&end));
             known.push_front((first, end.clone()));
             known.truncate(REMEMBERED_STRETCHES);
         }
-        within(store, height, end)
+        Ok(within(store, height, end)?.map(|proof| proof.abridged(self.most)))
     }
 
     /// A stretch's end goes back only as far as anyone has asked. Now it must reach `height`, or be as long as it may be.
@@ -66,7 +59,7 @@ impl Stretches {
         height: Height,
         end: FinalityProof,
     ) -> Result<FinalityProof, StoreError> {
-        let first = height.max(end.last().height - u32::try_from(self.most).unwrap_or(u32::MAX));
+        let first = height.max(last_final(&end) - u32::try_from(self.most).unwrap_or(u32::MAX));
         if first >= end.header.height {
             return Ok(end);
         }
@@ -78,9 +71,14 @@ impl Stretches {
     /// The known stretch that ends soonest at or after this height.
     fn recall(&self, height: Height) -> Option<(Height, FinalityProof)> {
         let known = lock(&self.known);
-        let later = known.iter().filter(|(_, end)| end.last().height >= height);
-        later.min_by_key(|(_, end)| end.last().height).cloned()
+        let later = known.iter().filter(|(_, end)| last_final(end) >= height);
+        later.min_by_key(|(_, end)| last_final(end)).cloned()
     }
+}
+
+/// Trailing headers have the heights of the next epoch's.
+fn last_final(end: &FinalityProof) -> Height {
+    end.descendants.iter().rfind(|it| !it.is_trailing()).unwrap_or(&end.header).height
 }
 
 /// The proof at a height of the stretch that has this end.
@@ -126,5 +124,40 @@ mod tests {
             let reads = store.look_ups() - before;
             assert!(reads < 60, "{reads} reads for height {height}");
         }
+    }
+
+    /// Epoch 0 closes at height 300 through three trailing blocks, whose rounds and heights epoch 1 has too.
+    #[test]
+    fn b662_a_long_proof_that_ends_in_trailing_headers_is_abridged_and_can_be_completed() {
+        let (chain, disk) = (fixture::credulous_chain(4), Arc::new(MemoryFs::default()));
+        let (store, mut batch) = (Store::new(disk, chain.id()).unwrap(), Batch::default());
+        let mut headers = fixture::branch(&chain, 1..=300);
+        let handover = fixture::handover(&chain, headers.pop().unwrap(), chain.next_terms(), 3);
+        let (closing, next) = (handover.finality.header.clone(), chain.after(&handover).unwrap());
+        let first = fixture::header(&next, Some(&closing), 302);
+        headers.into_iter().chain([closing]).for_each(|header| batch.anchor(header.into()));
+        batch.handover(handover.into());
+        let vote = Vote::Finalize { target: first.checkpoint() };
+        batch.certificate(fixture::quorum(&next, vote).verify(&next).unwrap());
+        batch.anchor(first.clone().into());
+        store.write(batch).unwrap();
+
+        let stretches = Stretches::new(40);
+        let page = |after, round| crate::api::history::descendants(&store, after, round, 2).unwrap();
+        for height in (1..=301).chain((1..=301).rev()).map(Height) {
+            let whole = store.finality_proof(height).unwrap().unwrap();
+            let proof = stretches.proof(&store, height).unwrap().unwrap();
+            if whole.descendants.len() <= 40 {
+                assert!(proof == whole);
+                continue;
+            }
+            assert!(proof.is_abridged());
+            let mut run = page(height, proof.certificate.vote.target().round);
+            while run[0].height > height + 1 {
+                run.splice(..0, page(height, run[0].parent.round));
+            }
+            assert!(FinalityProof { descendants: run.into(), ..proof } == whole);
+        }
+        assert_eq!(page(Height(300), first.round), [first]);
     }
 }

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tessel_client::{BlockPage, FeedUpdate, HeaderPage};
-use tessel_ledger::Refusal;
 use tessel_protocol::{FeedBlock, Height, Round};
 use utoipa::IntoParams;
 
@@ -20,7 +19,7 @@ use super::{
 };
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
-use crate::api::history::final_in;
+use crate::api::history::descendants;
 use crate::api::{Api, Rejection};
 
 const MAX_PAGE_BLOCKS: u8 = 100;
@@ -65,7 +64,7 @@ pub async fn block(
 ///
 /// It ends with the final header of `round`, and goes back for 256 headers, or to the one that follows `after`. Start
 /// with the round that the proof's certificate names, and go on with that of the first header's parent. Each page
-/// can then be checked as it comes.
+/// can then be checked as it comes. If a block of `round` trails the epoch that goes on after `after`, it ends with that one.
 #[utoipa::path(get, path = "/v1/headers/{round}", tag = "blocks", params(("round" = Round, Path), Cursor),
     responses((status = OK, body = HeaderPage, description = "The headers, oldest first.")))]
 pub async fn headers(
@@ -76,13 +75,11 @@ pub async fn headers(
 ) -> Result<Response, Rejection> {
     let holder = Arc::clone(&caller);
     let read = move |api: &Api, _: &_| {
-        let store = api.node.store();
-        let none = Rejection::NotFound("this node has no final header of that round above that height");
-        let last = final_in(store, round)?.filter(|last| last.height > after).ok_or(none)?.height;
-        let first = after.max(last - HeaderPage::HEADERS) + 1;
-        // A node that began at a checkpoint may not have fetched the earlier ones yet.
-        store.final_header(first)?.ok_or(Refusal::HistoryUnavailable)?;
-        holder.hold(to_json(&HeaderPage { headers: store.final_headers(first..=last)? }).into())
+        let headers = descendants(api.node.store(), after, round, HeaderPage::HEADERS)?;
+        if headers.is_empty() {
+            return Err(Rejection::NotFound("this node has no final header of that round above that height"));
+        }
+        holder.hold(to_json(&HeaderPage { headers }).into())
     };
     Ok(([(CONTENT_TYPE, JSON)], api.prove(&caller, read).await?).into_response())
 }
