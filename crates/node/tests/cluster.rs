@@ -408,3 +408,32 @@ fn b540_a_swamped_node_that_is_behind_reads_its_answers_before_it_asks_again() {
         std::thread::sleep(Duration::from_millis(50));
     }
 }
+
+#[test]
+fn b632_a_validator_gets_from_an_upstream_the_bodies_that_no_validator_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut config = Config { era_blocks: NonZeroU32::new(8), ..found(folder.path(), 1).remove(0) };
+    let node = start(&config);
+    let follower = Config::follower(folder.path(), vec![node.url()], devnet::free_addresses(1).unwrap()[0]);
+    let follower = Config { archive: true, era_blocks: config.era_blocks, ..follower };
+    let archive = start(&follower.write(&folder.path().join("archive")).unwrap());
+    let height = pay(&node, 0).finality.header.height;
+    let until_whole = |node: &Node| {
+        let (began, store) = (Instant::now(), node.handle().store());
+        while store.snapshot_heights().unwrap().first() < Some(&height)
+            || store.history_start().unwrap() > Height(1)
+        {
+            assert!(began.elapsed() < 3 * PATIENCE, "it holds {:?}", store.held());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    [&node, &archive].into_iter().for_each(until_whole);
+    let mut batch = Batch::default();
+    batch.prune(Height(1)..height + 1);
+    node.handle().store().write(batch).unwrap();
+    assert!(node.handle().store().history_start().unwrap() > height);
+    node.stop().unwrap();
+
+    config.follower = Config::follower(folder.path(), vec![archive.url()], config.http).follower;
+    until_whole(&start(&config));
+}

@@ -12,6 +12,8 @@ pub struct HistoryStatus {
     pub kept: Heights,
     /// Bodies that it lacks, and that every peer has said it lacks too. It goes on asking for them.
     pub given_up: Heights,
+    /// Bodies that it lacks, and that its peers did not give when they were last asked. A validator's host may find them elsewhere.
+    pub sought: Heights,
     /// For each complete era that a validator has asked about, by its first height, how many validators have it whole and
     /// keep it for good. It asks about one more in every four slots.
     pub copies: BTreeMap<Height, u16>,

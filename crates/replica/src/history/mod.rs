@@ -37,7 +37,7 @@ use crate::era::Era;
 use crate::interface::{Fault, HistoryStatus, Settings, Step};
 use crate::message::{Holding, RecordPage};
 use crate::notice::Notice;
-use crate::work::{Inspected, Inspection, Origin, Task};
+use crate::work::{Inspected, Inspection, OldBlock, Origin, Task};
 
 /// With one request each, 360 kB of what it should hold are on their way to a validator.
 const MOST_JOBS: usize = 16;
@@ -61,6 +61,7 @@ pub struct History {
     rechecked: Option<Height>,
     counted: Option<Era>,
     status: Arc<HistoryStatus>,
+    has_upstreams: bool,
 }
 
 /// One block on its way.
@@ -72,7 +73,7 @@ struct Job {
 }
 
 impl History {
-    pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>) -> Self {
+    pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>, upstreams: u16) -> Self {
         let (censuses, rests, suppliers, window, jobs, errands, status) = Default::default();
         let stock = Stock::new(cx, settings, key);
         Self {
@@ -88,6 +89,7 @@ impl History {
             rechecked: None,
             counted: None,
             status,
+            has_upstreams: upstreams > 0,
         }
     }
 
@@ -255,6 +257,17 @@ impl History {
         }
         self.jobs.remove(&height);
         Ok(())
+    }
+
+    /// The host has got a block that was [sought](HistoryStatus::sought).
+    pub fn on_found(&mut self, cx: &mut Context, block: Arc<OldBlock>) {
+        let height = block.header.height;
+        if self.stock.wants(height) && !self.jobs.contains_key(&height) && self.has_room(cx, false) {
+            self.jobs
+                .insert(height, Job { header: Arc::clone(&block.header), fetch: None, is_errand: false });
+            self.end_errands_for(cx, &block);
+            cx.notify(Notice::Recovered(block));
+        }
     }
 
     /// A block that it recovered is synced.

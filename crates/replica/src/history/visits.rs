@@ -56,7 +56,11 @@ impl History {
     pub(super) fn publish(&mut self, cx: &Context) {
         let status = Arc::make_mut(&mut self.status);
         status.kept = self.stock.kept(cx);
-        status.given_up = self.rests.values().flat_map(|rest| rest.denied.iter().cloned()).collect();
+        let told = self.rests.values().flat_map(|rest| &rest.told).flat_map(|(told, _)| told.iter().cloned());
+        status.sought = &Heights::from_iter(told) & self.stock.lacking();
+        // A validator's census says nothing of its upstreams.
+        let rests = self.rests.values().filter(|_| cx.peers.me().is_none() || !self.has_upstreams);
+        status.given_up = rests.flat_map(|rest| rest.denied.iter().cloned()).collect();
     }
 
     pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
