@@ -102,6 +102,9 @@ impl Behind {
                 Notice::Verified(certificate) => {
                     self.bench.blocks.accept(&mut self.bench.cx, certificate).unwrap()
                 }
+                Notice::VerifiedOld { epoch, certificate } => {
+                    self.bench.blocks.add_old_certificate(epoch, certificate)
+                }
                 Notice::Fetched { from, fetched } => {
                     self.bench.blocks.add_fetched(&mut self.bench.cx, from, fetched)
                 }
@@ -837,4 +840,30 @@ fn b800_a_validator_that_leaves_while_it_joins_a_blocks_parts_fetches_that_block
     assert_eq!(node.asked_for_pieces(0), []);
     node.catch_up.relink(Policy::FOLLOWER, 200);
     assert!(node.asked_for_pieces(1_000).iter().any(|(_, rounds)| rounds == &[1]));
+}
+
+#[test]
+fn b661_a_gap_in_a_closed_epoch_is_filled() {
+    let mut bench = Bench::new();
+    let (first, mut batch) = (bench.cx.chain.clone(), tessel_store::Batch::default());
+    let mut headers = fixture::branch(&first, 1..=100);
+    let handover = fixture::handover(&first, headers.pop().unwrap(), first.next_terms(), 0);
+    let closing = std::sync::Arc::new(handover.finality.header.clone());
+    headers.iter().chain([&*closing]).for_each(|header| batch.anchor(header.clone().into()));
+    batch.skip_to(closing, bench.blocks.root_state().clone());
+    bench.cx.chain = first.after(&handover).unwrap().into();
+    batch.handover(handover.into());
+    bench.blocks.store().write(batch).unwrap();
+
+    let mut node = Behind { bench: bench.restart(), catch_up: CatchUp::new(Policy::VALIDATOR, 200), headers };
+    node.bench.at(101, 0);
+    node.catch_up.fill_gaps(&mut node.bench.cx, &node.bench.blocks).unwrap();
+    let (peer, _) = node.bench.effects().asked().into_iter().next().expect("it asks");
+    let header = node.headers[14].clone();
+    let vote = tessel_protocol::Vote::Finalize { target: header.checkpoint() };
+    let (justified, finalized) =
+        (fixture::quorum(&first, header.link()), Some(fixture::quorum(&first, vote)));
+    node.receive(peer, [Piece::Block(JustifiedBlock { header, justified, finalized, body: None }.into())]);
+    node.bench.sync();
+    assert_eq!(node.bench.blocks.store().finality_proof(Height(1)).unwrap().unwrap().certificate.vote, vote);
 }

@@ -27,10 +27,12 @@ export function pathFor(query) {
 export async function heightOf(hash, status) {
   if (hash === status.finalized.hash) return status.height;
   const after = Math.max(0, status.height - SEARCHED_BLOCKS);
-  for (let { round } = status.finalized; ; ) {
-    const { headers } = await ask(`v1/headers/${round}?after=${after}`);
+  for (let [round, height] = [status.finalized.round, status.height]; ; ) {
+    let { headers } = await ask(`v1/headers/${round}?after=${after}`);
+    // A block that trails the epoch before may have the same round.
+    if (headers?.at(-1).extension?.role.kind === "trailing") ({ headers } = await ask(`v1/headers/${round}?after=${height - 1}`));
     const child = headers?.find(({ parent }) => parent.hash === hash);
     if (child || !(headers?.[0].height > after + 1)) return child && child.height - 1;
-    round = headers[0].parent.round;
+    [round, height] = [headers[0].parent.round, headers[0].height - 1];
   }
 }
