@@ -3,26 +3,29 @@
 //! Any number of blocks can become final by one certificate, and each one's proof holds the headers of
 //! all the later ones. So they share one copy, which is read once.
 
-use tessel_protocol::{FinalityProof, Header, Height};
+use tessel_protocol::{FinalityProof, Header, Round};
 use tessel_store::{Store, StoreError};
 
 /// A block whose proof needs more descendants than this is in a gap.
 pub const TOLERATED_DESCENDANTS: u32 = 16;
 
-/// Whether a block's finalize certificate can be left out without making a gap, among blocks that all have one.
+/// Whether a block's finalize certificate can be left out without making a gap, among blocks that all have one. The others
+/// are those that an old pack keeps.
 pub fn is_between_proofs(header: &Header) -> bool {
-    !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
+    header.round.0 % TOLERATED_DESCENDANTS != TOLERATED_DESCENDANTS - 1
 }
 
-/// The same among those of this store, whose old packs keep other certificates than that rule would.
+/// The same among the blocks of this store, where rounds may have been skipped and certificates dropped.
 pub fn is_covered_nearby(store: &Store, header: &Header) -> Result<bool, StoreError> {
-    let kept = store.final_header(Height(header.height.0.next_multiple_of(TOLERATED_DESCENDANTS)))?;
-    Ok(is_between_proofs(header)
-        && match kept {
-            Some(kept) => store.finalization(&kept)?.is_some(),
-            // The last final block is nearer still.
-            None => true,
-        })
+    let last = Round(header.round.0 | (TOLERATED_DESCENDANTS - 1));
+    for ahead in (1..=last.0 - header.round.0).rev() {
+        if let Some(later) = store.final_header(header.height + ahead)?.filter(|it| it.round <= last)
+            && store.finalization(&later)?.is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 #[derive(Default)]

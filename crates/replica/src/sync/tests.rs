@@ -858,7 +858,9 @@ fn b661_a_gap_in_a_closed_epoch_is_filled() {
     let mut node = Behind { bench: bench.restart(), catch_up: CatchUp::new(Policy::VALIDATOR, 200), headers };
     node.bench.at(101, 0);
     node.catch_up.fill_gaps(&mut node.bench.cx, &node.bench.blocks).unwrap();
-    let (peer, _) = node.bench.effects().asked().into_iter().next().expect("it asks");
+    let Some(&(&Recipients::One(peer), _)) = node.bench.effects().sent().first() else {
+        panic!("it asks nobody")
+    };
     let header = node.headers[14].clone();
     let vote = tessel_protocol::Vote::Finalize { target: header.checkpoint() };
     let (justified, finalized) =

@@ -508,5 +508,5 @@ fn b746_it_hears_of_every_run_that_a_peer_holds_of_an_era() {
     let history = History::new(tessel_replica::Limits { era_blocks: 1_024, ..small() }, 700, |_| true);
     let (mut archive, upstream) = (away_since(&history, 1, 2), store_with(&history, (2..=692).step_by(2)));
     archive.run(3 * MINUTE_MS, |_, request| history.answer(&upstream, request));
-    assert_lacks(&archive, &history, (3..692).step_by(2));
+    assert_lacks(&archive, &history, (3..688).step_by(2));
 }
