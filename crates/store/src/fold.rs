@@ -135,6 +135,7 @@ impl Store {
             let change = Change {
                 exists: manifest.packs.contains(&number),
                 items: std::iter::from_fn(|| items.next_if(|(key, _)| pack_of(*key) == number)).collect(),
+                is_replaceable: self.can_do_without(number),
                 is_thin: number < newly_thin.end,
                 chain: chain.clone(),
                 thins_all: newly_thin.contains(&number),

@@ -61,6 +61,10 @@ impl Store {
         {
             applied = next;
         }
+        // From there it could not go on, since a node fills only the holes behind it.
+        if self.recent().holes.overlaps(&(applied.height..tips.applied.height + 1)) {
+            return Err(StoreError::damaged(cause));
+        }
         let snapshot_due = if tips.snapshot_due <= applied.height { tips.snapshot_due } else { start };
         let shelf = self.recent().manifest.shelf.up_to(start);
         let records = vec![Record::Tips(Tips { applied, snapshot_due, ..tips }), Record::Shelf(shelf)];

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::RwLockReadGuard;
 use tessel_protocol::{Header, Height, Vote};
 
-use crate::packs::{Pack, THINNED_ROUNDS, pack_of, page_of, pages_between};
+use crate::packs::{Pack, Page, THINNED_ROUNDS, pack_of, page_of, pages_between};
 use crate::recent::Recent;
 use crate::record::{Item, Key, Kind};
 use crate::{Store, StoreError};
@@ -39,8 +39,16 @@ impl Store {
             return Ok(found);
         }
         drop(recent);
-        let packs = &self.shared.packs;
-        Ok(packs.page(&*packs.open(pack_of(key))?, page_of(key))?.get(&key).cloned())
+        let Some(pack) = self.open_pack(pack_of(key))? else { return Ok(None) };
+        Ok(self.page(&pack, page_of(key))?.get(&key).cloned())
+    }
+
+    fn open_pack(&self, number: u64) -> Result<Option<Arc<Pack>>, StoreError> {
+        self.unless_lost(number, self.shared.packs.open(number))
+    }
+
+    fn page(&self, pack: &Pack, page: usize) -> Result<Arc<Page>, StoreError> {
+        Ok(self.unless_lost(pack.number(), self.shared.packs.page(pack, page))?.unwrap_or_default())
     }
 
     /// Up to `limit` items of these kinds, from one end of the keys from `first` to `last`.
@@ -66,11 +74,9 @@ impl Store {
 
         let mut found = BTreeMap::new();
         'packs: for number in order.of(runs.into_iter().flatten()) {
-            let pack = self.shared.packs.open(number)?;
+            let Some(pack) = self.open_pack(number)? else { continue };
             for page in order.of(pages_between(number, first, last)) {
-                found.extend(
-                    self.shared.packs.page(&pack, page)?.range(first..=last).filter(is_wanted).map(owned),
-                );
+                found.extend(self.page(&pack, page)?.range(first..=last).filter(is_wanted).map(owned));
                 if found.len() >= limit {
                     break 'packs;
                 }
@@ -93,27 +99,35 @@ impl Store {
     }
 
     pub(crate) fn header_at(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {
-        let recent = self.begin_look_up();
-        let tips = recent.manifest.tips;
+        let tips = self.tips();
         if height == Height(0) || height < tips.oldest.height || height > tips.anchored.height {
             return Ok(None);
         }
+        match self.find_header(height)? {
+            None => self.note_hole(height).map(|()| None),
+            header => Ok(header),
+        }
+    }
+
+    pub(crate) fn find_header(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {
+        let recent = self.begin_look_up();
+        let tips = recent.manifest.tips;
         if let Some((item, _)) = recent.heights.get(&height).and_then(|key| recent.items.get(key)) {
             return Ok(item.header().cloned());
         }
         drop(recent);
-        let missing = || StoreError::damaged(format!("the header at height {height} is missing"));
         let pack = match self.shared.packs.cached_with(height) {
-            Some(pack) => pack,
+            Some(pack) => Some(pack),
             None => {
                 let [first, last] =
                     [tips.oldest, tips.anchored].map(|it| self.key(it.block.round, Kind::Header));
-                self.pack_with(height, pack_of(first), pack_of(last) + 1)?.ok_or_else(missing)?
+                self.pack_with(height, pack_of(first), pack_of(last) + 1)?
             }
         };
-        let page = self.shared.packs.page(&pack, pack.page_with(height).ok_or_else(missing)?)?;
-        let header = page.values().filter_map(Item::header).find(|header| header.height == height);
-        header.cloned().map(Some).ok_or_else(missing)
+        let Some((page, pack)) = pack.and_then(|pack| Some((pack.page_with(height)?, pack))) else {
+            return Ok(None);
+        };
+        Ok(self.page(&pack, page)?.values().filter_map(Item::header).find(|it| it.height == height).cloned())
     }
 
     /// A binary search, which steps over packs that have no header. It steps over damaged ones too, so that those
@@ -131,13 +145,14 @@ impl Store {
             for number in
                 listed.overlapping(&upper).flat_map(|run| run.start.max(middle)..run.end.min(upper.end))
             {
-                let pack = match self.shared.packs.open(number) {
+                let pack = match self.open_pack(number) {
                     Err(error) if error.is_damage() => {
                         damage = Some(error);
                         continue;
                     }
                     pack => pack?,
                 };
+                let Some(pack) = pack else { continue };
                 match pack.heights() {
                     Some(heights) if heights.contains(&height) => return Ok(Some(pack)),
                     Some(heights) if heights.end <= height => {

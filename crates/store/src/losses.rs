@@ -31,7 +31,7 @@ impl Recent {
     }
 
     /// Says whether that is news.
-    fn lose(&mut self, heights: Range<Height>) -> bool {
+    pub fn lose(&mut self, heights: Range<Height>) -> bool {
         let is_news =
             self.manifest.held.contains(&heights.start) && self.manifest.lost.gaps(&heights).next().is_some();
         if is_news {

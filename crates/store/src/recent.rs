@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tessel_protocol::Height;
 
+use crate::Heights;
 use crate::log::Frame;
 use crate::manifest::Manifest;
 use crate::record::{Item, Key, Place, Record};
@@ -18,6 +19,8 @@ pub(crate) struct Recent {
     pub has_new_losses: bool,
     /// Those of them whose bodies can be read, and are wrong.
     pub rejected: BTreeSet<Height>,
+    /// The [holes](crate::holes) that have been found since the start.
+    pub holes: Heights,
 }
 
 /// The new place of each body that a fold has moved, by its old place. An offset alone would not do, since an empty body
@@ -26,8 +29,8 @@ pub(crate) type Moves = HashMap<Place, Place>;
 
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
-        let (items, heights, rejected) = Default::default();
-        Self { manifest, items, heights, has_new_losses: false, rejected }
+        let (items, heights, rejected, holes) = Default::default();
+        Self { manifest, items, heights, has_new_losses: false, rejected, holes }
     }
 
     pub fn take(&mut self, frame: &Frame) {
@@ -76,7 +79,10 @@ impl Recent {
     }
 
     fn put(&mut self, key: Key, item: Item, segment: u64) {
-        self.heights.extend(item.header().map(|header| (header.height, key)));
+        if let Some(height) = item.header().map(|header| header.height) {
+            self.heights.insert(height, key);
+            self.holes.remove(height..height + 1);
+        }
         self.items.insert(key, (item, segment));
     }
 

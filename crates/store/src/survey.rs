@@ -6,9 +6,10 @@ use tessel_protocol::Height;
 
 use crate::{Heights, Store, StoreError};
 
-/// It goes round the held eras for files that have gone, and round the lost ones for bodies that are back.
+/// It goes round all eras for headers that have gone, round the held ones for files that have, and round the lost ones for bodies that are back.
 #[derive(Default)]
 pub struct Survey {
+    all: Cursor,
     held: Cursor,
     lost: Cursor,
 }
@@ -18,7 +19,12 @@ impl Survey {
     pub fn step(&mut self, store: &Store) -> Result<(), StoreError> {
         let inventory = store.inventory();
         let held = self.held.next_era(store, &inventory.held).map_or(Ok(()), |era| store.look_over(era));
-        held.and(self.lost.next_era(store, &inventory.lost).map_or(Ok(()), |era| store.look_for_lost(era)))
+        let all = self.all.next_era(store, &[Height(1)..store.tips().applied.height + 2].into());
+        let mut heights = all.into_iter().flat_map(|era| era.start.0..era.end.0).map(Height);
+        let headers = heights.try_for_each(|height| store.header_at(height).map(drop));
+        headers
+            .and(held)
+            .and(self.lost.next_era(store, &inventory.lost).map_or(Ok(()), |era| store.look_for_lost(era)))
     }
 }
 

@@ -13,7 +13,6 @@ use tessel_store::fs::{Call, Fs, OsFs};
 use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
 
 const THREADED: Options = Options { is_threaded: true, ..Options::SMALL };
-const MENDED: &str = "is mended: make this an ordinary test, and take it out of docs/known-issues.md";
 
 fn open(world: &World, disk: &Arc<MemoryFs>, options: Options) -> Store {
     Store::open_on(disk.clone(), "store".as_ref(), world.chain.id(), None, options).unwrap()
@@ -499,12 +498,34 @@ fn b743_one_failed_read_of_a_sound_pack_is_not_taken_for_damage() {
 }
 
 #[test]
-fn known_b252_a_node_that_heals_still_lacks_the_headers_of_a_deleted_pack() {
-    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
-    anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..9_000));
-    disk.remove(&files_in(&disk, "store/headers")[0].0).unwrap();
-    let store = open(&world, &disk, Options { heals: true, ..Options::SMALL });
-    assert!(matches!(store.final_header(Height(5)), Err(StoreError::Damaged(_))), "B252 {MENDED}");
+fn b252_the_headers_of_a_pack_that_is_beyond_repair_can_be_filled_in_again() {
+    let (world, healing) = (World::new(1), Options { heals: true, ..Options::SMALL });
+    let headers = headers(&world, 1..9_000);
+    for (pack, is_deleted) in [(0, true), (1, true), (1, false)] {
+        let disk = Arc::new(MemoryFs::default());
+        anchor(&open(&world, &disk, Options::SMALL), &headers);
+        let skip = |batch: &mut Batch| batch.skip_to(headers[8_998].clone(), world.genesis.clone());
+        write(&open(&world, &disk, Options::SMALL), skip).unwrap();
+        let (path, size) = files_in(&disk, "store/headers").remove(pack);
+        match is_deleted {
+            true => disk.remove(&path).unwrap(),
+            false => disk.edit(&path, |bytes| bytes[size as usize / 3..size as usize / 2].fill(0)),
+        }
+        let read_all = || open(&world, &disk, Options::SMALL).final_headers(Height(1)..=Height(8_999));
+        assert!(matches!(read_all(), Err(StoreError::Damaged(_))), "a tool still says so");
+        // It is started again half way.
+        for part in [2, 1] {
+            let (store, mut survey) = (open(&world, &disk, healing), tessel_store::Survey::default());
+            (0..2_250).for_each(|_| survey.step(&store).unwrap());
+            let hole = store.last_hole().unwrap();
+            let lost = &headers[hole.start.0 as usize - 1..hole.end.0 as usize - 1];
+            let newest = lost.iter().rev().take(lost.len() / part);
+            write(&store, |batch| newest.for_each(|header| batch.backfill(header.clone()))).unwrap();
+            write(&store, |_| ()).unwrap();
+            assert_eq!(store.last_hole().is_none(), part == 1);
+        }
+        assert!(read_all().unwrap().iter().eq(headers.iter().map(Arc::as_ref)));
+    }
 }
 
 #[test]

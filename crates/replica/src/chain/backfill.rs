@@ -17,8 +17,9 @@ use crate::event::Event;
 use crate::interface::Step;
 use crate::work::OldBlock;
 
-/// The final headers that are missing, from the genesis on.
+/// Final headers that are missing: those from the genesis on, or those of a file that was lost.
 pub(super) struct Hole {
+    start: Height,
     /// The first header after it.
     oldest: Arc<Header>,
     /// Justified headers of the rounds just before, which wait for their children.
@@ -27,7 +28,7 @@ pub(super) struct Hole {
 
 impl Hole {
     pub fn before(oldest: Arc<Header>) -> Option<Self> {
-        (oldest.height > Height(1)).then_some(Self { oldest, waiting: BTreeMap::new() })
+        (oldest.height > Height(1)).then_some(Self { start: Height(1), oldest, waiting: BTreeMap::new() })
     }
 }
 
@@ -95,6 +96,15 @@ impl Blocks {
         self.disk.batch().prune(heights);
     }
 
+    /// Takes up a hole that the store has found, unless another is being filled.
+    pub fn look_for_hole(&mut self) -> Step {
+        if let Some(Range { start, end }) = self.store.last_hole().filter(|_| self.hole.is_none()) {
+            let oldest = self.store.final_header(end)?.map(Arc::new);
+            self.hole = oldest.map(|oldest| Hole { start, oldest, waiting: BTreeMap::new() });
+        }
+        Ok(())
+    }
+
     /// The round of the newest final header that is missing.
     pub fn hole(&self) -> Option<Round> {
         self.hole.as_ref().map(|hole| hole.oldest.parent.round)
@@ -102,7 +112,7 @@ impl Blocks {
 
     /// Whether this round's header would be taken now, to fill the hole.
     pub fn lacks_earlier(&self, cx: &Context, round: Round) -> bool {
-        self.hole.as_ref().is_some_and(|Hole { oldest, waiting }| {
+        self.hole.as_ref().is_some_and(|Hole { oldest, waiting, .. }| {
             (oldest.parent.round - cx.limits.window_blocks..=oldest.parent.round).contains(&round)
                 && !waiting.contains_key(&round)
         })
@@ -110,9 +120,12 @@ impl Blocks {
 
     /// Takes a justified header that [is lacking](Self::lacks_earlier), whose certificates have been accepted.
     pub(super) fn backfill(&mut self, cx: &mut Context, header: Arc<Header>) {
-        let Some(Hole { oldest, waiting }) = self.hole.as_mut().filter(|_| !self.is_halted) else { return };
+        let Some(Hole { start, oldest, waiting }) = self.hole.as_mut().filter(|_| !self.is_halted) else {
+            return;
+        };
         waiting.insert(header.round, header);
-        while let Some(parent) = waiting.remove(&oldest.parent.round)
+        while oldest.height > *start
+            && let Some(parent) = waiting.remove(&oldest.parent.round)
             && oldest.extends(&cx.chain.of(oldest), Some(&parent))
             && (parent.height > Height(1) || parent.extends(cx.chain.at_genesis(), None))
         {
@@ -121,7 +134,7 @@ impl Blocks {
             *oldest = parent;
         }
         waiting.split_off(&oldest.round);
-        self.hole.take_if(|hole| hole.oldest.height == Height(1));
+        self.hole.take_if(|hole| hole.oldest.height == hole.start);
         // No block may become final for a long time, and only that would leave these to the store.
         self.certificates.forget_before(Round(0));
     }

@@ -94,7 +94,8 @@ impl History {
             return Ok(None);
         }
         if height > blocks.reported().height() || blocks.store().final_header(height)?.is_none() {
-            return Ok(Some(Found::Nothing));
+            let is_coming = blocks.store().last_hole().is_some_and(|hole| height < hole.end);
+            return Ok(Some(if is_coming { Found::Busy } else { Found::Nothing }));
         }
         if self.stock.held_now(blocks.store()).contains(&height) {
             return self.recheck(cx, blocks, height, true).map(|()| None);

@@ -510,3 +510,29 @@ fn b746_it_hears_of_every_run_that_a_peer_holds_of_an_era() {
     archive.run(3 * MINUTE_MS, |_, request| history.answer(&upstream, request));
     assert_lacks(&archive, &history, (3..688).step_by(2));
 }
+
+#[test]
+fn b252_it_gets_back_the_headers_certificates_and_bodies_of_a_deleted_pack() {
+    use tessel_store::fs::Fs;
+    let mut history = History::new(small(), 20, |_| true);
+    (4_100..4_120).chain(8_200..8_240).for_each(|slot| history.add(slot, true));
+    let upstream = history.store();
+    for pack in 0..2 {
+        let mut archive = Follower::new(&history, 1, ARCHIVE);
+        history.publish(&archive.store, Slot(u32::MAX));
+        archive.heals = true;
+        // A start folds the log.
+        archive.restart();
+        archive.store.write(Batch::default()).unwrap();
+        archive.disk.files.remove(format!("store/headers/{pack:012}").as_ref()).unwrap();
+        archive.restart();
+        tessel_store::Survey::default().step(&archive.store).unwrap();
+        assert_eq!(archive.store.history_start().unwrap(), Height(21 + 20 * pack));
+        archive.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, []);
+        for Block { header, .. } in &history.blocks {
+            assert!(archive.store.justification(header).unwrap().is_some());
+            assert!(archive.store.finality_proof(header.height).unwrap().unwrap().descendants.len() <= 32);
+        }
+    }
+}

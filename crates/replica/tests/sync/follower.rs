@@ -10,7 +10,7 @@ use tessel_replica::{
     Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
 };
 use tessel_replica::{Errand, Found, Job, Lack, Role, Settings, Setup};
-use tessel_store::{MemoryFs, Store, StoreError, fs::Call};
+use tessel_store::{MemoryFs, Options, Store, StoreError, fs::Call};
 
 use crate::history::{Block, History, challenge_for};
 
@@ -57,6 +57,8 @@ pub struct Follower<'a> {
     pub settings: Settings,
     pub disk: Arc<Disk>,
     pub store: Store,
+    /// Whether a restart opens the store as a running node does.
+    pub heals: bool,
     pub replica: Replica,
     pub now: Time,
     /// The round trip to each upstream.
@@ -99,6 +101,7 @@ impl<'a> Follower<'a> {
             settings,
             disk,
             store,
+            heals: false,
             now,
             round_trips_ms: vec![50; upstreams.into()],
             sync_ms: SYNC_MS,
@@ -120,7 +123,9 @@ impl<'a> Follower<'a> {
     pub fn restart(&mut self) {
         self.disk.writes_left.store(u32::MAX, Relaxed);
         self.agenda.clear();
-        self.store = Store::new(self.disk.files.clone(), self.history.chain.id()).unwrap();
+        let options = Options { is_threaded: false, salt: 0, heals: self.heals, ..Options::default() };
+        let (files, chain) = (self.disk.files.clone(), self.history.chain.id());
+        self.store = Store::open_on(files, "store".as_ref(), chain, None, options).unwrap();
         self.replica = start(self.history, &self.store, self.upstreams, self.settings.clone(), self.now);
     }
 

@@ -98,6 +98,10 @@ impl Pack {
         Ok(draft.finish().map(drop)?)
     }
 
+    pub fn number(&self) -> u64 {
+        self.table.number
+    }
+
     /// Those of its final headers.
     pub fn heights(&self) -> Option<Range<Height>> {
         let mut pages = self.table.rows.iter().filter_map(Row::heights);

@@ -13,11 +13,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tessel_protocol::{Certificate, Chain, Height};
 
-use self::file::{PAGES, Page, Row};
+use self::file::{PAGES, Row};
 use crate::StoreError;
 use crate::files::{Extent, Folder};
 use crate::record::{Item, Key, Kind};
-pub(crate) use file::Pack;
+pub(crate) use file::{Pack, Page};
 
 pub(crate) const PACK_ROUNDS: u64 = PAGES as u64 * PAGE_ROUNDS;
 const PAGE_ROUNDS: u64 = 32;
@@ -107,7 +107,10 @@ impl Packs {
 
     /// Writes a pack anew, with these items added. Doing so twice gives the same.
     pub fn write(&self, number: u64, change: Change) -> Result<(), StoreError> {
-        let old = change.exists.then(|| self.open(number)).transpose()?;
+        let old = match change.exists.then(|| self.open(number)) {
+            Some(Err(StoreError::Damaged(_))) if change.is_replaceable => None,
+            old => old.transpose()?,
+        };
         let mut items = change.items.into_iter().peekable();
         let page = |index| {
             let new = Vec::from_iter(std::iter::from_fn(|| items.next_if(|(key, _)| page_of(*key) == index)));
@@ -120,6 +123,7 @@ impl Packs {
                 Some((old, Some(Err(StoreError::Damaged(_))))) if new.is_empty() => {
                     return old.unchanged(index);
                 }
+                Some((_, Some(Err(StoreError::Damaged(_))))) if change.is_replaceable => Page::new(),
                 Some((_, Some(page))) => page?,
             };
             page.extend(new);
@@ -140,6 +144,8 @@ impl Packs {
 pub(crate) struct Change {
     /// Whether the manifest lists the pack.
     pub exists: bool,
+    /// Whether what is beyond repair may be written over, as it is being fetched again.
+    pub is_replaceable: bool,
     /// In order.
     pub items: Vec<(Key, Item)>,
     pub is_thin: bool,
