@@ -108,6 +108,22 @@ fn b746_empty_bodies_do_not_stay_lost_for_want_of_their_file() {
     assert_eq!(start_after_a_survey(&store), Height(1));
 }
 
+#[test]
+fn b747_a_registry_outlasts_a_flipped_bit_in_each_of_its_files_in_turn() {
+    use tessel_protocol::{Extension, Header, Registry, Tenure};
+    let registry = Arc::new(Registry { seats: [Tenure::default()].into(), ..Registry::default() });
+    let (disk, mut block) = (Arc::default(), CHAIN.1[0].clone());
+    let extension = Some(Extension { registry: registry.hash(), ..Extension::plain(0) }.into());
+    block.header = Header { extension, ..Header::clone(&block.header) }.into();
+    let store = start(&disk, HEALING);
+    write(&store, |batch| batch.registry(block.header.clone(), registry.clone())).unwrap();
+    CHAIN.0.commit(&store, &block, 9).unwrap();
+    for (path, _) in files_in(&disk, "store/registries") {
+        flip(&disk, &path, 72);
+        assert_eq!(start(&disk, HEALING).registry(registry.hash()).as_ref(), Some(&registry));
+    }
+}
+
 /// Whatever has happened, no search passes over a block in silence, and each block is either held or known to be lost.
 fn check_searches(store: &Store, blocks: &[Block]) {
     let (inventory, all) = (store.inventory(), Height(1)..Height(blocks.len() as u32 + 1));

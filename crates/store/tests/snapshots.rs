@@ -251,5 +251,7 @@ fn a_registry_stays_while_a_snapshot_or_a_later_block_names_it_and_a_damaged_one
     }
     assert_eq!(Vec::from_iter((1..=300).filter(|&it| is_held(it))), Vec::from_iter(10..=300));
     flip(&disk, &files_in(&disk, "store/registries")[0].0, 64);
+    assert!(is_held(10));
+    flip(&disk, &files_in(&disk, "store/registries")[1].0, 64);
     assert!(!is_held(10) && is_held(11));
 }

@@ -27,6 +27,7 @@ impl Store {
         };
         if self.shared.options.heals {
             self.drop_damaged_newest()?;
+            self.mend_registry()?;
         }
         match self.look_for_lost(Height(1)..Height(u32::MAX)) {
             Err(StoreError::Hung(_)) => {}
