@@ -6,7 +6,7 @@
 
 **Cause.** An address does not show where its key came from.
 
-**Fix.** It also knows the 1,000 that a devnet funds. Deriving them takes about 0.15 s, once, at the first check on a real chain. The test vectors' chain, `fixture`, is exempt.
+**Fix.** It also knows the 1,000 that a devnet funds. Deriving them all held up a program for 0.5 s, so a table of 3 kB has their addresses' endings, and only a match is derived. The test vectors' chain, `fixture`, is exempt.
 
 **What is left.** **Open:** later numbers are unknown, of which there are four billion.
 

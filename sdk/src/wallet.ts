@@ -5,6 +5,7 @@ import { crypto } from "#crypto";
 
 import { isAddress, spelled } from "./address.js";
 import type { Chain } from "./chain.js";
+import { devWalletsLike } from "./dev-endings.js";
 import { address as Address, addressOf, encode, ensure, hash, u32 } from "./encoding.js";
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
 
@@ -13,19 +14,14 @@ const MOST_FEE = 110n;
 
 /** The development wallets that this process has made. Their addresses look like any other. */
 const derived = new Set<string>();
-/** As many as `tessel devnet` funds. Their addresses get copied from it, so they are known though nobody made them here. */
-const FUNDED_WALLETS = 1000;
-let funded: Set<string> | undefined;
 /** The chain of the published test vectors, whose transfers are between those wallets. */
 const VECTORS_CHAIN = "fixture";
 
 const devSeed = (number: number): string => hash("tessel/dev-wallet", u32, number);
 
+/** Addresses get copied from a devnet, so its wallets are known though nobody has made them here. */
 function isFunded(address: string): boolean {
-  funded ??= new Set(
-    Array.from({ length: FUNDED_WALLETS }, (_, number) => new Wallet(devSeed(number)).address),
-  );
-  return funded.has(address);
+  return devWalletsLike(address).some((number) => new Wallet(devSeed(number)).address === address);
 }
 
 export function isDevelopment(chain: Chain): boolean {

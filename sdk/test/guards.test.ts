@@ -27,7 +27,7 @@ test("B726: an expected field is checked though it is a getter or inherited", ()
 
 test("B727: the pasted address of a wallet that a devnet funds is refused on a real chain", () => {
   const real = new Chain({ ...chain.genesis, name: "mainnet" });
-  for (const number of [0, 999])
+  for (let number = 0; number < 1000; number++)
     assert.throws(() => requestUri(real, { to: walletOf(number).address }), /anyone can derive/);
 });
 

@@ -1,0 +1,45 @@
+// The last three letters of the address of each wallet that `tessel devnet` funds, from dev:0 on. Deriving them all
+// would hold up every program for half a second.
+
+const ENDINGS = [
+  "ln9yylml7u8xw036ux5s6a8xr4q087lcdmqu860evdxwpvklrpj58pfe0qcguwyytfnmksksnfxgapacyzqkxz3fnepgfteje5m",
+  "86w2wjudsztyw7l4guufw35rf5y936uw9gp9wh2s7dtqlq0s6lj0md3hcwnlafs9jr32s9mguhd7jjpmft7wu89ugckzenglh9k",
+  "au06kungk7pp23km5t3rnc9q02n0gjczwq8yyrey0efqdx8m2wacrufsw9hyme2te3rlyxmfmvvtcwdr9mctmkc2kqd2jad0j03",
+  "7yz4jfjwmtyvmnt29kj0t54ffun86vwzmufh9x7x8d0cqv8m3yazws3y4swfuu9vx0x5cplgzfu64gkex4fm22dzw9vg55rrffz",
+  "k62srd5qt39jalvdkfg4s5q83677u5c4c873tazm7ena0cgt25tsrjxrf42qsvaushff2cjleedv8lc0rnfuugyhllt680es9jy",
+  "sf6kxxydfx8ayzn6vqmstsahqjm9qnct9mq2h2txl2yc5fgcxa0phhdkkazatlwwyjdcmcce9tk6eg9j9tq2vzmgsv98eawyqly",
+  "eqh0htncuetxmequr753aevhwphcj9jtnruy08ymtlzkep9l7jl0qk7u8qr8hw2w2faegq4dmjwhvsy3ewma36sz2wtlcxh7me8",
+  "e2k3x03vg5jkjl3ldykz72x79qd25z5xqk3cn0ce3vpfe4af77kndl4nyanmwac9zm93j0yusz6qszh3hygqqyh9gqtav35vcnl",
+  "6cy9r7pwau6c93qpfr45echpsyfluq7l0vlnjmz9vqjmzzpsjp8xf8arpyl2wap2pu8k3cd2qa9asypd0z3yh6mnr6eylhyw5r9",
+  "js5nl47zl9lmpp4qnesz2dys8c8kge77dmext9gc0te80q88va7r4furxy06yn60czccmvrlsk00gh2lqwlrwg00dp57xfql0au",
+  "yyf93u54786kwrm70ngtvke6c972xhakz8cv093apv4z0a9mttad8343ff3z3cgjtr9n7vvfd6cjgsu5nfwsvtvwtnkmah9q3t2",
+  "wegksdmpcet44j39n0cf64edhqr5r694d8jpr35fd2nwv7x0yp3e0mmfhepsxt5cvpre5gv6p83lwf436myx27gu4ul7m89guqy",
+  "x4tdw0e6dtvkplx6pugmcqvx3ucwc3t8ak9x39p58gu47a7ytyef6x0nnmlrs4ql6wztqr78r2a20qk0x8v3k0v9pxwt9xe3px5",
+  "ef65auenda0q6yuxqem3wvu004c3sjk05f84fwwhdexum56c59zjjfcs2e9ts84fme48rscffulk4en5r3vl5gdyxn6ajzarehd",
+  "5pwu4f2fkc8kguuemxe700fnvncuz8kmxktgg9r839qa8f259dhf9fypmrewwzgp884scx4xn2adzwwdu32trgm3v5madmam26v",
+  "eshg8wf43hu0serm642j58kkyvujca5e3kjgu3e76j3te036t3uzxj36vd76wpzxrpnn3j8m5nflw255cm3ck288x967kcrr3wm",
+  "r9t3m4uu7ygtaek7l3ae20sn9qzxk46hnaejdqk8nuw7mx5wdew6spwwklqnvrv9q6psmf4f9ah6xgtsytsxzrksfxru66xtmwk",
+  "rm8edea3vgj27wkz50ntn69fhkh27nr6u6ltqyp0yyzg8l38mv8ucqdd46w4a8xvg9ecserx4jryt6vym4qymnpxn0r3shkdsqh",
+  "7armlwzzc9e0q89a0yut9c9wrpm2x8mswj80gqmq74kuyg0d48qsvfxkzjcj4r6x8r5k4l5xt7nrng9l07zrvmfrqjrmfcx93w2",
+  "58qz0q2plyp5pznttquz34lagqj38hn5jrypjsesk4vulh77jsxd6yu7qmeu8rhep905dasrwd35httc9f78cx2h3uh92hygwtj",
+  "rzpcxeg2xx40tafml48agtmt26uzew3lt96ttu4u0hujj8eatsyq2aew46lhds8hss5vp855km33h3ep0ezyqaujh36dgzkaqcx",
+  "k38rxvr6820tddtkn8n664507s9qnzduzpwe09urd5chjf26cqvc3h6n46phsnu97ypep0gmmhec4n56wfr0ep0xad7r6d88ln3",
+  "ljv7t8a9u935ed9y0kytwv6npewed836alh49rl7sh76x9w442ydtsnuytz4r4h9j7gdz39q0ynwajk0w576407kz9q3vp9fsv9",
+  "53texevrf5s0fkem6w3c5td4crzwz7gz9dp68w33j3qz5jqdnjmjswuqs3m0mje52rmppwl53plqf4vshwqpm6f0xhwu65r7s62",
+  "8ysajezrqkuxctxzcuanm8gadfgjmskktmrn6uxtylwyt0eascxshqr5m95v5as7v390exvj7pw3t6ua7pdlyanjpa4nydvnps5",
+  "z7ezyw5lyhxdw8qwuu7p6yewy672fxppue8h56p2h5wqrfr2nwp995mezp4zeuyjq84tj2a6vlff4drdfxz4a83wh4spssnu6a6",
+  "jrrcq02g0m0cxjzhgys5eegw2aqx3dqfdap7h0gfe4772rjzyjyy6k3vvn75trdt8k7tayf34x00ht8cz3jkgydzukkesm687jd",
+  "4xt7rdr23pfum420p322vdwnpl3juty0gwuscxfkf9zeanqstkcnzx0955d88tleh8afguwmr56mllw0zaca9fkrsqzrk8legwl",
+  "a4hecl0wzesaeanfn7hkm3rquxtce5vmgzvph897pyz6gne7chtc6aya4sp5apq9sp074paydrdrkd33k2x9z60f2lwge8g9k24",
+  "8z0jggj8wq5nfgwuf6eax707gpeqnkfhajltr29hdgw8jy74d0d3m9c7nc29vnpm3tueehljrcfe8xzjwr59x96vkzah5athhet",
+  "aef2xa9wcxw9eq3xpp60ny0fj6sztp",
+].join("");
+const LETTERS = 3;
+
+/** The numbers of those wallets whose addresses end as this one does. */
+export function devWalletsLike(address: string): number[] {
+  const [ending, numbers] = [address.slice(-LETTERS), [] as number[]];
+  for (let at = 0; ending && (at = ENDINGS.indexOf(ending, at)) >= 0; at++)
+    if (at % LETTERS === 0) numbers.push(at / LETTERS);
+  return numbers;
+}
