@@ -21,6 +21,9 @@ Those that changed with lean timers and seats are in [changed-tests/lean-timers-
 The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidence.md](changed-tests/keepers-and-evidence.md).
 The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
+[Tests that changed with the journal of payments](changed-tests/paying-once.md) are listed apart.
+[Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
+[Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 
 ## Runs
 
@@ -254,6 +257,10 @@ and [the last verdict on each promise](runs/promises.md).
 | [260](260-a-payment-companys-tasks-timed.md) | Do payrolls and statements meet their targets on new inputs? | Timed on three busy cores | The command line does, and the SDK misses four |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
 | [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
+| [300](300-the-journal-against-the-chain.md) | What if the journal of payments lacks one? | Fetch the wallet's unknown transfers, and refuse the ids that equal one | Yes |
+| [305](305-how-long-a-feed-waits-for-a-node.md) | How long does the SDK's feed wait for a node? | A whole turn, of up to 10 s | Yes |
+| [315](315-looking-without-writing.md) | How does a tool look at a store without writing? | Through a file system that drops every change | Yes |
+| [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -413,7 +420,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B145](B145-a-relayer-replaced-its-own-payment.md) | A relayer replaced its own pending payment, and that deposit was never minted | Fixed |
 | [B146](B146-a-lost-answer-sent-a-transaction-twice.md) | A command whose answer was lost sent its transaction twice | Fixed |
 | [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md) | After a spell of HTTP 429 the watcher slept for minutes, and a forked deposit was minted | Fixed |
-| [B148](B148-a-backup-of-a-lost-history.md) | By the guide's steps, a backup from before a failover gave two equal orders one receipt | Fixed |
+| [B148](B148-a-backup-of-a-lost-history.md) | By the guide's steps, a backup from before a failover gave two equal orders one receipt | In part |
 | [B149](B149-cancel-before-pay.md) | `cancel` just before `pay` threw, and the order was paid | Fixed |
 | [B150](B150-unregistered-tags-held-up-the-relayer.md) | Deposits with unregistered tags held every true deposit up for five minutes | Fixed |
 | [B151](B151-a-burst-stopped-a-slow-follower.md) | A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass | Fixed |
@@ -467,8 +474,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Fixed |
-| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Open |
-| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Fixed |
+| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Fixed |
+| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | In part |
 | [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |
 | [B260](B260-a-block-after-a-known-fork.md) | The Rust feed yielded blocks after another of its nodes had proof of a fork | Fixed |
 | [B261](B261-a-proxy-for-ones-own-machine.md) | With a company's `http_proxy`, no client could reach a node on its own machine | Fixed |
@@ -510,12 +517,110 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
 | [B520](B520-overload-that-is-not-crowded.md) | An overloaded chain does not count as crowded, so each leader is sent the whole backlog | Open |
 | [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |
-| [B511](B511-reconciling-one-by-one.md) | `reconcile` looked up and saved each lost transfer by itself | Fixed |
+| [B511](B511-reconciling-one-by-one.md) | `reconcile` looked up and saved each lost transfer by itself | In part |
 | [B512](B512-a-thread-for-each-read.md) | Each read of an old body started a thread | Fixed |
 | [B455](B455-a-body-that-was-never-fetched.md) | A miscoded part, or a false outline, barred fetching the body | Fixed |
 | [B420](B420-abandoned-parts-counted-as-slowness.md) | Parts that a leader gave up made validators propose smaller blocks | Fixed |
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
 | [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed, but for a node that is many epochs behind (B492) |
-| [B540](B540-catching-up-on-a-full-core.md) | Empty validators on a full core take over five slots to catch up | Open |
+| [B540](B540-catching-up-on-a-full-core.md) | A node that was behind drowned in the answers that it had asked for | Fixed |
 | [B550](B550-an-allowance-spent-on-peers.md) | A former leader spent its allowance on its peers' transfers, so a busy wallet's backlog drained slowly | Fixed |
+| [B600](B600-rows-that-were-commented-out.md) | Rows that were commented out were paid | Fixed |
+| [B601](B601-hurried-and-paid-twice.md) | Hurrying a waiting payment paid it twice | Fixed |
+| [B602](B602-an-address-as-a-file.md) | An address was taken for a file's name | Fixed |
+| [B603](B603-a-try-in-one-place.md) | A try that only one place had was sent | Fixed |
+| [B604](B604-advice-that-paid-again.md) | An error's advice paid every id again | Fixed |
+| [B605](B605-a-mounted-key.md) | A key that was mounted into a container paid its id at every run | Fixed |
+| [B606](B606-a-home-that-was-away.md) | With the home away, a payroll was paid again | Fixed |
+| [B607](B607-a-name-that-was-not-synced.md) | A kill and then a power cut paid a batch twice | Fixed |
+| [B608](B608-borrowed-receipts.md) | Rows were called paid by another file's receipts | Fixed |
+| [B609](B609-send-after-a-payroll.md) | `send` did not see a payroll's undecided rows | Fixed |
+| [B610](B610-files-that-were-misread.md) | Cut files, commas and rounded tags paid other sums | Fixed |
+| [B611](B611-a-receipt-that-the-journal-missed.md) | After `tessel receipt`, the next equal order was not paid | Fixed |
+| [B613](B613-a-check-that-cost-nothing.md) | `pay --check` said that an unpaid file cost 0 | Fixed |
+| [B615](B615-vouchers-that-outlived-their-watchers.md) | `bridge check` passed a contract that minted without the checked watchers | Fixed |
+| [B616](B616-a-wrong-list-of-refunds.md) | `bridge refunds` exited 0 with a wrong list | Fixed |
+| [B617](B617-fees-without-bound.md) | The relayer's fees rose without bound | Fixed |
+| [B618](B618-a-holder-who-stopped-the-relayer.md) | One token holder stopped a relayer, and burned its gas | Fixed |
+| [B619](B619-a-relayer-that-gave-up.md) | A reorganization or an outage ended the relayer | Fixed |
+| [B620](B620-one-refused-order.md) | One order that a remote signer refused held up all later ones | Fixed |
+| [B621](B621-a-seal-that-could-not-rise.md) | A rise of the least fee locked a queue | Fixed |
+| [B622](B622-a-stale-fee-in-the-sdk.md) | The SDK took its fees from a first node that was behind | Fixed |
+| [B625](B625-an-id-stuck-behind-a-payroll.md) | A refused id was stuck after a payroll | Fixed |
+| [B626](B626-calls-of-the-sdk-that-waited-in-silence.md) | Calls of the SDK waited in silence | Fixed |
+| [B627](B627-signers-who-had-both-ended.md) | Two signers ended, and left no signed transfer | Fixed |
+| [B628](B628-a-watcher-without-an-alarm.md) | A watcher whose nodes differed raised no alarm | Fixed |
+| [B629](B629-a-proxy-and-a-leak-in-the-sdk.md) | The SDK obeyed `HTTP_PROXY`, and its feed leaked | Fixed |
+| [B629](B629-small-faults-of-the-command-line.md) | Four small faults of the command line | Fixed |
+| [B630](B630-a-look-that-emptied-a-backup.md) | Looking at a backup took its old blocks out | Fixed |
+| [B631](B631-a-copy-that-deleted-the-original.md) | A copy of a store deleted the original's eras | Fixed |
+| [B635](B635-a-short-backup.md) | A backup that lacked a file passed the runbook's test | Fixed |
+| [B638](B638-an-import-that-was-pruned.md) | The next start undid an import | Fixed |
+| [B640](B640-forgetting-on-a-full-disk.md) | `history forget` freed nothing on a full disk | Fixed |
+| [B641](B641-one-bad-byte-in-an-export.md) | One bad byte kept an era from being exported | Fixed |
+| [B642](B642-tools-on-a-bad-disk.md) | No tool ran on a disk that was full or read-only | Fixed |
+| [B643](B643-a-failed-move.md) | A failed move of the eras spoilt later backups | Fixed |
+| [B644](B644-two-scrapes.md) | Two scrapes stopped the API while the disk of eras hung | Fixed |
+| [B645](B645-a-stale-count-of-copies.md) | `TesselFewCopies` stayed on over a healthy chain | Fixed |
+| [B650](B650-evidence-that-the-sdk-could-not-read.md) | On an old chain the SDK could not read a fork's proof, and credited the forked branch | Fixed |
+| [B652](B652-deposits-after-a-fork.md) | A chain that was founded after a fork stranded every deposit | Fixed |
+| [B653](B653-a-restore-that-erased-evidence.md) | A restore erased evidence | Fixed |
+| [B659](B659-a-paid-order-that-never-returned.md) | An order was paid, and `pay` never returned | Fixed |
+| [B660](B660-a-feed-stuck-at-a-handover.md) | One bad answer stopped a feed until its program was restarted | Fixed |
+| [B670](B670-old-votes-before-a-checkpoint.md) | A validator that started from a checkpoint took every honest peer for a liar | Fixed |
+| [B671](B671-a-witness-before-the-checkpoint.md) | A start from a checkpoint discarded a good signing record | Fixed |
+| [B674](B674-old-balances-across-epochs.md) | A validator that was epochs behind gave old balances | Fixed |
+| [B675](B675-a-second-export.md) | `signer export`, run twice, spoiled the history | Fixed |
+| [B676](B676-a-store-behind-a-handover.md) | A store that was behind a handover was reported as a missing signing record | Fixed |
+| [B677](B677-a-lost-block-and-no-advice.md) | A stall on a lost block gave no sign of what to do | Fixed |
+| [B678](B678-a-devnet-with-a-leaver.md) | A devnet never resumed once a validator had left | Fixed |
+| [B683](B683-a-page-that-advised-paying-twice.md) | A page advised sending a paid transfer again | Fixed |
+| [B684](B684-final-rounds-shown-as-missed.md) | Final rounds were shown as missed after a restart | Fixed |
+| [B685](B685-a-link-to-the-wrong-validator.md) | An old block's proposer led to another validator | Fixed |
+| [B686](B686-a-tag-that-was-cut.md) | A phone showed part of a tag | Fixed |
+| [B687](B687-a-pause-blamed-on-the-chain.md) | A node's own pause was shown as the chain's delay | Fixed |
+| [B700](B700-ids-that-look-alike.md) | An id that changed unnoticed was paid again | Fixed |
+| [B701](B701-a-comma-settled-by-another-row.md) | Another row settled what a comma meant | Fixed |
+| [B702](B702-a-first-balance-with-a-comma.md) | A first balance of `1,000` was read as 1 | Fixed |
+| [B703](B703-a-genesis-that-funds-a-public-key.md) | A real chain could fund a development wallet | Fixed |
+| [B704](B704-again-paid-two.md) | `send --again` paid a refused try as well | Fixed |
+| [B705](B705-an-end-that-was-learnt-elsewhere.md) | Without an id, an equal order is taken for a repeat | Open |
+| [B706](B706-one-transfer-from-two-machines.md) | Commands that share nothing can sign one transfer | In part |
+| [B707](B707-locks-on-nfs.md) | No payment could be made from NFS | Fixed |
+| [B708](B708-ids-after-a-fork.md) | On the chain that follows a fork, every id was paid again | Fixed |
+| [B709](B709-a-stale-node-and-a-lost-journal.md) | A stale node hid what a lost journal had paid | Fixed |
+| [B720](B720-a-slow-nodes-proof.md) | The SDK's feed credited after a slow node had proof of a fork | In part |
+| [B721](B721-a-fork-forgotten-by-a-kill.md) | A program that was killed just after it saw a fork credited again | In part |
+| [B722](B722-a-mint-that-was-dropped.md) | A mint that the EVM chain dropped was not repeated | Fixed |
+| [B723](B723-ids-that-look-the-same-in-the-sdk.md) | The queue paid an id again if its spelling changed unseen | Fixed |
+| [B724](B724-a-restore-behind-a-pruning.md) | A queue that slept through a restore and a pruning went on | Fixed |
+| [B725](B725-a-signal-and-a-hung-journal.md) | `pay` and `cancel` ignored their signal while the journal hung | Fixed |
+| [B726](B726-an-order-made-of-getters.md) | `verifyReceipt` checked nothing if the order's fields were getters | Fixed |
+| [B727](B727-a-pasted-development-address-in-the-sdk.md) | The SDK paid a development wallet's pasted address on a real chain | In part |
+| [B728](B728-a-private-branch-beside-an-honest-node.md) | The SDK's feed credited a private branch, though another of its nodes showed the other | Fixed |
+| [B729](B729-a-relayer-that-never-froze.md) | A relayer that knew of a fork did not freeze the bridge | Fixed |
+| [B730](B730-forgetting-after-null-days.md) | `forgetAfterDays: null` made the queue pay ids again | Fixed |
+| [B731](B731-refunds-paid-again-after-a-fork.md) | After a fork, every earlier refund was listed and paid again | Fixed |
+| [B732](B732-refunds-of-the-old-vault.md) | `bridge refunds` listed an earlier vault's deposits | Fixed |
+| [B733](B733-another-chains-cursor-in-the-sdk.md) | One start against another network wrote a false fork into the SDK's cursor | Fixed |
+| [B734](B734-deposits-unread-before-a-halt.md) | After a fork, a deposit that the relayer had not read is never listed for a refund | In part |
+| [B735](B735-a-tag-from-a-frozen-bridge.md) | A frozen bridge handed out tags, and a closed one was called forked | Fixed |
+| [B760](B760-eras-under-a-mount.md) | Eras that a disk was mounted over were called lost | In part |
+| [B761](B761-an-export-that-trusted-a-name.md) | An export counted a file that was cut short as saved | Fixed |
+| [B762](B762-bad-sectors.md) | Rot that the disk reports was never healed | Fixed |
+| [B763](B763-trains-on-an-old-kernel.md) | A kernel before 4.18 lost every train | Fixed |
+| [B764](B764-a-rename-that-did-nothing.md) | A segment that was set aside could stay in the log | Fixed |
+| [B765](B765-a-second-store.md) | An old release made a second store in a migrated home | Fixed |
+| [B766](B766-an-export-from-a-copy.md) | `signer export` worked on a copy of a running home | Fixed |
+| [B767](B767-small-untruths-in-the-pages.md) | Four small untruths in the pages | Fixed |
+| [B768](B768-a-bad-sector-in-the-log.md) | A bad sector in the log fails every start | Open |
+| [B770](B770-an-import-without-empty-blocks.md) | An import left out lost blocks that were empty | Fixed |
+| [B771](B771-a-refused-migration.md) | A refused migration had already rewritten the signing record | Fixed |
+| [B772](B772-forgetting-on-the-next-chain.md) | A home that was used again gave up the next chain's eras | Fixed |
+| [B773](B773-an-import-that-needed-its-own-blocks.md) | An import needed the very blocks that it was to put back | Fixed |
+| [B774](B774-a-newcomer-without-upstreams.md) | A newcomer that loses its store needs an upstream | Open |
+| [B775](B775-leaving-a-read-only-disk.md) | Moving the eras off a read-only disk left a node that did not start | Fixed |
+| [B776](B776-an-init-that-failed-halfway.md) | A founder's `init` that failed halfway could not be run again | Fixed |
+| [B800](B800-a-leaver-that-fetched-no-more.md) | A validator that became a follower could wait for one body for ever | Fixed |
+| [B801](B801-catching-up-on-one-core.md) | Catching up on one core | Open |
