@@ -66,6 +66,13 @@ impl Standing {
         self.find(address).unwrap_or(Account { address, balance: 0, nonce: 0 })
     }
 
+    /// With an account that was left out here, from other balances of the same block.
+    pub(super) fn with(&self, address: Address, other: &Self) -> Self {
+        let mut whole = self.clone();
+        whole.accounts.extend(other.accounts.get_key_value(&address));
+        whole
+    }
+
     /// Accounts are numbered as they open, and never close. So another proof shows whether one was rightly left out here.
     pub(super) fn check_absences(&self, other: &Self) -> Result<(), Error> {
         let mut existing = other.accounts.iter().filter(|(_, (number, _))| *number < self.opened);

@@ -1,9 +1,11 @@
 //! Follows a few accounts, and not the whole chain.
 
+use std::cmp::max_by_key;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Address, Cursor, Height};
+use tessel_protocol::{Address, Chain, Cursor, Height};
 use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
@@ -12,7 +14,14 @@ use crate::endpoint::{Lines, success};
 use crate::feed::{stall, stall_time};
 use crate::lookout::{Lookout, grace};
 use crate::resumable::Resumable;
-use crate::{AccountUpdate, Client, Error, Feed, Utc};
+use crate::{AccountUpdate, Client, Error, Feed, Period, READY_WITHIN_SLOTS, Utc};
+
+const LEAST_INQUIRY: Duration = Duration::from_secs(2);
+
+/// As long as a node that is ready may have had no block.
+fn lately(chain: &Chain) -> Duration {
+    READY_WITHIN_SLOTS * chain.slot_duration().max(LEAST_INQUIRY)
+}
 
 /// The transfers of some accounts as they become final, in statements that follow one another with no gap.
 pub struct Watch {
@@ -28,7 +37,10 @@ struct Watching {
     /// Statements that were not finished in time, since the last that was. Each gives the next more time.
     overruns: u32,
     addresses: Vec<Address>,
+    /// Where the watch starts, once that is known.
     after: Option<Height>,
+    /// When all nodes are next asked for the accounts that are said not to exist.
+    next_inquiry: Instant,
     /// The close of the last statement.
     standing: Option<Standing>,
     lines: Option<Lines>,
@@ -41,21 +53,24 @@ impl Watch {
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let watching = Watching {
             lookout: lookout.clone(),
-            nodes,
             serving: 0,
             lagged: Duration::ZERO,
             overruns: 0,
             addresses: addresses.into(),
             after,
+            next_inquiry: Instant::now() + lately(nodes[0].chain()),
             standing: None,
             lines: None,
             fork: None,
+            nodes,
         };
         Self { watching: Resumable::new(watching.into()), lookout }
     }
 
     /// Waits for the next statement, of which one comes every few seconds even if it is empty. The first is empty, and
     /// says where the watch starts. To resume in another program, keep the `closing.height` of the last.
+    ///
+    /// If a node has denied an account, its transfers come late, in a statement that opens and closes at one height.
     ///
     /// After an error, the next call turns to another node, with no gap or repeat. The other nodes are asked before any
     /// transfer is returned, as by [`Feed::next`](crate::Feed::next). [`Error::Forked`] and [`Error::Diverged`] are final.
@@ -86,7 +101,13 @@ impl Watching {
         match &read {
             Ok(statement) => self.note_pace(&statement.closing, began.elapsed()),
             Err(fork @ (Error::Forked(_) | Error::Diverged)) => self.fork = Some(fork.clone()),
-            Err(_) => self.change_node(),
+            Err(error) => {
+                // The fault may be with the node that gave the opening.
+                if matches!(error, Error::Omitted(_)) {
+                    self.next_inquiry = Instant::now();
+                }
+                self.change_node()
+            }
         }
         if let Err(Error::Forked(evidence)) = &read {
             self.lookout.tell_all(evidence).await;
@@ -141,15 +162,78 @@ impl Watching {
             }
             self.lookout.pass(mark);
         }
+        self.after.get_or_insert(statement.opening.height);
         (self.standing, self.lines, self.overruns) = (Some(statement.closing.clone()), lines, 0);
         Ok(statement)
     }
 
+    /// The balances of those nodes that give any within a slot.
+    async fn inquire(&mut self, height: Option<Height>) -> Vec<(usize, Standing)> {
+        let wait = self.nodes[0].chain().slot_duration().max(LEAST_INQUIRY);
+        let asked = self.nodes.iter().map(|node| timeout(wait, node.balances(&self.addresses, height)));
+        join_all(asked)
+            .await
+            .into_iter()
+            .enumerate()
+            .filter_map(|(node, it)| Some((node, it.ok()?.ok()?)))
+            .collect()
+    }
+
+    /// The latest balances of any node. From old ones, payments of the past would come as new.
+    async fn present(&mut self, node: &Client) -> Result<Standing, Error> {
+        let first = node.balances(&self.addresses, None).await?;
+        let others = if self.nodes.len() > 1 { self.inquire(None).await } else { Vec::new() };
+        let latest = others.into_iter().fold(first, |one, (_, other)| max_by_key(one, other, |it| it.height));
+        if latest.time + lately(node.chain()) < Utc::now().0 {
+            return Err(Error::Undecided(format!(
+                "the last block, at height {}, is from {}; ask another node, or say at which height to start",
+                latest.height,
+                Utc(latest.time)
+            )));
+        }
+        Ok(latest)
+    }
+
+    /// That an address was never paid has no proof, so every node gets to say otherwise. Returns what such an account
+    /// has done since the watch began, and goes on at the node that showed it.
+    async fn recover_denied(&mut self, opening: &Standing) -> Option<Statement> {
+        let denied = Vec::from_iter(self.addresses.iter().copied().filter(|&it| opening.find(it).is_none()));
+        if denied.is_empty() || Instant::now() < self.next_inquiry {
+            return None;
+        }
+        self.next_inquiry = Instant::now() + lately(self.nodes[0].chain());
+        let period = Period { from: Some(self.after? + 1), to: Some(opening.height), ..Period::default() };
+        for (node, shown) in self.inquire(Some(opening.height)).await {
+            let Some(&address) = denied.iter().find(|&&it| shown.find(it).is_some()) else { continue };
+            let mut late = Statement {
+                opening: opening.clone(),
+                postings: Vec::new(),
+                closing: opening.with(address, &shown),
+            };
+            if self.after != Some(opening.height) {
+                match self.nodes[node].statement(address, period).await {
+                    Ok(its) if its.closing.find(address).is_some() => late.postings = its.postings,
+                    _ => continue,
+                }
+            }
+            // More may have been denied.
+            (self.serving, self.next_inquiry) = (node, Instant::now());
+            return Some(late);
+        }
+        None
+    }
+
     async fn read(&mut self, node: Client) -> Result<(Statement, Option<Lines>), Error> {
         let Some(opening) = self.standing.clone() else {
-            let start = node.balances(&self.addresses, self.after).await?;
+            let start = match self.after {
+                Some(_) => node.balances(&self.addresses, self.after).await?,
+                None => self.present(&node).await?,
+            };
             return Ok((Statement { opening: start.clone(), postings: Vec::new(), closing: start }, None));
         };
+        if let Some(late) = self.recover_denied(&opening).await {
+            return Ok((late, None));
+        }
         let after = opening.height;
         let mut lines = match self.lines.take() {
             Some(lines) => lines,

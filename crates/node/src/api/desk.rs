@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{FinalityProof, Height, SignedTransfer, TransferId, Verified};
+use tessel_replica::Doubt;
 use tokio::sync::watch;
 
 use super::mailbox::{Answer, Proof, Waiter};
@@ -253,6 +254,10 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
         let notice = tokio::select! {
             notice = notices.recv() => notice,
             _ = sweep.tick() => {
+                // With no seat and no upstream, it can neither pass a transfer on nor learn its end.
+                if matches!(api.node.status().doubt, Some(Doubt::Unseated)) {
+                    desk.dismiss_all(&Refusal::CatchingUp.into());
+                }
                 desk.sweep();
                 api.callers.follow(&api.node.chain());
                 continue;

@@ -229,6 +229,20 @@ fn a_node_that_is_catching_up_gives_proofs_but_nothing_stale() {
 }
 
 #[test]
+fn b711_a_node_that_is_left_with_no_seat_and_no_upstream_gives_its_transfers_back() {
+    let stage = stage();
+    let signed = stage.payment(0, 0);
+    stage.run(async {
+        let pipeline = stage.client.pipeline();
+        let mut ticket = pipeline.submit(signed);
+        assert!(ticket.accepted().await);
+        stage.core().strand();
+        until(async || stage.client.transfer(signed.transfer.id(), NOW).await.is_err()).await;
+        assert_eq!(word(ticket.settled().await), "catching_up");
+    });
+}
+
+#[test]
 fn b173_a_transfer_that_was_refused_but_kept_is_pending_once_the_node_has_caught_up() {
     let stage = stage();
     let signed = stage.payment(0, 0);

@@ -297,3 +297,39 @@ fn b781_a_watch_brings_no_transfer_once_another_node_can_prove_a_fork() {
         }
     });
 }
+
+#[test]
+fn b710_a_watch_gets_the_transfers_of_an_account_that_a_node_has_denied() {
+    let stage = traded();
+    let deny = |_: &str, answer: &mut Value| {
+        for accounts in ["/accounts", "/balances/accounts"] {
+            answer.pointer_mut(accounts).and_then(Value::as_array_mut).into_iter().for_each(Vec::clear);
+        }
+        if answer["event"] == "block" {
+            *answer = serde_json::json!({ "event": "heartbeat" });
+        }
+    };
+    stage.run(async {
+        let urls = [liar(&stage, deny).await, stage.url.clone()];
+        let mut watch =
+            Nodes::new(&urls, stage.client.verifier()).unwrap().watch(&[address(SHOP)], Some(Height(25)));
+        let mut found = Vec::new();
+        for height in BLOCKS + 1..BLOCKS + 9 {
+            trade(&stage, height..=height);
+            found.extend(watch.next().await.iter().flat_map(listed));
+        }
+        assert_eq!(found, expected(&stage, SHOP, 26, BLOCKS + 8).await);
+    });
+}
+
+#[test]
+fn b710_a_watch_from_now_on_does_not_start_at_an_old_block() {
+    let stage = traded();
+    stage.run(async {
+        let last = stage.client.balances(&[address(SHOP)], None).await.unwrap().time;
+        assert!(last + 60_000 < Utc::now().0, "the stage's blocks are old");
+        let mut watch =
+            Nodes::new(&[&stage.url], stage.client.verifier()).unwrap().watch(&[address(SHOP)], None);
+        assert!(matches!(watch.next().await, Err(Error::Undecided(_))));
+    });
+}

@@ -437,6 +437,12 @@ impl Core {
         self.publish(Vec::new());
     }
 
+    /// Its key has no seat any more, and it has no upstream.
+    pub fn strand(&mut self) {
+        self.status.doubt = Some(tessel_replica::Doubt::Unseated);
+        self.enter(Phase::CatchingUp);
+    }
+
     pub fn quote(&mut self, fee: u64) {
         self.status.fee_now = fee;
         self.publish(Vec::new());
