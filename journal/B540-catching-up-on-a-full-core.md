@@ -13,7 +13,7 @@ In one stuck node 17,600 pieces waited, 92% of those that it read were refused, 
 
 - While a node is behind, each piece that it asks a peer for lets one of that peer's go ahead of everything else. Those are read before the next review, and as of one moment, so it asks no faster than it reads, however many peers it has.
   A liar goes first only as often as it was asked, and only within its credit of processor time. One reading lasts 250 ms at most.
-- Only the next 64 bodies are wanted, or eight for each peer.
+- Only the next 64 bodies of each branch are wanted, or eight for each peer. One limit for all was tried first, but bodies that are lost or passed over then keep out those that a vote waits for.
 
 **Rejected.** Sending no request to a peer of whose pieces 32 lie unread, as a prototype did. Among 1,200 that bounds almost nothing. A bound on all unread pieces together would let liars stop all fetching by filling it.
 
@@ -21,4 +21,4 @@ In one stuck node 17,600 pieces waited, 92% of those that it read were refused, 
 
 **Left.** The order of reading is the real host's, so the simulator does not run it. Catching up is still slow where the core has no time to give: see [B801](B801-catching-up-on-one-core.md).
 
-**Tests.** `b540_` in `crates/node/tests/cluster.rs` and in `crates/replica/src/inbox/tests.rs`.
+**Tests.** `b540_` in `crates/node/tests/cluster.rs`, `crates/replica/src/sync/tests.rs` and `crates/replica/src/inbox/tests.rs`.

@@ -869,3 +869,13 @@ fn b661_a_gap_in_a_closed_epoch_is_filled() {
     node.bench.sync();
     assert_eq!(node.bench.blocks.store().finality_proof(Height(1)).unwrap().unwrap().certificate.vote, vote);
 }
+
+#[test]
+fn b540_few_bodies_are_wanted_and_those_after_one_base_keep_out_none_after_another() {
+    let mut node = Behind::new(300, Policy::FOLLOWER);
+    let Bench { cx, blocks, .. } = &mut node.bench;
+    cx.limits.prefetch_bytes = u64::MAX;
+    let wants = node.catch_up.bodies_wanted(cx, blocks, &[Height(0), Height(200)]);
+    let rounds = Vec::from_iter(wants.iter().map(|want| want.number));
+    assert_eq!(rounds, Vec::from_iter((1..=64).chain(201..=264)));
+}
