@@ -2,13 +2,15 @@
 //! more of its request, so a stream would never be heard again after its first few lines.
 
 use std::mem::{replace, take};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tessel_protocol::SignedTransfer;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Reader, lock};
+use super::{Reader, lock, no_refusal};
+use crate::endpoint::{is_too_large, persist};
 use crate::{Error, MAX_BATCH_TRANSFERS, Outcome};
 
 /// Requests leave this often and wait for a slot at most, which bounds how many connections are open.
@@ -22,6 +24,7 @@ impl Reader {
         let slot = self.client.chain().slot_duration();
         let mut ticks = interval(slot / TICKS_PER_SLOT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let most = AtomicUsize::new(MAX_BATCH_TRANSFERS);
         let (mut requests, mut unsent, mut waiting) = (FuturesUnordered::new(), 0, Lines::new());
         while !self.close_if_idle() {
             tokio::select! {
@@ -29,8 +32,8 @@ impl Reader {
                 _ = ticks.tick() => {
                     let new = self.lines_from(&mut unsent);
                     for (lines, wait) in [(new, Duration::ZERO), (take(&mut waiting), slot)] {
-                        let batches = lines.chunks(MAX_BATCH_TRANSFERS);
-                        requests.extend(batches.map(|batch| self.send_batch(batch.to_vec(), wait)));
+                        let batches = lines.chunks(most.load(Relaxed));
+                        requests.extend(batches.map(|batch| self.send_batch(batch.to_vec(), wait, &most)));
                     }
                 }
             }
@@ -46,11 +49,18 @@ impl Reader {
     }
 
     /// Returns those that are not settled yet.
-    async fn send_batch(&self, lines: Lines, wait: Duration) -> Result<Lines, Error> {
+    async fn send_batch(&self, lines: Lines, wait: Duration, most: &AtomicUsize) -> Result<Lines, Error> {
         let batch = Vec::from_iter(lines.iter().map(|&(_, signed)| signed));
         let (mut unsettled, mut is_limited) = (Lines::new(), false);
-        for ((line, signed), outcome) in lines.into_iter().zip(self.client.submit_batch(&batch, wait).await?)
-        {
+        let outcomes = match persist(|| self.client.submit_batch(&batch, wait)).await {
+            // Each receipt repeats its block's proof, which may be long.
+            Err(error) if is_too_large(&error) && lines.len() > 1 => {
+                most.fetch_min(lines.len().div_ceil(8), Relaxed);
+                return Ok(lines);
+            }
+            outcomes => outcomes.map_err(no_refusal)?,
+        };
+        for ((line, signed), outcome) in lines.into_iter().zip(outcomes) {
             match outcome {
                 Outcome::Pending => self.accept(&[line]),
                 // A stream is slowed in this case, and not refused.

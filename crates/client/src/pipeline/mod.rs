@@ -18,7 +18,7 @@ use reqwest::{Body, Method, header::CONTENT_TYPE};
 use tessel_protocol::{FinalityProof, SignedTransfer};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::endpoint::{Lines, success};
+use crate::endpoint::{Lines, persist, success};
 use crate::{Client, Error, Inclusion, Outcome, Problem, Update};
 
 const MAX_UNSETTLED_TRANSFERS: usize = 200_000;
@@ -227,9 +227,14 @@ impl Reader {
         }
     }
 
-    async fn finalize(&self, mut finality: FinalityProof, included: Vec<Inclusion>) -> Result<(), Error> {
+    async fn finalize(&self, finality: FinalityProof, included: Vec<Inclusion>) -> Result<(), Error> {
         self.client.check_unforked().await?;
-        self.client.complete(&mut finality).await?;
+        // The stream itself may have used up the points that a handover or a page of headers takes.
+        let complete = || async {
+            let mut whole = finality.clone();
+            self.client.complete(&mut whole).await.map(|_| whole)
+        };
+        let finality = persist(complete).await.map_err(no_refusal)?;
         let block = self.client.verifier().finality(&finality)?;
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
@@ -254,6 +259,16 @@ impl Reader {
         unsettled.closed = (unsettled.by_line.is_empty() && unsettled.last_used.elapsed() > IDLE_TIMEOUT)
             || (is_dropped && unsettled.by_line.values().all(Waiter::is_abandoned));
         unsettled.closed
+    }
+}
+
+/// A node that refuses a part of a proof has not refused the transfers, which may well be final.
+fn no_refusal(error: Error) -> Error {
+    match error {
+        Error::Node(problem) if problem.code != "halted" => {
+            Error::Undecided(format!("the node has not given all of a proof: {problem}"))
+        }
+        error => error,
     }
 }
 

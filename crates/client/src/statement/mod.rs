@@ -4,7 +4,7 @@ mod audit;
 mod watch;
 
 use std::num::NonZero;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -13,7 +13,6 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::branch::Mark;
-use crate::endpoint::PATIENCE;
 use crate::feed::stall_time;
 use crate::{Balances, Client, Entry, EntryBlock, EntryPage, Error, Neighbours, Period, Position, Utc};
 use audit::Audit;
@@ -169,17 +168,7 @@ impl Client {
 
     /// Waits out a node that is busy, or limits this client's rate, since a long statement is many requests.
     async fn persist<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let began = Instant::now();
-        loop {
-            match self.endpoint().get(path).await {
-                Err(Error::Node(it))
-                    if ["busy", "rate_limited"].contains(&&*it.code) && began.elapsed() < PATIENCE =>
-                {
-                    tokio::time::sleep(RETRY_AFTER).await
-                }
-                answer => return self.heed(answer).await,
-            }
-        }
+        self.heed(crate::endpoint::persist(|| self.endpoint().get(path)).await).await
     }
 
     async fn check_header(&self, finality: Option<FinalityProof>) -> Result<Option<(Time, Header)>, Error> {

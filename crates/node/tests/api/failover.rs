@@ -156,3 +156,65 @@ fn b784_a_pipeline_that_is_dropped_with_its_tickets_stops_sending() {
         until(async || batches.lock().last().unwrap().elapsed() > Duration::from_secs(2)).await;
     });
 }
+
+/// A client that sends batches through a proxy. `answer` may speak in the node's place, given a path and a body.
+async fn overruled(
+    stage: &Stage,
+    answer: impl Fn(&str, &str) -> Option<(u16, String)> + Send + Sync + 'static,
+) -> Client {
+    use axum::http::{HeaderMap, Method, StatusCode, Uri};
+    let (url, answer) = (stage.url.clone(), std::sync::Arc::new(answer));
+    let relay = async move |method: Method, uri: Uri, headers: HeaderMap, body: String| {
+        if let Some((status, text)) = answer(uri.path(), &body) {
+            return (StatusCode::from_u16(status).unwrap(), text);
+        }
+        let node = tessel_client::http_client().build().unwrap();
+        let passed =
+            node.request(method, format!("{url}{uri}")).headers(headers).body(body).send().await.unwrap();
+        (passed.status(), passed.text().await.unwrap())
+    };
+    let url = crate::liars::serve(axum::Router::new().fallback(relay)).await;
+    Client::new(&format!("{url}/?api_key=k"), stage.client.verifier().clone()).unwrap()
+}
+
+#[test]
+fn b712_a_pipeline_makes_its_batches_smaller_if_their_answers_are_too_large() {
+    let stage = stage();
+    let paid = Vec::from_iter((0..40).map(|payer| stage.payment(payer, 0)));
+    paid.iter().for_each(|it| stage.core().receive(*it));
+    stage.core().finalize();
+    stage.run(async {
+        let swollen = |_: &str, body: &str| {
+            (body.matches("signature").count() > 5).then(|| (200, "[],".repeat(400_000)))
+        };
+        let pipeline = overruled(&stage, swollen).await.pipeline();
+        for ticket in Vec::from_iter(paid.iter().map(|it| pipeline.submit(*it))) {
+            assert_eq!(word(ticket.settled().await), "finalized");
+        }
+    });
+}
+
+#[test]
+fn b713_a_part_of_a_proof_that_is_refused_is_no_refusal_of_the_transfer() {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    let stage = stage();
+    stage.core().receive(stage.payment(0, 0));
+    (0..40).for_each(|_| stage.core().add_uncertified());
+    stage.core().finalize();
+    stage.run(async {
+        for (code, is_waited_out) in [("catching_up", false), ("rate_limited", true)] {
+            let (asked, problem) =
+                (AtomicUsize::new(0), serde_json::json!(tessel_client::Problem::new(code, "", true)));
+            let refusal = move |path: &str, _: &str| {
+                (path.contains("headers") && asked.fetch_add(1, Ordering::Relaxed) < 2)
+                    .then(|| (429, problem.to_string()))
+            };
+            let answer =
+                overruled(&stage, refusal).await.pipeline().submit(stage.payment(0, 0)).settled().await;
+            match is_waited_out {
+                true => assert_eq!(word(answer), "finalized"),
+                false => assert!(matches!(answer, Err(Error::Undecided(_))), "{answer:?}"),
+            }
+        }
+    });
+}
