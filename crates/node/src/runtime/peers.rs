@@ -14,7 +14,7 @@ use tessel_client::Validators;
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
-use tessel_protocol::{Chain, Registry, ValidatorId, encode};
+use tessel_protocol::{Chain, MAX_VALIDATORS, Registry, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 
 use super::CoreInbox;
@@ -22,9 +22,11 @@ use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
 use super::inbox::Senders;
 use super::names::keep_resolving;
+use super::porter::Porter;
 use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
+use crate::handle::Handle;
 
 const ROUTES_COME_WITHIN: Duration = Duration::from_secs(120);
 
@@ -36,6 +38,7 @@ pub(super) struct Berth {
     socket: Arc<UdpSocket>,
     /// Keeps the addresses that peers have announced.
     file: PathBuf,
+    node: Handle,
     counters: Arc<Counters>,
     wrap: WrapWire,
     look_up: LookUp,
@@ -45,16 +48,16 @@ impl Berth {
     pub fn new(
         config: ValidatorConfig,
         file: PathBuf,
-        chain: &Chain,
+        node: Handle,
         counters: Arc<Counters>,
         wrap: WrapWire,
         look_up: LookUp,
     ) -> Result<Self> {
         let (keys, listed) =
-            (Keys::read(&config.key)?, founding::read_peers(&config.peers, chain.at_genesis())?);
+            (Keys::read(&config.key)?, founding::read_peers(&config.peers, node.chain().at_genesis())?);
         let socket =
             UdpSocket::bind(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
-        Ok(Self { config, keys, listed, socket: socket.into(), file, counters, wrap, look_up })
+        Ok(Self { config, keys, listed, socket: socket.into(), file, node, counters, wrap, look_up })
     }
 
     /// The number by which the validators know this key, if they do.
@@ -71,14 +74,18 @@ pub(super) struct Peers {
     registry: Option<Arc<Registry>>,
     directing: Greeter,
     greeter: Running,
+    _porter: Porter,
 }
 
 impl Peers {
     pub fn start(berth: Berth, chain: &Arc<Chain>, me: ValidatorId, inbox: Arc<CoreInbox>) -> Result<Self> {
-        let Berth { config, keys, listed, socket, file, counters, wrap, look_up } = berth;
+        let Berth { config, keys, listed, socket, file, node, counters, wrap, look_up } = berth;
         let (secret, local) = (&keys.network_secret(), config.udp);
         let tallies = Arc::clone(&counters);
+        let porters = Arc::new(CoreInbox::new(MAX_VALIDATORS));
+        let for_porter = Arc::clone(&porters);
         let deliver = Box::new(move |batch: Vec<_>| {
+            let inbox = if inbox.ignores(Senders::Validators) { &for_porter } else { &inbox };
             tallies.unread_messages.add(inbox.post(Senders::Validators, batch.into_iter().map(mail)))
         });
         let (wire, mbit_s) = (wrap(Box::new(UdpWire::new(Arc::clone(&socket)))), config.pace_mbit_s);
@@ -109,6 +116,7 @@ impl Peers {
                 .spawn(move || resolve(names, local, directory, look_up))?;
         }
         Ok(Self {
+            _porter: Porter::start(porters, node, Arc::clone(&transport))?,
             transport,
             chain: Arc::clone(chain),
             me,

@@ -3,19 +3,21 @@
 mod evidence;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tessel_client::{Client, Error, Outcome, Seats, Upstream, Verifier};
+use tessel_network::Priority;
+use tessel_network::transport::{Seals, cut, whole_message};
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Keys, Node};
 use tessel_protocol::{Address, Certificate, Chain, Evidence, Exit, Newcomer, Offence, Receipt, SeatAction};
 use tessel_protocol::{
-    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Vote, Wallet, escrow, fixture,
+    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Vote, Wallet, encode, escrow, fixture,
 };
-use tessel_replica::Phase;
+use tessel_replica::{Message, Phase, Request};
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -275,4 +277,38 @@ fn b490_validators_halt_on_a_fork_that_only_an_upstream_holds() {
         let have_halted = || network.nodes.values().all(|node| node.handle().is_halted());
         until("all have halted", async || have_halted().then_some(())).await
     });
+}
+
+/// Only the certificates in the leaver's answer can show the fork to a validator of another branch.
+#[test]
+fn b791_a_key_that_has_left_shows_a_validator_of_its_last_epoch_how_that_closed() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut network = Network::found();
+    runtime.block_on(async {
+        network.claim(0).await;
+        network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, 4) }).await;
+        until("it has left", async || network.nodes[&0].handle().status().validator.is_none().then_some(()))
+            .await;
+    });
+    network.nodes.remove(&3);
+    let socket = UdpSocket::bind(network.addresses[3]).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let seals =
+        Seals::new(&network.devnet.chain, ValidatorId(3), &network.keys(3).network_secret(), u64::MAX);
+    let question = cut(Priority::Urgent, &encode(&Message::Ask(Request::Status { nonce: 0 })));
+    let closed = network.nodes[&0].handle().store().handover(0).unwrap();
+    runtime.block_on(until("it answers", async || {
+        socket.send_to(&seals.seal(ValidatorId(0), &question[0])?, network.addresses[0]).unwrap();
+        let mut datagram = [0; 2_000];
+        loop {
+            let length = socket.recv(&mut datagram).ok()?;
+            let opened = seals.open(&mut datagram[..length]).filter(|it| it.from == ValidatorId(0));
+            let message = opened.and_then(|it| borsh::from_slice::<Message>(whole_message(it.frame)?).ok());
+            if message
+                .is_some_and(|it| it.certificates().any(|it| it.vote == closed.finality.certificate.vote))
+            {
+                return Some(());
+            }
+        }
+    }));
 }

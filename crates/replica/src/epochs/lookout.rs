@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use tessel_consensus::Signal;
 use tessel_protocol::{Chain, Offence, Verified};
 use tessel_store::{Store, StoreError};
 
@@ -12,6 +13,7 @@ use super::closed::offence_in;
 use super::poll_after_closing;
 use crate::message::{Message, Request};
 use crate::tag::When;
+use crate::work::{AtHand, of_tip, serve_peer};
 
 /// What an upstream's answer leads to.
 pub enum Lookout {
@@ -57,6 +59,38 @@ impl Lookout {
         Ok(earlier.and_then(|closed| {
             Some(Self::Call(Arc::new(poll_after_closing(store, &closed)?).tagged(closed.epoch().id())))
         }))
+    }
+
+    /// E7: what a node whose key has left makes of a validator's datagram. One that is behind, or on another branch, may
+    /// know nobody else. It is shown how its epoch closed here, and served from the store. It gets no status, since
+    /// that would count as a member's, and only a request is answered, so two leavers never answer each other.
+    pub fn as_leaver(store: &Store, chain: &Chain, message: &Message) -> Result<Option<Self>, StoreError> {
+        let when = if message.is_of_an_epoch() { When::of(chain, message.tag()) } else { When::Present };
+        let (theirs, is_shared) = match when {
+            When::Present => (chain.clone(), true),
+            When::Earlier(closed) => (closed, true),
+            When::Rival(number) | When::Later(number) => {
+                (chain.in_epoch(number).unwrap_or_else(|| chain.clone()), false)
+            }
+        };
+        let Message::Ask(request) = message.bare() else {
+            return if is_shared { Self::found(store, &theirs, message.bare()) } else { Ok(None) };
+        };
+        let store = &store.in_epoch(theirs.epoch().number);
+        let answer = match request {
+            Request::Poll { .. } | Request::Pieces { .. } if is_shared => {
+                serve_peer(store, chain, request, AtHand::Nothing)?.answer
+            }
+            Request::Poll { .. } | Request::Status { .. } => {
+                let call = Self::first_call(store, chain)?;
+                if matches!(call.bare(), Message::Offence(_)) {
+                    return Ok(Some(Self::Call(call)));
+                }
+                Some(Message::Signal { signal: Signal::Certified, best: Some(of_tip(store)?.into()) })
+            }
+            _ => None,
+        };
+        Ok(answer.map(|answer| Self::Call(Arc::new(answer).tagged(theirs.epoch().id()))))
     }
 
     fn found(store: &Store, chain: &Chain, answer: &Message) -> Result<Option<Self>, StoreError> {

@@ -1,0 +1,59 @@
+//! The thread that answers validators while the replica follows upstreams, and so cannot tell their numbers apart.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tessel_network::transport::{Purpose, Transport};
+use tessel_protocol::{ValidatorId, encode};
+use tessel_replica::Lookout;
+use tessel_replica::inbox::Next;
+
+use super::CoreInbox;
+use crate::handle::Handle;
+
+/// It rests for this multiple of the time that it works, so validators can have only a share of one core.
+const REST_FACTOR: u32 = 3;
+const IDLE_TIME: Duration = Duration::from_secs(60);
+
+/// Dropping it stops the thread.
+pub(super) struct Porter {
+    inbox: Arc<CoreInbox>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Porter {
+    pub fn start(inbox: Arc<CoreInbox>, node: Handle, transport: Arc<Transport>) -> Result<Self> {
+        let mail = Arc::clone(&inbox);
+        let thread = thread::Builder::new().name("porter".into()).spawn(move || {
+            while let Ok(next) = mail.next(IDLE_TIME) {
+                let (Some(Next::Mail(letter)), began) = (next, Instant::now()) else { continue };
+                let read = |from, encoded: &[u8]| (Some(from), answer(&node, &transport, from, encoded));
+                if let Err(error) = mail.read(letter, read) {
+                    tracing::debug!(%error, "cannot answer a validator");
+                }
+                thread::sleep(REST_FACTOR * began.elapsed().min(Duration::from_millis(100)));
+            }
+        })?;
+        Ok(Self { inbox, thread: Some(thread) })
+    }
+}
+
+impl Drop for Porter {
+    fn drop(&mut self) {
+        self.inbox.close();
+        self.thread.take().into_iter().for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn answer(node: &Handle, transport: &Transport, from: ValidatorId, encoded: &[u8]) -> Result<()> {
+    match Lookout::as_leaver(node.store(), &node.chain(), &borsh::from_slice(encoded)?)? {
+        Some(Lookout::Call(answer)) => {
+            transport.send(vec![from], answer.priority(), Purpose::Answer, encode(&*answer).into())
+        }
+        Some(Lookout::Found { epoch, offence }) => _ = node.accuse(epoch, offence),
+        Some(Lookout::Later { .. }) | None => {}
+    }
+    Ok(())
+}
