@@ -48,7 +48,8 @@ pub enum Error {
     Forked(Box<Evidence>),
     #[error(
         "two blocks of one height are final, and this node lacks the block that shows who signed both; \
-         stop crediting and paying, save the cursor, and ask again, an archive if need be"
+         stop crediting and paying, save the cursor, and ask again, an archive if need be; but first \
+         check that the cursor is of the same chain as the genesis"
     )]
     Diverged,
     #[error(

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
 use crate::branch::Mark;
@@ -43,6 +43,8 @@ struct Reading {
     link: Option<Link>,
     lookout: Lookout,
     partings: Partings,
+    /// Whether a block has followed the first cursor, which is therefore of this chain.
+    has_moved: bool,
     fork: Option<Evidence>,
     stall: Duration,
     /// How long nodes have been listened to in vain, since the last block or [`Error::Stalled`].
@@ -72,6 +74,7 @@ impl Feed {
             link: None,
             lookout: lookout.clone(),
             partings,
+            has_moved: false,
             fork: None,
             stall,
             starved: Duration::ZERO,
@@ -122,7 +125,8 @@ impl Feed {
 
 impl Reading {
     fn cursor(&self) -> Cursor {
-        Cursor { forks: self.forks(), ..self.reader.cursor().clone() }
+        let forks = self.forks().into_iter().filter(|it| self.partings.is_proved(it.epoch)).collect();
+        Cursor { forks, ..self.reader.cursor().clone() }
     }
 
     async fn next(&mut self) -> Result<FeedBlock, Error> {
@@ -233,6 +237,7 @@ impl Reading {
             self.check_rivals(&node, &block, mark).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
                 self.lookout.pass(mark);
+                self.has_moved = true;
                 // A node hangs up on a stream that is left unread for long.
                 self.link = (began.elapsed() < UNREAD_TIME).then_some(link);
                 return Ok(block);
@@ -325,9 +330,9 @@ impl Reading {
         }
         let was_searching = self.reader.is_searching();
         let verdict = self.reader.offer(&chain, block)?;
-        if let Some(sides) = self.reader.sides().filter(|_| !was_searching) {
+        if let Some(sides) = self.reader.sides().cloned().filter(|_| !was_searching) {
             let ours = self.reader.cursor().epoch.map_or(0, |it| it.number);
-            self.partings.note(ours.min(chain.epoch().number), sides);
+            self.note_against_cursor(ours.min(chain.epoch().number), &sides);
         }
         match verdict {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
@@ -336,9 +341,26 @@ impl Reading {
         }
     }
 
+    /// A cursor names no chain, and one of another chain differs from every block of this. So unless something ties it
+    /// to this chain, the feed stops but does not write a fork into it. One at an origin has nothing that could, and
+    /// is believed, since a missed fork is worse than a false one.
+    fn note_against_cursor(&mut self, epoch: u32, ends: &[Finalization]) {
+        let (cursor, latest) = (self.reader.cursor(), self.nodes[0].verifier().latest());
+        let is_of_this_chain = self.has_moved
+            || cursor.finalized_by.is_none()
+            || match cursor.epoch {
+                Some(own) => latest.in_epoch(own.number).is_some_and(|it| it.epoch().id() == own),
+                None => cursor
+                    .finalized_by
+                    .as_ref()
+                    .is_none_or(|it| it.finalize.check_signature(latest.at_genesis()).is_ok()),
+            };
+        if is_of_this_chain { self.partings.note(epoch, ends) } else { self.partings.suspect(epoch, ends) }
+    }
+
     /// Notes a parting if the block after the cursor is final in an epoch to which that height does not belong.
     fn check_epoch(&mut self, latest: &Chain, chain: &Chain, block: &FeedBlock) -> Result<(), Error> {
-        let (header, cursor) = (&block.finality.header, self.reader.cursor());
+        let (header, cursor) = (&block.finality.header, self.reader.cursor().clone());
         let (theirs, ours) = (header.epoch(), cursor.epoch.map_or(0, |it| it.number));
         // A cursor that holds no certificate may just be wrong. One at an origin never holds any.
         let is_at_origin = cursor.epoch.is_some_and(|it| it.origin == cursor.checkpoint.hash);
@@ -354,7 +376,7 @@ impl Reading {
         }
         block.verify(chain, &Cursor::before(chain, header))?;
         // Two epochs of one number began with rival blocks of the one before.
-        self.partings.note(
+        self.note_against_cursor(
             if ours == theirs && is_elsewhere { ours.saturating_sub(1) } else { ours.min(theirs) },
             &[],
         );

@@ -3,7 +3,7 @@
 //! Votes under two origins never conflict, and the other branch's later blocks look forged. So the culprits are
 //! sought in the last epoch that both share, where a branch that has left it ends with its closing block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -14,16 +14,32 @@ use crate::{Client, FeedReader, HandoverPage, Verdict};
 
 /// The epochs in which a feed has seen two final branches, and what it holds of those. Only a quorum can add one.
 #[derive(Clone)]
-pub(crate) struct Partings(BTreeMap<u32, Vec<Finalization>>);
+pub(crate) struct Partings {
+    ends: BTreeMap<u32, Vec<Finalization>>,
+    /// Those for which one branch is only the cursor's word.
+    unproved: BTreeSet<u32>,
+}
 
 impl Partings {
     pub fn new(forks: Vec<SeenFork>) -> Self {
-        Self(forks.into_iter().map(|SeenFork { epoch, ends }| (epoch, ends)).collect())
+        let ends = forks.into_iter().map(|SeenFork { epoch, ends }| (epoch, ends)).collect();
+        Self { ends, unproved: BTreeSet::new() }
+    }
+
+    pub fn suspect(&mut self, epoch: u32, ends: &[Finalization]) {
+        let was_proved = self.is_proved(epoch);
+        self.note(epoch, ends);
+        self.unproved.extend((!was_proved).then_some(epoch));
+    }
+
+    pub fn is_proved(&self, epoch: u32) -> bool {
+        self.ends.contains_key(&epoch) && !self.unproved.contains(&epoch)
     }
 
     /// The first ends of each epoch are kept, so that no node can swell a cursor.
     pub fn note(&mut self, epoch: u32, ends: &[Finalization]) {
-        let held = self.0.entry(epoch).or_default();
+        self.unproved.remove(&epoch);
+        let held = self.ends.entry(epoch).or_default();
         if held.is_empty() {
             held.extend_from_slice(ends);
         }
@@ -31,7 +47,7 @@ impl Partings {
 
     /// Those whose keys are not retired (E13), earliest first. While there is one, no block is credited.
     pub fn live(&self, latest: &Chain) -> Vec<SeenFork> {
-        let live = self.0.iter().filter(|&(&epoch, _)| !latest.is_retired(epoch));
+        let live = self.ends.iter().filter(|&(&epoch, _)| !latest.is_retired(epoch));
         live.map(|(&epoch, ends)| SeenFork { epoch, ends: ends.clone() }).collect()
     }
 

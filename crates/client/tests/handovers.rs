@@ -199,15 +199,28 @@ async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
 }
 
 #[tokio::test]
-async fn b788_a_cursor_at_a_closing_block_records_the_fork_that_another_branch_shows() {
+async fn b788_a_feed_at_a_closing_block_takes_another_branch_for_a_fork() {
     let chain = chain();
     for their_close in [0, 3] {
         let (_, cursors) = node(&chain, &[1, 2], 2, &[]);
         let (other, _) = node(&chain, &[1, 3, 7, 8], their_close, &[]);
         let mut feed =
             Nodes::new(&[other], &Verifier::new(Arc::clone(&chain))).unwrap().feed(cursors[1].clone());
-        assert_eq!(feed.next().await.err(), Some(Error::Diverged), "{their_close}");
+        assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged), "{their_close}");
         assert_eq!(feed.cursor().forks[0].epoch, 0);
+    }
+}
+
+#[tokio::test]
+async fn b792_a_start_against_another_chain_leaves_the_cursor_as_it_was() {
+    let other = Chain::new(Genesis { name: "other".into(), ..chain().genesis().clone() }).unwrap();
+    for closing in [0, 2] {
+        let (_, cursors) = node(&chain(), &[1, 2, 4], closing, &[]);
+        let (url, _) = node(&other, &[1, 2, 4, 6], closing, &[]);
+        let mut feed =
+            Nodes::new(&[url], &Verifier::new(other.clone().into())).unwrap().feed(cursors[2].clone());
+        assert!(outcome(&mut feed).await.is_err());
+        assert_eq!(feed.cursor(), cursors[2]);
     }
 }
 
