@@ -1,11 +1,13 @@
-# B252. A deleted pack of headers is not fetched again
+# B252. A deleted pack of headers was not fetched again
 
-**Open.** Found in [entry 116](116-disks-as-an-operator-meets-them.md).
+**Fixed.** Found by [the test of disks](116-disks-as-an-operator-meets-them.md), by a model.
 
-**Cause.** A pack mends one bad page under each of its two parities. Beyond that its headers are a hole in the middle of the chain, and a node can fill only a hole at the bottom, behind a checkpoint.
-The loss of the first pack stops every start, and any other gives 500 for its blocks. Both name the damage, and neither gives a wrong answer.
+**Seen.** The loss of the first pack stopped every start, and any other gave 500 for its blocks.
 
-**Idea.** Fill any hole downward from the header above it, as behind a checkpoint. It was not tried.
-That alone would not do. A pack also has the places of its bodies, so those must count as lost, and the manifest must forget the pack before a fold can write it again.
+**Cause.** A pack mends one bad page under each of its two parities. Beyond that its headers are a hole in the middle of the chain, and a node could fill only one at the bottom.
 
-**Test.** `known_b252`.
+**Fix.** A running node reads a page that is beyond repair as empty, if its pack is before the applied tip's. A header that is then missed marks a hole, and its bodies count as lost. The replica fills the hole from above, as behind a checkpoint, and a fold writes the pack anew. Tools still report the damage.
+
+**Left.** A pack from the newest snapshot on still needs the operator. Certificates of abandoned blocks do not come back. The old files of those bodies stay until their era is pruned. With no peer the blocks stay unavailable.
+
+**Tests.** The two `b252_` tests, both seen to fail without the fix.

@@ -1,0 +1,11 @@
+# B742. A node that caught up during a look-up denied a paid transfer
+
+**Fixed.** Found by a model's reading of the API.
+
+**Seen.** Only in the test below.
+
+**Cause.** It searched up to its old tip, and asked whether it was serving only afterwards.
+
+**Fix.** It asks before it takes the tip, too. One function now does all that may lead to a `not_found` for an id.
+
+**Tests.** `b742_a_node_that_catches_up_during_a_look_up_does_not_deny_the_transfer`, seen to fail without the fix.
