@@ -265,6 +265,16 @@ fn a_few_slow_validators_that_are_needed_are_sent_every_vote_and_finalize_in_fiv
 }
 
 #[test]
+fn known_b827_with_a_third_dead_on_slow_links_most_payers_wait_for_over_three_slots() {
+    let scenario = json!({"validators": 16, "duration_s": 120,
+        "load": {"per_second": 2, "wallets": 1000, "traffic": "scattered"},
+        "faults": [{"at_s": 0, "do": "kill", "validators": ["0-4"]},
+            {"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true}]});
+    let wait_ms = run(&serde_json::from_value(scenario).unwrap()).figures.wait_ms;
+    assert!(wait_ms.p50 > 3 * SLOT_MS, "B827 seems to be mended: {wait_ms:?}");
+}
+
+#[test]
 fn known_b324_a_few_needed_validators_on_links_of_a_second_are_not_heeded() {
     let ms = finality_with_two_needed_and_slow(1_000);
     assert!(

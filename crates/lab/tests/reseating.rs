@@ -370,6 +370,11 @@ fn known_b503_a_needed_validator_that_is_eighty_epochs_behind_returns_late() {
 }
 
 #[test]
+fn known_b826_a_needed_restart_on_slow_links_is_late_for_no_known_reason() {
+    expect_failure("B826", 9_204_719, "finality had not resumed", |_| ());
+}
+
+#[test]
 fn known_b504_a_validator_announces_a_certificate_that_it_was_not_to_count() {
     expect_failure("B504", 9_501_386, "it told everyone of a certificate", |_| ());
 }

@@ -334,6 +334,106 @@ fn known_b390_retired_keys_can_halt_or_mislead_whoever_knows_only_the_genesis() 
     );
 }
 
+/// Two quorums of epoch 0 that contradict each other.
+fn fork_by(world: &World, quorums: [&[u16]; 2]) -> Evidence {
+    let then = world.chain.at_genesis();
+    let [first, second] = [0, 1]
+        .map(|it| fixture::certificate(then, fixture::justify(1, 2, it), quorums[usize::from(it)].to_vec()));
+    Evidence::of(Offence::votes(first, second), then)
+}
+
+fn order_rotation(world: &mut World, founder: u16) {
+    world.order(founder, claim(founder)).and(world.order(founder, rotate(500 + founder))).unwrap();
+}
+
+/// Seven founders, of whom three have new keys. That retires epoch 0.
+fn with_a_retired_epoch() -> World {
+    let mut world = World::new(7, 7);
+    (0..3).for_each(|founder| order_rotation(&mut world, founder));
+    (0..3).for_each(|_| world.close(&[]));
+    world
+}
+
+#[test]
+fn known_b655_two_founders_halt_a_chain_that_has_grown_to_seven() {
+    let mut world = World::new(3, 7);
+    for joiner in 10..14 {
+        world.order(joiner, join(joiner)).unwrap();
+        world.close(&[]);
+    }
+    assert_eq!(world.chain.size(), 7);
+    assert!(fork_by(&world, [&[0, 1]; 2]).halts(&world.chain), "B655 seems to be mended");
+}
+
+/// Validator 1 lies, and key 0 has leaked. Validators 2 and 3 have each cast one lawful vote.
+#[test]
+fn known_b656_one_liar_and_one_key_that_left_long_ago_halt_the_chain() {
+    let mut world = World::new(4, 4);
+    order_rotation(&mut world, 0);
+    (0..40).for_each(|_| world.close(&[]));
+    assert_eq!((world.members(), world.exits()), (vec![1, 2, 3, 4], vec![]));
+    assert!(fork_by(&world, [&[0, 1, 2], &[0, 1, 3]]).halts(&world.chain), "B656 seems to be mended");
+}
+
+#[test]
+fn known_b656_an_epoch_stops_being_retired_when_the_set_shrinks() {
+    let mut world = with_a_retired_epoch();
+    assert!(world.chain.is_retired(0));
+    for heir in 0..2 {
+        world.order(heir, SeatAction::Leave {}).unwrap();
+        world.close(&[]);
+    }
+    assert!(!world.chain.is_retired(0), "this part of B656 seems to be mended");
+}
+
+#[test]
+fn known_b814_a_fork_of_a_retired_epoch_halts_nobody_though_all_its_culprits_still_sit() {
+    let world = with_a_retired_epoch();
+    let fork = fork_by(&world, [&[0, 1, 4, 5, 6], &[2, 3, 4, 5, 6]]);
+    assert!(fork.proves_fork(&world.chain) && world.members().starts_with(&[3, 4, 5, 6]));
+    assert!(!fork.halts(&world.chain), "B814 seems to be mended");
+}
+
+#[test]
+fn known_b665_longer_epochs_free_a_deposit_after_two() {
+    let mut world = World::new(5, 5);
+    world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
+    world.close(&[]);
+    let longer = fixture::PARAMETERS.with_seats(31 * EPOCH_SLOTS, DEPOSIT, 5);
+    let approval = Approval::new(fixture::change(&world.chain, longer), Slot(EPOCH_SLOTS));
+    world.block(1, Some(fixture::approved(&world.chain, approval, &[1, 2, 3, 4]))).unwrap();
+    world.block(longer.epoch_slots, None).unwrap();
+    assert_eq!(world.chain.epoch().number, 3);
+    assert_eq!(world.order(0, SeatAction::Withdraw { amount: 1 }), Ok(()), "B665 seems to be mended");
+}
+
+#[test]
+fn known_b669_a_stolen_key_sits_for_one_more_epoch_for_each_colluder_that_has_queued_first() {
+    let mut world = World::new(13, 13);
+    (0..4).for_each(|founder| order_rotation(&mut world, founder));
+    (0..3).for_each(|_| world.close(&[]));
+    assert!(world.members().contains(&3), "this part of B669 seems to be mended");
+}
+
+#[test]
+fn known_b817_a_stranger_blocks_a_rotation_by_taking_its_network_key() {
+    let mut world = World::new(4, 4);
+    let validator = ValidatorEntry { network_key: fixture::entry(10).network_key, ..fixture::entry(11) };
+    let theft = world.order(11, SeatAction::Join { newcomer: Newcomer { validator, ..newcomer(11) } });
+    let rotation = world.order(0, claim(0)).and(world.order(0, rotate(10)));
+    assert_eq!((theft, rotation), (Ok(()), Err(SeatError::KeyTaken)), "B817 seems to be mended");
+}
+
+#[test]
+fn known_b818_a_second_proposal_is_no_offence_if_it_closes_an_epoch_of_version_3() {
+    let chain = Chain::new(fixture::genesis_with(4, Parameters::V3)).unwrap();
+    let plain = fixture::header(&chain, None, 1);
+    let closing = fixture::in_role(plain.clone(), Role::Closing { terms: chain.next_terms().hash() });
+    let [first, second] = [plain, closing].map(|header| Box::new(fixture::proposal(&chain, header)));
+    assert!([&first, &second].into_iter().all(|it| it.clone().verify(&chain).is_some()));
+    assert!(Offence::Proposals { first, second }.verify(&chain).is_err(), "B818 seems to be mended");
+}
+
 #[test]
 fn one_in_a_hundred_changes_at_a_handover() {
     let mut world = World::new(201, 300);

@@ -66,6 +66,15 @@ fn a_record_made_by_rejoining_has_no_witness_until_a_challenge_is_met() {
 }
 
 #[test]
+fn known_b242_a_record_that_was_made_just_before_a_handover_is_none_after_it() {
+    let disk = MemoryMedium::default();
+    let mut signer = start(&disk, &genesis(), false);
+    signer.rejoin(Marks::floor(Round(3), Round(3)), Round(3)).unwrap();
+    signer.enter(after(&genesis(), 7), signer.witness().is_some()).unwrap();
+    assert_eq!(signer.marks(), None, "B242 seems to be mended");
+}
+
+#[test]
 fn a_record_never_goes_back_to_an_earlier_epoch_or_over_to_a_rival() {
     let (disk, next) = (founded(), after(&genesis(), 7));
     start(&disk, &next, true).sign_proposal(checkpoint(8, 0)).unwrap();

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tessel_protocol::{Chain, Evidence, Offence, fixture};
+use tessel_protocol::{Chain, EpochId, Evidence, Offence, fixture};
 use tessel_store::fs::{Draft, Fs};
 use tessel_store::{Batch, MemoryFs, Options, Store};
 
@@ -93,6 +93,23 @@ fn b653_an_old_store_with_a_fork_by_retired_keys_does_not_hide_a_real_one() {
     let real = node.convict(1, &[4, 5, 6]);
     old.restore(node.back_up());
     old.assert_holds([retired, real]);
+}
+
+/// Every fold writes the manifest anew.
+#[test]
+fn known_b668_one_offender_makes_the_manifest_grow_with_every_epoch() {
+    let [one, many] = [1, 100].map(|epochs| {
+        let node = Node::new();
+        let first = node.convict(0, &[3]);
+        for number in 1..epochs {
+            let (epoch, mut batch) = (first.epoch.map(|it| EpochId { number, ..it }), Batch::default());
+            batch.evidence(Evidence { epoch, ..first.clone() }.into());
+            node.open().write(batch).unwrap();
+        }
+        drop(node.open());
+        node.disk.open("data/store/manifest".as_ref()).unwrap().size().unwrap()
+    });
+    assert!(many > one + 99 * 200, "B668 seems to be mended: {many} bytes, for {one}");
 }
 
 #[test]

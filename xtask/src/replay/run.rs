@@ -163,4 +163,10 @@ mod tests {
         assert_eq!(numbers(&[&one, other, other]), None);
         assert_eq!(numbers(&[&one, other, "{\"at\":6,\"ev", &one, start]), None);
     }
+
+    /// So one honest node may refuse a block that another takes, and their traces still replay.
+    #[test]
+    fn known_b840_replay_is_not_told_that_a_node_refused_a_block() {
+        assert_eq!(parse(r#"{"at":1,"event":"invalid"}"#).unwrap(), None, "B840 seems to be mended");
+    }
 }

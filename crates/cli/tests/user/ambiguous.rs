@@ -78,6 +78,12 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     }
 }
 
+/// The last tag was 4017, and more rows followed.
+#[test]
+fn known_b832_a_file_that_is_cut_within_its_longest_tag_is_taken() {
+    assert_eq!(Scene::with_wallets(2).reads("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,40"), "31");
+}
+
 #[test]
 fn b701_no_other_row_says_whether_a_comma_parts_an_amount_from_a_tag() {
     let words = "line 1: its last two cells may be an amount with a comma";

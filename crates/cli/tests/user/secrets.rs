@@ -182,6 +182,12 @@ fn b264_a_wallets_key_in_the_place_of_a_transfers_id_does_not_reach_the_node() {
 }
 
 #[test]
+fn known_b822_a_password_in_the_place_of_an_ordinary_file_is_printed() {
+    let printed = Shell::new().exits(2, "verify open-sesame --genesis genesis.json");
+    assert!(printed.contains("open-sesame"), "B822 seems to be mended: {printed}");
+}
+
+#[test]
 fn b181_a_configs_errors_give_the_line_and_no_value() {
     let shell = Shell::new();
     let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");

@@ -365,6 +365,51 @@ fn known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large()
     assert!(sent[7] > 3 * 11, "B520 seems to be mended: {sent:?}");
 }
 
+/// Wallet 1 earns credit, and then parks transfers behind a missing nonce, with a fee that it never pays.
+#[test]
+fn known_b679_transfers_that_cannot_run_are_forwarded_before_one_that_can() {
+    let (mut node, mut elsewhere) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
+    (0..1_000).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
+    node.settle(&elsewhere.step().0);
+    let payable = Transfer { fee: 10, ..node.transfer(2, 0, 1, 0) };
+    node.admit(payable, Origin::Client).unwrap();
+    for nonce in 1_001..2_001 {
+        node.admit(Transfer { fee: 100, ..node.transfer(1, 0, 1, nonce) }, Origin::Client).unwrap();
+    }
+    let sent = next_slot(&mut node);
+    let place = sent.iter().flat_map(|it| it.offers.transfers()).position(|it| it.transfer == payable);
+    assert_eq!(place, Some(1_000), "B679 seems to be mended");
+}
+
+#[test]
+fn known_b682_the_cancellation_of_a_transfer_that_has_waited_four_slots_goes_to_no_later_leader() {
+    let is_forwarded = [1, 5].map(|slots| {
+        let mut node = Node::new(2, RICH_BALANCE);
+        node.submit(1, 1).unwrap();
+        (0..slots).for_each(|_| _ = node.step());
+        let rival = Transfer { fee: 10, ..node.transfer(1, 1, 0, 1) };
+        node.admit(rival, Origin::Client).unwrap();
+        next_slot(&mut node).iter().flat_map(|it| it.offers.transfers()).any(|it| it.transfer == rival)
+    });
+    assert_eq!(is_forwarded, [true, false], "B682 seems to be mended");
+}
+
+/// Slow leaders cut their blocks at a few transfers, all of which pay 7.
+#[test]
+fn known_b813_fee_now_stays_at_the_least_while_short_blocks_leave_that_fee_out() {
+    let mut node = Node::new(201, RICH_BALANCE);
+    node.submit(0, 0).unwrap();
+    for wallet in 1..=200 {
+        node.admit(Transfer { fee: 7, ..node.transfer(wallet, 0, 1, 0) }, Origin::Client).unwrap();
+    }
+    for _ in 0..5 {
+        let block = node.build(2_000);
+        assert_eq!(block.transfers.list().iter().map(|it| it.fee).min(), Some(7));
+        node.settle(&block);
+    }
+    assert_eq!(node.pool.fee_now(), 1, "B813 seems to be mended");
+}
+
 /// This node led a round that was lost, and so holds a busy wallet's whole run. No other node has its last nonce.
 #[test]
 fn b550_a_former_leader_sends_its_own_clients_transfer_however_many_of_its_peers_come_before() {

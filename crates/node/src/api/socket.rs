@@ -125,6 +125,13 @@ mod tests {
         assert!(socket.blocked.is_none(), "its patience begins anew");
     }
 
+    /// Nothing counts these bytes against the client's buffers.
+    #[tokio::test]
+    async fn known_b681_the_kernel_holds_over_a_megabyte_for_any_client_that_reads_nothing() {
+        let (mut socket, _client) = connect().await;
+        assert!(fill(&mut socket).await >= 1 << 20, "B681 seems to be mended");
+    }
+
     /// B153. A client of the transfers' stream may read only when it has written its whole request.
     #[tokio::test]
     async fn a_client_may_leave_a_megabyte_unread_and_is_cut_off_only_when_no_more_fits() {

@@ -125,6 +125,27 @@ fn a_client_over_its_rate_is_told_so() {
     });
 }
 
+/// The client has ten points a second, and the node reads 3 MB for it.
+#[test]
+fn known_b680_the_bytes_of_an_empty_batch_cost_no_points() {
+    let stage =
+        Stage::new(4, Limits { points_per_second: NonZeroU32::new(10).unwrap(), ..Limits::default() });
+    let padded = format!(r#"{{"transfers":[]{}}}"#, " ".repeat(750_000));
+    for _ in 0..4 {
+        let (status, answer) = stage.run(raw(&stage, "/v1/transfers/batch", Some(padded.clone().into())));
+        assert_eq!(status, 200, "B680 seems to be mended: {answer}");
+    }
+}
+
+#[test]
+fn known_b831_a_batch_takes_a_transfer_of_over_2000_bytes() {
+    let stage = stage();
+    let plain = serde_json::to_string(&stage.payment(0, 0)).unwrap();
+    let batch = format!(r#"{{"transfers":[{{{}{}]}}"#, " ".repeat(2_000), &plain[1..]);
+    let (_, answer) = stage.run(raw(&stage, "/v1/transfers/batch?wait_ms=0", Some(batch.into())));
+    assert!(answer.contains("pending"), "B831 seems to be mended: {answer}");
+}
+
 #[test]
 fn a_point_buys_more_transfers_on_a_chain_with_larger_slots() {
     // A point a second, so the smaller chain's client is in debt for over a minute. The other never is.

@@ -44,6 +44,17 @@ fn a_stream_that_alternates_between_blocks_gets_each_receipt_under_its_own_block
 }
 
 #[test]
+fn known_b267_a_batch_repeats_a_long_proof_in_every_receipt() {
+    let stage = stage();
+    let [signed, _] = paid_long_before(&stage, 40);
+    let [one, ten] = [1, 10].map(|count| {
+        let batch = serde_json::json!({ "transfers": vec![signed; count] }).to_string();
+        stage.run(raw(&stage, "/v1/transfers/batch", Some(batch.into()))).1.len()
+    });
+    assert!(one > 20_000 && ten > 9 * one, "B267 seems to be mended: {one} and {ten} bytes");
+}
+
+#[test]
 fn no_route_writes_a_proof_that_the_buffers_have_no_room_for() {
     let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
     let [signed, _] = paid_long_before(&stage, 1_100);

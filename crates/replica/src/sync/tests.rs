@@ -455,6 +455,22 @@ fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_
 }
 
 #[test]
+fn known_b821_peers_that_keep_asking_for_eight_states_leave_no_place_for_a_ninth() {
+    let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
+    let mut lent = Vec::new();
+    for round in 1..=16 {
+        let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
+        bench.finalize(tip.insert(header));
+        bench.sync();
+        bench.at(0, 240 * u64::from(round));
+        states.review(&bench.cx, &bench.blocks);
+        let is_lent = |height: &u32| states.lend(&bench.cx, &bench.blocks, Height(*height)).is_some();
+        lent = Vec::from_iter((1..=round.min(9)).filter(is_lent));
+    }
+    assert_eq!(lent, Vec::from_iter(1..=8), "B821 seems to be mended");
+}
+
+#[test]
 fn a_state_that_nobody_asks_for_any_more_gives_its_place_to_a_later_one() {
     let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
     for round in 1..=12 {

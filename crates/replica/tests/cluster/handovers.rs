@@ -1,6 +1,7 @@
 //! Validators that come back after handovers which they have missed.
 
-use tessel_replica::{Event, Phase, Wait};
+use tessel_consensus::Signal;
+use tessel_replica::{Event, Message, Phase, Wait};
 
 use crate::harness::{Cluster, MINUTE_MS};
 
@@ -80,6 +81,28 @@ fn b671_a_record_that_has_been_through_a_handover_counts_before_any_old_header_h
     expect_a_return_by_checkpoint(&mut cluster);
     let started = cluster.nodes[3].events.iter().rfind(|it| matches!(it, Event::Started { .. }));
     assert!(matches!(started, Some(Event::Started { marks: Some(_), .. })), "{started:?}");
+}
+
+/// The closing block is from before the reboot, so it has met nobody's challenge (E5).
+#[test]
+fn known_b825_a_power_cut_as_an_epoch_closes_costs_two_starts() {
+    let mut cluster = Cluster::with_epochs(4);
+    cluster.cut_power(3);
+    let closes = cluster.chain.start_of(cluster.chain.closing_slot().unwrap());
+    assert!(cluster.run_until(MINUTE_MS, |it| it.now >= closes));
+    cluster.link = Box::new(
+        |_, _, message| !matches!(message, Message::Signal { signal: Signal::Vote { vote, .. }, .. } if vote.is_finalize()),
+    );
+    cluster.run(2_000);
+    assert_eq!(epoch(&cluster), 0);
+    (0..3).for_each(|me| cluster.reboot(me));
+    cluster.link = Box::new(|_, _, _| true);
+    (0..3).for_each(|me| cluster.start(me));
+    let goes_on =
+        |it: &Cluster| epoch(it) > 0 && it.status(0).finalized.round > it.status(0).chain.origin().round;
+    assert!(!cluster.run_until(5 * SLOT_MS, goes_on), "B825 seems to be mended");
+    assert_eq!(epoch(&cluster), 1, "the first start is over");
+    assert!(cluster.run_until(MINUTE_MS, goes_on));
 }
 
 #[test]

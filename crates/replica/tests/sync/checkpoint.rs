@@ -156,6 +156,17 @@ fn a_fork_inside_the_hole_is_proved_once_the_hole_is_filled_that_far() {
 }
 
 #[test]
+fn known_b816_a_fork_inside_the_hole_is_not_proved_while_no_peer_has_those_headers() {
+    let (ours, other) = fork();
+    let (upstream, mut node) = (ours.store(), Follower::new(&ours, 1, PRUNING));
+    trust(&mut node, &ours, 60);
+    let rival = fixture::quorum(&ours.chain, Vote::Finalize { target: other.blocks[10].header.checkpoint() });
+    node.tell(0, certified(Best { finalized: Some(rival), ..Best::default() }));
+    node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request).filter(|_| !asks_before(request, 40)));
+    assert_eq!((node.height(), node.store.evidence().unwrap()), (60, None), "B816 seems to be mended");
+}
+
+#[test]
 fn a_checkpoint_of_another_branch_gives_evidence_and_no_report_to_a_new_node_and_halts_an_old_one() {
     let (ours, other) = fork();
     for is_new in [true, false] {
