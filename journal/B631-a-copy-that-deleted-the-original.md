@@ -1,6 +1,6 @@
 # B631. A copy of a store deleted the original's eras
 
-**Fixed.** Found by an independent test of the operator's tools, by a model.
+**In part.** Found by an independent test of the operator's tools, by a model.
 
 An archive's store was copied by `cp -a` to a validator with another `eras`. That one's start moved the eras, and removed the archive's folder. With the same setting, both wrote to one folder.
 

@@ -1,6 +1,6 @@
 # B760. Eras that a disk was mounted over were called lost
 
-**Fixed.** Found by an independent test of the operator's tools, by a model.
+**In part.** Found by an independent test of the operator's tools, by a model.
 
 A first start made its folder on a mount point that was not mounted. Once it was, the node advised mounting the disk, or giving the blocks up.
 

@@ -261,6 +261,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [305](305-how-long-a-feed-waits-for-a-node.md) | How long does the SDK's feed wait for a node? | A whole turn, of up to 10 s | Yes |
 | [315](315-looking-without-writing.md) | How does a tool look at a store without writing? | Through a file system that drops every change | Yes |
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
+| [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -524,6 +525,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
 | [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed, but for a node that is many epochs behind (B492) |
+| [B492](B490-a-stranger-on-the-other-branch.md) | A node that is dozens of epochs behind learns of a fork late | Open |
 | [B540](B540-catching-up-on-a-full-core.md) | A node that was behind drowned in the answers that it had asked for | Fixed |
 | [B550](B550-an-allowance-spent-on-peers.md) | A former leader spent its allowance on its peers' transfers, so a busy wallet's backlog drained slowly | Fixed |
 | [B600](B600-rows-that-were-commented-out.md) | Rows that were commented out were paid | Fixed |
@@ -554,7 +556,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B629](B629-a-proxy-and-a-leak-in-the-sdk.md) | The SDK obeyed `HTTP_PROXY`, and its feed leaked | Fixed |
 | [B629](B629-small-faults-of-the-command-line.md) | Four small faults of the command line | Fixed |
 | [B630](B630-a-look-that-emptied-a-backup.md) | Looking at a backup took its old blocks out | Fixed |
-| [B631](B631-a-copy-that-deleted-the-original.md) | A copy of a store deleted the original's eras | Fixed |
+| [B631](B631-a-copy-that-deleted-the-original.md) | A copy of a store deleted the original's eras | In part |
 | [B635](B635-a-short-backup.md) | A backup that lacked a file passed the runbook's test | Fixed |
 | [B638](B638-an-import-that-was-pruned.md) | The next start undid an import | Fixed |
 | [B640](B640-forgetting-on-a-full-disk.md) | `history forget` freed nothing on a full disk | Fixed |
@@ -580,7 +582,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B685](B685-a-link-to-the-wrong-validator.md) | An old block's proposer led to another validator | Fixed |
 | [B686](B686-a-tag-that-was-cut.md) | A phone showed part of a tag | Fixed |
 | [B687](B687-a-pause-blamed-on-the-chain.md) | A node's own pause was shown as the chain's delay | Fixed |
-| [B700](B700-ids-that-look-alike.md) | An id that changed unnoticed was paid again | Fixed |
+| [B700](B700-ids-that-look-alike.md) | An id that changed unnoticed was paid again | In part |
 | [B701](B701-a-comma-settled-by-another-row.md) | Another row settled what a comma meant | Fixed |
 | [B702](B702-a-first-balance-with-a-comma.md) | A first balance of `1,000` was read as 1 | Fixed |
 | [B703](B703-a-genesis-that-funds-a-public-key.md) | A real chain could fund a development wallet | Fixed |
@@ -589,7 +591,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B706](B706-one-transfer-from-two-machines.md) | Commands that share nothing can sign one transfer | In part |
 | [B707](B707-locks-on-nfs.md) | No payment could be made from NFS | Fixed |
 | [B708](B708-ids-after-a-fork.md) | On the chain that follows a fork, every id was paid again | Fixed |
-| [B709](B709-a-stale-node-and-a-lost-journal.md) | A stale node hid what a lost journal had paid | Fixed |
+| [B709](B709-a-stale-node-and-a-lost-journal.md) | A stale node hid what a lost journal had paid | In part |
 | [B720](B720-a-slow-nodes-proof.md) | The SDK's feed credited after a slow node had proof of a fork | In part |
 | [B721](B721-a-fork-forgotten-by-a-kill.md) | A program that was killed just after it saw a fork credited again | In part |
 | [B722](B722-a-mint-that-was-dropped.md) | A mint that the EVM chain dropped was not repeated | Fixed |
@@ -601,7 +603,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B728](B728-a-private-branch-beside-an-honest-node.md) | The SDK's feed credited a private branch, though another of its nodes showed the other | Fixed |
 | [B729](B729-a-relayer-that-never-froze.md) | A relayer that knew of a fork did not freeze the bridge | Fixed |
 | [B730](B730-forgetting-after-null-days.md) | `forgetAfterDays: null` made the queue pay ids again | Fixed |
-| [B731](B731-refunds-paid-again-after-a-fork.md) | After a fork, every earlier refund was listed and paid again | Fixed |
+| [B731](B731-refunds-paid-again-after-a-fork.md) | After a fork, every earlier refund was listed and paid again | In part |
 | [B732](B732-refunds-of-the-old-vault.md) | `bridge refunds` listed an earlier vault's deposits | Fixed |
 | [B733](B733-another-chains-cursor-in-the-sdk.md) | One start against another network wrote a false fork into the SDK's cursor | Fixed |
 | [B734](B734-deposits-unread-before-a-halt.md) | After a fork, a deposit that the relayer had not read is never listed for a refund | In part |
@@ -624,3 +626,45 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B776](B776-an-init-that-failed-halfway.md) | A founder's `init` that failed halfway could not be run again | Fixed |
 | [B800](B800-a-leaver-that-fetched-no-more.md) | A validator that became a follower could wait for one body for ever | Fixed |
 | [B801](B801-catching-up-on-one-core.md) | Catching up on one core | Open |
+| [B655](B655-a-halt-on-a-chain-that-has-grown.md) | On a chain that has grown, under a third can halt everyone | Open |
+| [B656](B656-one-old-key-halts-the-chain.md) | One key that has left, with liars under a third, halts every node | Open |
+| [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | Open |
+| [B668](B668-evidence-without-bound.md) | Evidence grows at no cost to the offender | Open |
+| [B669](B669-turns-won-by-rotating.md) | Colluders can win turns, and keep a stolen key seated | Open |
+| [B679](B679-a-starved-lane.md) | One client stops a node from forwarding others' transfers | Open |
+| [B680](B680-work-that-costs-no-points.md) | One client takes the API's threads for almost no points | Open |
+| [B681](B681-stalled-readers.md) | Stalled readers hold the kernel's memory outside every limit | Open |
+| [B682](B682-a-cancellation-that-stays-behind.md) | Cancelling a transfer that has waited four slots often fails | Open |
+| [B710](B710-a-watch-that-trusted-its-first-answer.md) | A watch trusted its first answer | Fixed |
+| [B711](B711-pending-at-a-node-that-has-left.md) | A validator that had left called transfers pending for ever | Fixed |
+| [B712](B712-a-batch-with-too-long-an-answer.md) | A payroll was paid, and its receipts could not be fetched | Fixed |
+| [B713](B713-final-transfers-called-refused.md) | At its rate limit, a pipeline called final transfers refused | Fixed |
+| [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | Open |
+| [B811](B811-a-young-chain-begins-anew.md) | A young chain can begin anew under the same id | Open |
+| [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
+| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | Open |
+| [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | Open |
+| [B815](B815-branches-that-never-meet.md) | After changes of seat, two branches may never meet | Open |
+| [B816](B816-a-fork-behind-a-checkpoint.md) | A node cannot prove a fork from before its checkpoint until it has those headers | Open |
+| [B817](B817-a-name-that-is-taken-first.md) | A stranger can block a join or a rotation | Open |
+| [B818](B818-two-proposals-and-no-offence.md) | Two proposals are no offence if one closes an epoch of version 3 | Open |
+| [B819](B819-a-false-last-part.md) | A hostile leader can waste a whole body's execution | Open |
+| [B820](B820-replays-just-after-a-start.md) | Recorded datagrams are taken once more just after a restart | Open |
+| [B821](B821-no-place-for-an-honest-askers-state.md) | Colluders can take all the places for kept states | Open |
+| [B822](B822-secrets-in-the-wrong-place.md) | A secret that is typed in the wrong place can be printed or sent | Open |
+| [B823](B823-five-that-stayed-behind.md) | Five validators of 1,200 fell behind for good | Open |
+| [B824](B824-receipts-after-a-flipped-bit.md) | After one flipped bit in the log, some receipts got 503 | Open |
+| [B825](B825-two-starts-after-a-power-cut.md) | A power cut as an epoch closes costs two starts | Open |
+| [B826](B826-late-recoveries-with-no-known-cause.md) | Some simulated recoveries with changes of seat are late | Open |
+| [B827](B827-a-dead-third-on-slow-links.md) | With a third dead on slow links, payers wait for over three slots | Open |
+| [B828](B828-starved-leaders-are-skipped.md) | On starved hosts, live leaders are skipped | Open |
+| [B829](B829-no-upgrade-one-by-one.md) | Builds with a wire before version 5 cannot be upgraded one by one | Open |
+| [B830](B830-the-pause-before-shorter-beats.md) | The pause before shorter beats has two gaps | Open |
+| [B831](B831-a-transfer-over-the-limit.md) | Batches and streams take a transfer of over 2,000 bytes | Open |
+| [B832](B832-a-cut-that-leaves-no-trace.md) | A file of payments that is cut short can still be paid | Open |
+| [B833](B833-a-feed-that-paused.md) | At the peak load, a feed's stream brought nothing for 5 s | Open |
+| [B840](B840-replay-and-the-code-disagree.md) | The replayed spec and the code disagree in six places | Open |
+| [B841](B841-rules-with-no-spec.md) | Some rules are in no specification | Open |
+| [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | Open |
+| [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | Open |
+| [B844](B844-runs-that-were-never-made.md) | The promises are not shown at full scale on the present rules | Open |

@@ -1,0 +1,9 @@
+# B811. A young chain can begin anew under the same id
+
+**Open.** Found by a model that read the journal for faults that were left.
+
+**How it shows.** In a chain's first week every validator loses its disk, reboots and runs `tessel init` again. They finalize another block 1, and earlier receipts are void.
+
+**Cause.** They cannot be told from founders who are all late, whom [B193](B193-late-founders.md) lets start. Followers that hold the old blocks are not asked. No fix was tried.
+
+**Test.** `known_b811` in `crates/replica/tests/cluster/empty_disks.rs`.

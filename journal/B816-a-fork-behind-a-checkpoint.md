@@ -1,0 +1,9 @@
+# B816. A node cannot prove a fork from before its checkpoint until it has those headers
+
+**Open.** Found by a model that read the journal for faults that were left.
+
+**How it shows.** It is shown a rival certificate of an old round, and goes on with no evidence. If no peer has the old headers, that lasts for good.
+
+**Cause.** The convicting link is in the headers that the checkpoint left out. No fix was tried.
+
+**Test.** `known_b816` in `crates/replica/tests/sync/checkpoint.rs`.

@@ -1,0 +1,11 @@
+# B828. On starved hosts, live leaders are skipped
+
+**Open.** Found by the story `backlog`, in mending [B74](B74-pings-behind-shards.md).
+
+**How it showed.** A coming leader with a sixteenth of a core read a tenth of its pings after about a second. Nothing was final for 35.5 s in one run, and for 48 s in another.
+
+**Cause.** L9 takes a leader that is slower than two hops for absent, and one step of its core thread can take half a second there.
+
+**Tried.** Workers of lower priority made the pings quicker, and the stalls no shorter.
+
+**Test.** None. It takes a starved processor, and comes by chance.

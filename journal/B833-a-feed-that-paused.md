@@ -1,0 +1,9 @@
+# B833. At the peak load, a feed's stream brought nothing for 5 s
+
+**Open.** Found by the story `peak`, in [a partial run](109-the-promises-run-by-run.md#a-partial-run-after-16).
+
+**How it showed.** It happened four times with seed 316120.
+
+**Cause.** Not traced.
+
+**Test.** No expected failure. `blackbox/run peak-316120` showed it once.
