@@ -1,6 +1,6 @@
 # B253. A hung disk of eras keeps a node from serving its peers
 
-**Fixed.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
+**In part.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
 
 **Cause.** Reads of old bodies run on the workers' background places, of which two cores have one. Serving peers and restoring a state waited behind a read that never ended. `/health` watched only writes.
 
