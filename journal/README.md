@@ -24,6 +24,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [Tests that changed with the journal of payments](changed-tests/paying-once.md) are listed apart.
 [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
+[Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
 
 ## Runs
 
@@ -262,6 +263,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [315](315-looking-without-writing.md) | How does a tool look at a store without writing? | Through a file system that drops every change | Yes |
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
+| [310](310-one-record-of-what-is-held.md) | One record of what a node holds | See the entry | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -668,3 +670,20 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | Open |
 | [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | Open |
 | [B844](B844-runs-that-were-never-made.md) | The promises are not shown at full scale on the present rules | Open |
+| [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | Fixed |
+| [B633](B633-a-forgotten-loss.md) | An archive forgot part of a loss, and said that it was whole | Fixed |
+| [B634](B634-short-statements.md) | Statements left out transfers after bodies were fetched again | Fixed |
+| [B636](B636-a-loss-from-before-the-start.md) | A follower never fetched a body that it knew was lost when it started | Fixed |
+| [B637](B637-silence-taken-for-denial.md) | An archive denied paid transfers after its upstream was down | Fixed |
+| [B639](B639-stuck-at-65536.md) | One flipped bit in a snapshot stopped a chain of one validator | Fixed |
+| [B661](B661-endless-proofs.md) | A node that joined late gave receipts of 12 MB | Fixed |
+| [B662](B662-proofs-over-a-handover.md) | Proofs that end in trailing headers were never shortened | Fixed |
+| [B740](B740-a-lost-block-is-passed-over.md) | A node denied a paid transfer whose block it had lost | Fixed |
+| [B741](B741-a-stale-count.md) | `tessel_lacking_blocks` read 0 at a node that had just lost blocks | Fixed |
+| [B742](B742-caught-up-during-a-look-up.md) | A node that caught up during a look-up denied a paid transfer | Fixed |
+| [B743](B743-a-sound-pack-called-damaged.md) | One failed read made the log call a sound pack damaged | Fixed |
+| [B744](B744-a-keeper-denies-its-own-eras.md) | A validator that was fetching its eras again denied their transfers | Fixed |
+| [B745](B745-receipts-after-a-flipped-bit.md) | After a flipped bit in the log, some receipts got 503 | Fixed |
+| [B746](B746-an-era-in-many-pieces.md) | Of an era in over 128 pieces, the rest was never fetched | Fixed |
+| [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | Fixed |
+| [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Open |
