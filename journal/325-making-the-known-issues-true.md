@@ -79,8 +79,8 @@ A limit that breaks no promise stays in the manual or in its entry.
 | A lost store beside a rebooted peer | B122 |
 | A disk from before the seat | B392 |
 | A rejoin just before a handover | B242 |
-| A deleted pack | Fixed: B252 |
-| 503 after a flipped bit | B824 |
+| A deleted pack | Fixed but for the newest packs: B252 |
+| 503 after a flipped bit | B745. Its seed now holds, and the cause is unknown |
 | The Rust client refuses a backlog of over 200,000 | A limit: it says `busy`. The slow drain is counted under B520 |
 | A hung disk of eras | B253. A start now gives up |
 | A quorum's clocks are a day ahead | A limit. A quorum's clocks are the chain's time, and the slower pace is promised |

@@ -263,7 +263,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [315](315-looking-without-writing.md) | How does a tool look at a store without writing? | Through a file system that drops every change | Yes |
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
-| [310](310-one-record-of-what-is-held.md) | One record of what a node holds | See the entry | Yes |
+| [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -655,7 +655,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B821](B821-no-place-for-an-honest-askers-state.md) | Colluders can take all the places for kept states | Open |
 | [B822](B822-secrets-in-the-wrong-place.md) | A secret that is typed in the wrong place can be printed or sent | Open |
 | [B823](B823-five-that-stayed-behind.md) | Five validators of 1,200 fell behind for good | Open |
-| [B824](B824-receipts-after-a-flipped-bit.md) | After one flipped bit in the log, some receipts got 503 | Open |
 | [B825](B825-two-starts-after-a-power-cut.md) | A power cut as an epoch closes costs two starts | Open |
 | [B826](B826-late-recoveries-with-no-known-cause.md) | Some simulated recoveries with changes of seat are late | Open |
 | [B827](B827-a-dead-third-on-slow-links.md) | With a third dead on slow links, payers wait for over three slots | Open |
@@ -683,7 +682,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B742](B742-caught-up-during-a-look-up.md) | A node that caught up during a look-up denied a paid transfer | Fixed |
 | [B743](B743-a-sound-pack-called-damaged.md) | One failed read made the log call a sound pack damaged | Fixed |
 | [B744](B744-a-keeper-denies-its-own-eras.md) | A validator that was fetching its eras again denied their transfers | Fixed |
-| [B745](B745-receipts-after-a-flipped-bit.md) | After a flipped bit in the log, some receipts got 503 | Fixed |
+| [B745](B745-receipts-after-a-flipped-bit.md) | After a flipped bit in the log, some receipts got 503 | Open |
 | [B746](B746-an-era-in-many-pieces.md) | Of an era in over 128 pieces, the rest was never fetched | Fixed |
 | [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | Fixed |
 | [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Open |
