@@ -477,7 +477,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Fixed |
-| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Fixed |
+| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | In part |
 | [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | In part |
 | [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |
 | [B260](B260-a-block-after-a-known-fork.md) | The Rust feed yielded blocks after another of its nodes had proof of a fork | Fixed |
@@ -669,7 +669,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | Open |
 | [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | Open |
 | [B844](B844-runs-that-were-never-made.md) | The promises are not shown at full scale on the present rules | Open |
-| [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | Fixed |
+| [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | In part |
 | [B633](B633-a-forgotten-loss.md) | An archive forgot part of a loss, and said that it was whole | Fixed |
 | [B634](B634-short-statements.md) | Statements left out transfers after bodies were fetched again | Fixed |
 | [B636](B636-a-loss-from-before-the-start.md) | A follower never fetched a body that it knew was lost when it started | Fixed |
@@ -684,5 +684,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B744](B744-a-keeper-denies-its-own-eras.md) | A validator that was fetching its eras again denied their transfers | Fixed |
 | [B745](B745-receipts-after-a-flipped-bit.md) | After a flipped bit in the log, some receipts got 503 | Open |
 | [B746](B746-an-era-in-many-pieces.md) | Of an era in over 128 pieces, the rest was never fetched | Fixed |
-| [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | Fixed |
+| [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | In part |
 | [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Open |
