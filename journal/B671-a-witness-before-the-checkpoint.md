@@ -16,4 +16,6 @@
 
 **Left.** A record from an earlier release gets an origin for its witness at its next handover. Until then it takes the second way.
 
-**Tests.** Both `b671_` in `crates/replica/tests/cluster/handovers.rs`. They fail with only B670 mended.
+**Attacked.** An independent test of this fix, by a model, found that it waited for the header only from a start. With a checkpoint from before the last handover, the validator crossed first and never looked again. It now waits from each handover too.
+
+**Tests.** The three `b671_` in `crates/replica/tests/cluster/handovers.rs`. They fail with only B670 mended.

@@ -22,7 +22,7 @@ fn is_witnessed(cx: &Context, blocks: &Blocks, witness: Option<Checkpoint>) -> R
 }
 
 /// Whether the store's headers begin after the witness of a record that has yet to be carried.
-pub(super) fn lacks_witness(blocks: &Blocks, signer: &Signer) -> Result<bool, Fault> {
+fn lacks_witness(blocks: &Blocks, signer: &Signer) -> Result<bool, Fault> {
     let Some(witness) = signer.witness_to_carry() else { return Ok(false) };
     Ok(blocks
         .store()
@@ -49,6 +49,7 @@ impl Validator {
     /// The handover is synced. Nothing that peers have said, or that a start has made sure of, holds any longer.
     pub fn enter_epoch(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         Self::bring(cx, blocks, &mut self.signer)?;
+        self.awaits_witness = self.signer.witness_to_carry().is_some();
         let (clock, highest) = (cx.now, Highest { finalized: cx.chain.origin().round, ..Highest::default() });
         self.rules.next_epoch(Arc::clone(&cx.chain), clock, highest);
         cx.trace(|| Some(Detail::NextEpoch { clock, highest, is_carried: self.signer.marks().is_some() }));

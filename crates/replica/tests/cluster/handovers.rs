@@ -31,10 +31,10 @@ fn run_with_challenges(cluster: &mut Cluster, slots: u32) {
     }
 }
 
-fn start_from_a_checkpoint(cluster: &mut Cluster, me: usize) {
+/// Gives validator 3 the last final block as its checkpoint, unless it has one.
+fn give_a_checkpoint(cluster: &mut Cluster) {
     let checkpoint = cluster.store(0).checkpoint().unwrap().unwrap();
-    cluster.nodes[me].settings.checkpoint = Some(checkpoint.verify(&cluster.chain).unwrap());
-    cluster.start(me);
+    cluster.nodes[3].settings.checkpoint.get_or_insert(checkpoint.verify(&cluster.chain).unwrap());
 }
 
 /// Validator 3 loses its store, misses a handover, and starts from a checkpoint when the chain needs it.
@@ -44,7 +44,8 @@ fn expect_a_return_by_checkpoint(cluster: &mut Cluster) {
     cluster.cut_power(2);
     cluster.run(SLOT_MS);
     let height = cluster.status(0).height;
-    start_from_a_checkpoint(cluster, 3);
+    give_a_checkpoint(cluster);
+    cluster.start(3);
     let has_resumed = cluster.run_until(5 * SLOT_MS, |it| it.status(0).height > height + 1);
     assert!(!cluster.nodes[3].events.iter().any(|it| matches!(it, Event::Distrusted { .. })));
     assert!(has_resumed, "validator 3 is {:?}", cluster.status(3).phase);
@@ -103,6 +104,22 @@ fn known_b825_a_power_cut_as_an_epoch_closes_costs_two_starts() {
     assert!(!cluster.run_until(5 * SLOT_MS, goes_on), "B825 seems to be mended");
     assert_eq!(epoch(&cluster), 1, "the first start is over");
     assert!(cluster.run_until(MINUTE_MS, goes_on));
+}
+
+#[test]
+fn b671_a_record_counts_if_the_handover_comes_before_its_witness() {
+    let mut cluster = Cluster::with_epochs(8);
+    rejoin_from_an_empty_disk(&mut cluster);
+    let witnessed = cluster.status(3).finalized.round;
+    cluster.run(SLOT_MS);
+    give_a_checkpoint(&mut cluster);
+    let has_crossed = Cell::new(false);
+    let is_early = move |piece: &Piece| matches!(piece, Piece::Block(it) if it.header.round <= witnessed);
+    cluster.link = Box::new(move |from, to, message| {
+        has_crossed.set(has_crossed.get() || (from == 3 && message.tag().is_some()));
+        to != 3 || has_crossed.get() || !matches!(message, Message::Pieces(all) if all.iter().any(is_early))
+    });
+    expect_a_return_by_checkpoint(&mut cluster);
 }
 
 #[test]
