@@ -171,7 +171,7 @@ impl Client {
     }
 
     /// Proof that a transfer can never be paid. Give `None` as `rival`, which nodes ignore.
-    /// If there is no such proof, the node's [`Problem`](crate::Problem) says why.
+    /// If there is no such proof, the node's [`Problem`] says why.
     pub async fn failure(
         &self,
         transfer: Transfer,
