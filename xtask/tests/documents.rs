@@ -88,7 +88,7 @@ fn the_scenarios_index_lists_the_folder_that_each_scenario_is_in() {
 }
 
 /// It counts as `git ls-files -z '*.md' ':!journal' | xargs -0 cat | wc -w` does, the borders of tables too.
-/// It leaves out the lists of bugs and of promises, which must be whole however long they are.
+/// But it leaves out the lists of bugs and of promises, which must be whole however long they are.
 #[test]
 fn the_manual_stays_short() {
     const MOST_WORDS: usize = 40_000;
