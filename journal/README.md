@@ -25,6 +25,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
+[A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
 
 ## Runs
 
@@ -264,6 +265,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
 | [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
+| [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | See the entry | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
