@@ -13,7 +13,9 @@
 
 Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md), [B132](B132-evidence-denied-after-a-restart.md),
 [B156](B156-true-blocks-hid-a-forked-one.md), [B160](B160-an-offence-that-stopped-spreading.md), [B241](B241-evidence-without-its-handovers.md),
-[B260](B260-a-block-after-a-known-fork.md).
+[B260](B260-a-block-after-a-known-fork.md),
+[B653](B653-a-restore-that-erased-evidence.md), [B668](B668-evidence-without-bound.md), [B814](B814-a-fork-that-is-found-too-late.md),
+[B815](B815-branches-that-never-meet.md), [B816](B816-a-fork-behind-a-checkpoint.md), [B818](B818-two-proposals-and-no-offence.md).
 
 ## Rounds, votes and timers
 
@@ -48,7 +50,8 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 [B187](B187-saboteurs-among-1200.md), [B290](B290-a-hub-in-debt.md), [B291](B291-a-roll-call-on-two-clocks.md),
 [B420](B420-abandoned-parts-counted-as-slowness.md) and [B421](B421-the-last-collector-was-believed.md) from [the attack on lean timers](212-the-worst-attack-on-lean-timers.md) (212),
 [B320](B320-past-leaders-were-kept.md), [B321](B321-hubs-that-please-a-few.md), [B323](B323-a-roll-call-by-two-clocks.md),
-[B324](B324-a-few-needed-askers.md), [B325](B325-a-returning-leader-and-its-deputy.md).
+[B324](B324-a-few-needed-askers.md), [B325](B325-a-returning-leader-and-its-deputy.md),
+[B826](B826-late-recoveries-with-no-known-cause.md), [B827](B827-a-dead-third-on-slow-links.md), [B828](B828-starved-leaders-are-skipped.md).
 
 ## Signing, starting and old disks
 
@@ -67,7 +70,11 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B62](B62-a-third-of-empty-disks.md), [B71](B71-an-old-backup-with-no-vote.md), [B101](B101-a-repeated-vote-raises-no-doubt.md),
 [B108](B108-a-far-validator-is-not-ready.md), [B109](B109-a-full-room-for-challenges.md), [B122](B122-a-lost-store-and-restarted-peers.md),
 [B152](B152-locked-on-a-head-that-it-alone-had.md), [B169](B169-raised-marks-taken-for-a-vote.md), [B174](B174-a-lost-store-and-a-restart.md),
-[B183](B183-repeats-after-an-import.md), [B193](B193-late-founders.md).
+[B183](B183-repeats-after-an-import.md), [B193](B193-late-founders.md),
+[B670](B670-old-votes-before-a-checkpoint.md), [B671](B671-a-witness-before-the-checkpoint.md), [B675](B675-a-second-export.md),
+[B676](B676-a-store-behind-a-handover.md), [B677](B677-a-lost-block-and-no-advice.md), [B766](B766-an-export-from-a-copy.md),
+[B771](B771-a-refused-migration.md), [B776](B776-an-init-that-failed-halfway.md), [B811](B811-a-young-chain-begins-anew.md),
+[B825](B825-two-starts-after-a-power-cut.md).
 
 ## Clocks
 
@@ -101,7 +108,10 @@ Bugs: [B28](B28-ready-with-a-slow-clock.md), [B40](B40-clocks-a-day-ahead.md), [
 
 Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-without-its-handovers.md), [B242](B242-a-record-with-no-witness.md),
 [B243](B243-two-starts-across-a-handover.md), [B333](B333-an-approval-that-came-back.md), [B334](B334-a-fee-capped-by-the-genesis.md),
-[B335](B335-old-fees-just-after-a-handover.md).
+[B335](B335-old-fees-just-after-a-handover.md),
+[B652](B652-deposits-after-a-fork.md), [B655](B655-a-halt-on-a-chain-that-has-grown.md), [B656](B656-one-old-key-halts-the-chain.md),
+[B665](B665-longer-epochs-free-a-deposit.md), [B669](B669-turns-won-by-rotating.md), [B774](B774-a-newcomer-without-upstreams.md),
+[B817](B817-a-name-that-is-taken-first.md), [B829](B829-no-upgrade-one-by-one.md), [B830](B830-the-pause-before-shorter-beats.md).
 
 ## Spreading blocks, and the transport
 
@@ -124,7 +134,8 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B39](B39-a-silent-name.md),
 [B49](B49-replays-after-a-restart.md), [B60](B60-honest-peers-in-debt.md), [B72](B72-a-slow-link-that-is-not-waited-for.md),
 [B74](B74-pings-behind-shards.md), [B166](B166-a-name-with-both-kinds-of-address.md), [B167](B167-a-look-up-that-failed-once.md),
-[B185](B185-parity-that-nobody-promised.md), [B268](B268-collapse-on-thin-uplinks.md).
+[B185](B185-parity-that-nobody-promised.md), [B268](B268-collapse-on-thin-uplinks.md),
+[B763](B763-trains-on-an-old-kernel.md), [B819](B819-a-false-last-part.md), [B820](B820-replays-just-after-a-start.md).
 
 ## The pool, fees and forwarding
 
@@ -148,7 +159,8 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
 [B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
-[B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md).
+[B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md),
+[B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md).
 
 ## Execution and the state
 
@@ -186,7 +198,9 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B58](B58-twenty-minutes-behind.md), [B63](B63-a-crowded-return.md), [B89](B89-a-stretch-read-backwards.md),
 [B90](B90-a-long-wait-for-the-last-state.md), [B135](B135-a-few-blocks-that-nobody-has.md), [B165](B165-blocks-that-only-a-follower-had.md),
 [B188](B188-a-ration-spent-on-repeats.md), [B190](B190-slow-returns-among-1200.md), [B530](B530-no-place-for-a-ninth-state.md), [B192](B192-a-search-from-height-one.md),
-[B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md).
+[B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md),
+[B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
+[B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md).
 
 ## The store
 
@@ -198,13 +212,20 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 - [Migrating a store without parsing its engine's files](93-migrating-without-parsing.md) (93)
 - [Libraries for the log and the index](94-libraries-for-the-log-and-the-index.md) (94)
 - [Disks, as an operator meets them](116-disks-as-an-operator-meets-them.md) (116)
+- [Looking without writing](315-looking-without-writing.md) (315)
+- [Whose eras](316-whose-eras.md) (316)
 
 Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-engine.md),
 [B14](B14-half-a-write.md), [B15](B15-healthy-with-damage.md), [B16](B16-pruned-bodies-stay.md),
 [B64](B64-two-syncs-on-slow-disks.md), [B68](B68-a-crowded-key-in-the-index.md), [B75](B75-rot-that-only-a-compaction-reads.md),
 [B86](B86-a-failed-read-cuts-the-journal.md), [B87](B87-a-missing-lock-file.md), [B105](B105-a-cut-journal-before-a-sealed-one.md),
 [B168](B168-a-restart-just-after-a-snapshot.md), [B186](B186-the-writer-slept-for-good.md), [B252](B252-a-deleted-pack.md),
-[B253](B253-a-hung-disk-of-eras.md), [B276](B276-two-bodies-at-one-offset.md).
+[B253](B253-a-hung-disk-of-eras.md), [B276](B276-two-bodies-at-one-offset.md),
+[B631](B631-a-copy-that-deleted-the-original.md), [B633](B633-a-forgotten-loss.md), [B639](B639-stuck-at-65536.md),
+[B643](B643-a-failed-move.md), [B743](B743-a-sound-pack-called-damaged.md), [B745](B745-receipts-after-a-flipped-bit.md),
+[B747](B747-a-rotten-registry.md), [B760](B760-eras-under-a-mount.md), [B762](B762-bad-sectors.md),
+[B764](B764-a-rename-that-did-nothing.md), [B765](B765-a-second-store.md), [B768](B768-a-bad-sector-in-the-log.md),
+[B775](B775-leaving-a-read-only-disk.md).
 
 ## Keeping history
 
@@ -212,11 +233,19 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [Who keeps a final block?](95-keepers.md) (95)
 - [How is history fetched, when peers may lie about what they have?](96-a-loop-that-liars-cannot-block.md) (96)
 - [History for clients and operators](100-history-for-clients-and-operators.md) (100)
+- [One record of what a node holds](310-one-record-of-what-is-held.md) (310)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
 [B130](B130-a-needed-archive-behind-a-pruned-body.md), [B137](B137-an-archive-that-passed-over-and-voted.md), [B163](B163-waiting-for-a-dead-giver.md),
-[B250](B250-an-archive-that-finds-rot.md), [B251](B251-a-deleted-file-counts-as-held.md).
+[B250](B250-an-archive-that-finds-rot.md), [B251](B251-a-deleted-file-counts-as-held.md),
+[B630](B630-a-look-that-emptied-a-backup.md), [B632](B632-blocks-that-only-leavers-hold.md), [B635](B635-a-short-backup.md),
+[B636](B636-a-loss-from-before-the-start.md), [B637](B637-silence-taken-for-denial.md), [B638](B638-an-import-that-was-pruned.md),
+[B640](B640-forgetting-on-a-full-disk.md), [B641](B641-one-bad-byte-in-an-export.md), [B642](B642-tools-on-a-bad-disk.md),
+[B740](B740-a-lost-block-is-passed-over.md), [B741](B741-a-stale-count.md), [B744](B744-a-keeper-denies-its-own-eras.md),
+[B746](B746-an-era-in-many-pieces.md), [B748](B748-the-window-after-a-snapshot.md), [B761](B761-an-export-that-trusted-a-name.md),
+[B770](B770-an-import-without-empty-blocks.md), [B772](B772-forgetting-on-the-next-chain.md), [B773](B773-an-import-that-needed-its-own-blocks.md),
+[B810](B810-pruning-on-the-keepers-word.md).
 
 ## The API and proofs
 
@@ -232,7 +261,11 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 [B65](B65-room-that-a-body-never-uses.md), [B95](B95-an-old-rival.md), [B99](B99-a-short-proof-that-is-abridged.md),
 [B131](B131-a-look-up-that-denied-a-pending-transfer.md), [B139](B139-a-slow-reader-was-cut-off.md), [B141](B141-a-lagging-api-forgot-pending-transfers.md),
 [B142](B142-an-old-refusal-ended-a-wait.md), [B153](B153-a-client-that-reads-last-was-cut-off.md), [B155](B155-a-stop-that-looked-like-a-failure.md),
-[B173](B173-a-404-for-a-kept-transfer.md), [B254](B254-a-stream-that-waited-in-silence.md), [B330](B330-a-statement-that-ended-early.md).
+[B173](B173-a-404-for-a-kept-transfer.md), [B254](B254-a-stream-that-waited-in-silence.md), [B330](B330-a-statement-that-ended-early.md),
+[B634](B634-short-statements.md), [B661](B661-endless-proofs.md), [B662](B662-proofs-over-a-handover.md),
+[B680](B680-work-that-costs-no-points.md), [B681](B681-stalled-readers.md), [B711](B711-pending-at-a-node-that-has-left.md),
+[B742](B742-caught-up-during-a-look-up.md), [B812](B812-an-account-that-is-denied.md), [B831](B831-a-transfer-over-the-limit.md),
+[B833](B833-a-feed-that-paused.md).
 
 ## The command line
 
@@ -241,6 +274,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [How does a command know which chain it is on?](105-which-chain.md) (105)
 - [How are files, URLs and slips read?](106-what-people-hand-a-command.md) (106)
 - [Paying a file once](151-paying-a-file-once.md) (151)
+- [What if the journal lacks a payment?](300-the-journal-against-the-chain.md) (300)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
 [B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),
@@ -250,7 +284,18 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B180](B180-money-lost-with-no-question.md), [B181](B181-secrets-in-errors.md), [B261](B261-a-proxy-for-ones-own-machine.md),
 [B262](B262-an-id-with-a-carriage-return.md), [B263](B263-a-development-wallet-by-its-address.md), [B264](B264-a-key-looked-up-as-a-transfer.md),
 [B265](B265-a-login-taken-for-a-host.md), [B266](B266-accounts-lost-to-a-hash.md), [B331](B331-a-stray-comma-in-a-payroll.md),
-[B332](B332-an-id-with-its-quotes.md).
+[B332](B332-an-id-with-its-quotes.md),
+[B600](B600-rows-that-were-commented-out.md), [B601](B601-hurried-and-paid-twice.md), [B602](B602-an-address-as-a-file.md),
+[B603](B603-a-try-in-one-place.md), [B604](B604-advice-that-paid-again.md), [B605](B605-a-mounted-key.md),
+[B606](B606-a-home-that-was-away.md), [B607](B607-a-name-that-was-not-synced.md), [B608](B608-borrowed-receipts.md),
+[B609](B609-send-after-a-payroll.md), [B610](B610-files-that-were-misread.md), [B611](B611-a-receipt-that-the-journal-missed.md),
+[B613](B613-a-check-that-cost-nothing.md), [B622](B622-a-stale-fee-in-the-sdk.md), [B625](B625-an-id-stuck-behind-a-payroll.md),
+[B626](B626-calls-of-the-sdk-that-waited-in-silence.md), [B627](B627-signers-who-had-both-ended.md), [B629](B629-a-proxy-and-a-leak-in-the-sdk.md),
+[B629](B629-small-faults-of-the-command-line.md), [B700](B700-ids-that-look-alike.md), [B701](B701-a-comma-settled-by-another-row.md),
+[B702](B702-a-first-balance-with-a-comma.md), [B703](B703-a-genesis-that-funds-a-public-key.md), [B704](B704-again-paid-two.md),
+[B705](B705-an-end-that-was-learnt-elsewhere.md), [B706](B706-one-transfer-from-two-machines.md), [B707](B707-locks-on-nfs.md),
+[B708](B708-ids-after-a-fork.md), [B709](B709-a-stale-node-and-a-lost-journal.md), [B710](B710-a-watch-that-trusted-its-first-answer.md),
+[B822](B822-secrets-in-the-wrong-place.md), [B832](B832-a-cut-that-leaves-no-trace.md).
 
 ## The clients and the withdrawal queue
 
@@ -265,6 +310,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 - [Retired keys, and forks between handovers, in the SDK](201-retired-keys-in-the-sdk.md) (201)
 - [A journal that stops growing](202-a-journal-that-stops-growing.md) (202)
 - [The pages, at five blocks a second](203-the-pages.md) (203)
+- [How long the SDK's feed waits for a node](305-how-long-a-feed-waits-for-a-node.md) (305)
 
 Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
@@ -272,7 +318,13 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B98](B98-a-feed-behind-its-clock.md), [B110](B110-equal-orders-through-two-losses.md), [B111](B111-recover-cut-short.md),
 [B112](B112-an-order-below-the-first-nonce.md), [B113](B113-seals-in-vain.md), [B125](B125-a-late-receipt-silenced-the-alarm.md),
 [B133](B133-asking-again-ran-out-of-memory.md), [B144](B144-one-signal-slowed-the-queue.md), [B148](B148-a-backup-of-a-lost-history.md),
-[B149](B149-cancel-before-pay.md), [B170](B170-thousands-of-cancels.md), [B182](B182-the-sdk-hung-in-silence.md).
+[B149](B149-cancel-before-pay.md), [B170](B170-thousands-of-cancels.md), [B182](B182-the-sdk-hung-in-silence.md),
+[B620](B620-one-refused-order.md), [B621](B621-a-seal-that-could-not-rise.md), [B650](B650-evidence-that-the-sdk-could-not-read.md),
+[B659](B659-a-paid-order-that-never-returned.md), [B660](B660-a-feed-stuck-at-a-handover.md), [B712](B712-a-batch-with-too-long-an-answer.md),
+[B713](B713-final-transfers-called-refused.md), [B720](B720-a-slow-nodes-proof.md), [B721](B721-a-fork-forgotten-by-a-kill.md),
+[B723](B723-ids-that-look-the-same-in-the-sdk.md), [B724](B724-a-restore-behind-a-pruning.md), [B725](B725-a-signal-and-a-hung-journal.md),
+[B726](B726-an-order-made-of-getters.md), [B727](B727-a-pasted-development-address-in-the-sdk.md), [B728](B728-a-private-branch-beside-an-honest-node.md),
+[B730](B730-forgetting-after-null-days.md), [B733](B733-another-chains-cursor-in-the-sdk.md).
 
 ## The bridge
 
@@ -285,7 +337,11 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 [B121](B121-a-relayer-passed-over-deposits.md), [B143](B143-a-lagging-watcher-raised-no-alarm.md), [B145](B145-a-relayer-replaced-its-own-payment.md),
 [B146](B146-a-lost-answer-sent-a-transaction-twice.md), [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md), [B150](B150-unregistered-tags-held-up-the-relayer.md),
 [B156](B156-true-blocks-hid-a-forked-one.md), [B157](B157-one-failed-request-ended-a-freeze.md), [B158](B158-a-watcher-started-blind-was-silent.md),
-[B171](B171-a-node-behind-the-receipt.md).
+[B171](B171-a-node-behind-the-receipt.md),
+[B615](B615-vouchers-that-outlived-their-watchers.md), [B616](B616-a-wrong-list-of-refunds.md), [B617](B617-fees-without-bound.md),
+[B618](B618-a-holder-who-stopped-the-relayer.md), [B619](B619-a-relayer-that-gave-up.md), [B628](B628-a-watcher-without-an-alarm.md),
+[B722](B722-a-mint-that-was-dropped.md), [B729](B729-a-relayer-that-never-froze.md), [B731](B731-refunds-paid-again-after-a-fork.md),
+[B732](B732-refunds-of-the-old-vault.md), [B734](B734-deposits-unread-before-a-halt.md), [B735](B735-a-tag-from-a-frozen-bridge.md).
 
 ## Operating a node
 
@@ -296,7 +352,10 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-move-to-ipv6.md),
 [B70](B70-two-devnets-on-one-port.md), [B97](B97-status-with-damage.md), [B126](B126-a-move-among-those-who-have-moved.md),
 [B127](B127-giving-blocks-up.md), [B136](B136-a-move-that-is-done-again.md), [B161](B161-a-move-taken-back-as-root.md),
-[B164](B164-a-restore-that-raced-the-unit.md), [B184](B184-what-an-operator-was-not-told.md), [B189](B189-a-log-that-nobody-read.md).
+[B164](B164-a-restore-that-raced-the-unit.md), [B184](B184-what-an-operator-was-not-told.md), [B189](B189-a-log-that-nobody-read.md),
+[B644](B644-two-scrapes.md), [B645](B645-a-stale-count-of-copies.md), [B678](B678-a-devnet-with-a-leaver.md),
+[B683](B683-a-page-that-advised-paying-twice.md), [B684](B684-final-rounds-shown-as-missed.md), [B685](B685-a-link-to-the-wrong-validator.md),
+[B686](B686-a-tag-that-was-cut.md), [B687](B687-a-pause-blamed-on-the-chain.md), [B767](B767-small-untruths-in-the-pages.md).
 
 ## Speed, as measured
 
@@ -319,7 +378,8 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [A model with a clock, and behaviours that drive the code](77-a-model-with-a-clock.md) (77)
 - [Twenty bugs from someone who had not read the spec](82-twenty-bugs.md) (82)
 
-Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md).
+Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
+[B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md).
 
 ## Testing and audits
 
@@ -342,8 +402,10 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [The promises, run by run](109-the-promises-run-by-run.md) (109)
 - [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
 - [Payment requests](208-payment-requests.md) (208)
+- [Making the known issues true](325-making-the-known-issues-true.md) (325)
 
-Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-run-only-once.md).
+Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-run-only-once.md),
+[B842](B842-fault-tests-that-were-weakened.md), [B843](B843-what-the-checkers-cannot-see.md), [B844](B844-runs-that-were-never-made.md).
 
 ## The shape of the code and the manual
 
