@@ -156,6 +156,12 @@ impl Stopped {
         if !damaged.is_empty() {
             text += &format!("\nWarning: the blocks of {} are damaged or missing.", describe(&damaged));
         }
+        let reported = self.store.confirmed_height();
+        if self.last < reported {
+            text += &format!(
+                "\nWarning: it is cut short, or an old copy: the node had reported height {reported}."
+            );
+        }
         text.extend(
             state_error.iter().map(|error| format!("\nWarning: its balances cannot be read: {error}.")),
         );
@@ -169,7 +175,7 @@ impl Stopped {
             text,
             json!({
                 "height": self.last, "held": runs(&held), "forgotten_below": forgotten, "damaged": runs(&damaged),
-                "is_sound": damaged.is_empty() && state_error.is_none() && borrowed.is_none(),
+                "is_sound": damaged.is_empty() && state_error.is_none() && borrowed.is_none() && self.last >= reported,
             }),
         ))
     }

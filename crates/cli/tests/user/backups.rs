@@ -128,7 +128,7 @@ fn b635_b641_a_body_that_has_rotted_or_gone_is_not_listed_and_keeps_no_other_fro
 }
 
 #[test]
-fn b638_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
+fn b638_b777_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
     let (paid, address) = (Paid::new(64), free_addresses(1).unwrap()[0]);
     let (shell, url) = (&paid.shell, format!("http://{address}"));
     let file = shell.json("history export --home v0 --out saved --to 64")["files"][0].take();
@@ -146,6 +146,8 @@ fn b638_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
     };
     follow_until("height", 64);
     shell.ok(&format!("history import --home f {}", file.as_str().unwrap()));
+    shell.ok("history forget --home f --below 65 --yes");
+    shell.ok("history forget --home f --below 1 --yes");
     let first = follow_until("history_start", 128);
     assert!(first[0] == 1 && first[1].as_u64() >= Some(64), "{first}");
     shell.ok("history forget --home f --below 65 --yes");
@@ -207,4 +209,16 @@ fn b773_an_export_brings_back_the_blocks_since_the_last_snapshot_even_after_a_st
         shell.ok(&format!("history import --home v0 {}", files.join(" ")));
         paid.run_until(|it| it["height"].as_u64() > reached && it["history_start"] == 1);
     }
+}
+
+#[test]
+fn b778_a_backup_whose_log_was_cut_short_is_not_sound() {
+    let paid = Paid::new(0);
+    let reached = paid.shell.json("state --home v0")["height"].as_u64();
+    paid.run_until(|it| it["height"].as_u64() > reached).stop(Signal::SIGTERM);
+    paid.copy("-RL", "backup");
+    let mut segments = stamps(&paid.shell.path("backup/data/store/log")).into_keys().skip(1);
+    fs::write(segments.next().unwrap(), "").unwrap();
+    segments.for_each(|later| fs::remove_file(later).unwrap());
+    assert_eq!(paid.shell.json("history list --home backup")["is_sound"], false);
 }

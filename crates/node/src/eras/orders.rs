@@ -58,8 +58,7 @@ impl Config {
             let remove = OsFs.remove(&path).and_then(|()| files::sync_name(&path));
             return remove.with_context(|| format!("cannot remove {}", path.display()));
         }
-        files::overwrite(&path, format!("{height} {}\n", chain.id()).as_bytes())?;
-        self.change_imported(|imported| imported.remove(Height(0)..height))
+        files::overwrite(&path, format!("{height} {}\n", chain.id()).as_bytes())
     }
 
     /// Removes the files of the eras that are given up, before a start needs any room. Returns the height below which the
@@ -86,13 +85,8 @@ impl Config {
     }
 
     pub fn keep_imported(&self, heights: &Heights) -> Result<()> {
-        self.change_imported(|imported| imported.extend(heights.iter().cloned()))
-    }
-
-    fn change_imported(&self, change: impl FnOnce(&mut Heights)) -> Result<()> {
         let before = self.imported()?;
-        let mut after = before.clone();
-        change(&mut after);
+        let after = &before | heights;
         let runs = Vec::from_iter(after.iter().map(|run| [run.start, run.end - 1]));
         if after == before {
             Ok(())
