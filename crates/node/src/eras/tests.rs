@@ -178,3 +178,10 @@ fn b775_an_old_folder_that_cannot_be_read_or_removed_holds_up_no_start() {
     assert_eq!(place(&config, Some(&disk)).unwrap(), moved);
     assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
 }
+
+#[test]
+fn known_b760_a_mount_point_with_no_disk_on_it_is_taken() {
+    let (_folder, config, [bare, _]) = home();
+    assert_eq!(bare.metadata().unwrap().dev(), config.data.metadata().unwrap().dev());
+    assert!(place(&config, Some(&bare)).unwrap().starts_with(&bare));
+}
