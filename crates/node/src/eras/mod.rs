@@ -147,7 +147,10 @@ fn move_to(store: &Path, disk: &Path) -> Result<()> {
         symlink(&target, &next).and_then(|()| files::sync_name(&next))?;
         files::create_folder(&target)?;
         owner::claim(&next)?;
-        let names = Vec::from_iter(OsFs.list(&eras)?.into_iter().filter(|name| name != owner::FILE));
+        // A link that was made by hand may lead to a whole disk, which has the target too, and other stores' folders.
+        let (source, mut names) = (fs::canonicalize(&eras)?, OsFs.list(&eras)?);
+        names.retain(|name| ![owner::FILE, "lost+found"].contains(&name.as_str()));
+        names.retain(|name| !name.starts_with(owner::PREFIX) && !target.starts_with(source.join(name)));
         for (done, name) in names.iter().enumerate() {
             tracing::info!(done, of = names.len(), "moving the eras to {}", target.display());
             copy(&eras.join(name), &target.join(name))?;

@@ -185,3 +185,13 @@ fn known_b760_a_mount_point_with_no_disk_on_it_is_taken() {
     assert_eq!(bare.metadata().unwrap().dev(), config.data.metadata().unwrap().dev());
     assert!(place(&config, Some(&bare)).unwrap().starts_with(&bare));
 }
+
+#[test]
+fn b779_a_copy_whose_link_leads_to_the_whole_disk_does_not_copy_its_own_folder() {
+    let (_folder, config, [disk, _]) = home();
+    let eras = config.store_path().join(ERAS);
+    fs::rename(&eras, &disk).and_then(|()| symlink(&disk, &eras)).unwrap();
+    let (original, copy) = (place(&config, Some(&disk)).unwrap(), copied(&config, "-a"));
+    assert!(place(&copy, Some(&disk)).unwrap() != original && original.exists());
+    assert_eq!(OsFs.list(&copy.store_path().join(ERAS)).unwrap(), ["000000000001", owner::FILE]);
+}
