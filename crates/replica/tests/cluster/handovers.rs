@@ -1,7 +1,9 @@
 //! Validators that come back after handovers which they have missed.
 
+use std::cell::Cell;
+
 use tessel_consensus::Signal;
-use tessel_replica::{Event, Message, Phase, Wait};
+use tessel_replica::{Event, Message, Phase, Piece, Wait};
 
 use crate::harness::{Cluster, MINUTE_MS};
 
