@@ -1,6 +1,6 @@
 # B632. Final blocks that only leavers held were never fetched again
 
-**Fixed.** Found by an independent test of epochs, by a model.
+**In part.** Found by an independent test of epochs, by a model.
 
 **Seen.** Four keys were changed at four handovers in a row. The new validators denied the blocks of over a third of the payments, which the old nodes still held.
 

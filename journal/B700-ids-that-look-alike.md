@@ -8,7 +8,7 @@
 
 Names that differ visibly stay different ids, since calling `7` paid for `007` could be wrong too. But for each new id we hash the names that it could have been made from, by zeros, case, a mark, a date or rounding. If the journal has one for the same payee, the command refuses. That needs nothing new on disk, so it works on earlier journals. It costs up to 25 hashes for most ids.
 
-**Left.** An id that an earlier release kept with full-width or invisible characters is known only in that spelling. An earlier release does not know the plain form.
+**Left.** An id that an earlier release kept with full-width or invisible characters is known only in that spelling. An earlier release does not know the plain form. `known_b700` shows the first of these.
 
 **Test.** `b700_…`, in the command line's `ambiguous`. It fails with the program of bf61214a.
 

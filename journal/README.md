@@ -265,7 +265,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
 | [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
-| [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | See the entry | Yes |
+| [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | Nothing that three runs could tell | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -688,3 +688,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B746](B746-an-era-in-many-pieces.md) | Of an era in over 128 pieces, the rest was never fetched | Fixed |
 | [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | In part |
 | [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Open |
+| [B777](B777-an-undoing-that-lost-an-import.md) | Undoing a `forget` did not save imported eras | Fixed |
+| [B778](B778-a-backup-with-a-short-log.md) | A backup whose log was cut short was listed as sound | Fixed |
+| [B779](B779-eras-copied-into-themselves.md) | A copied store copied its eras into themselves | Fixed |

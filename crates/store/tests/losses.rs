@@ -108,8 +108,7 @@ fn b746_empty_bodies_do_not_stay_lost_for_want_of_their_file() {
     assert_eq!(start_after_a_survey(&store), Height(1));
 }
 
-#[test]
-fn b747_a_registry_outlasts_a_flipped_bit_in_each_of_its_files_in_turn() {
+fn with_a_registry() -> (Arc<MemoryFs>, Arc<tessel_protocol::Registry>) {
     use tessel_protocol::{Extension, Header, Registry, Tenure};
     let registry = Arc::new(Registry { seats: [Tenure::default()].into(), ..Registry::default() });
     let (disk, mut block) = (Arc::default(), CHAIN.1[0].clone());
@@ -118,10 +117,23 @@ fn b747_a_registry_outlasts_a_flipped_bit_in_each_of_its_files_in_turn() {
     let store = start(&disk, HEALING);
     write(&store, |batch| batch.registry(block.header.clone(), registry.clone())).unwrap();
     CHAIN.0.commit(&store, &block, 9).unwrap();
+    (disk, registry)
+}
+
+#[test]
+fn b747_a_registry_outlasts_a_flipped_bit_in_each_of_its_files_in_turn() {
+    let (disk, registry) = with_a_registry();
     for (path, _) in files_in(&disk, "store/registries") {
         flip(&disk, &path, 72);
         assert_eq!(start(&disk, HEALING).registry(registry.hash()).as_ref(), Some(&registry));
     }
+}
+
+#[test]
+fn known_b747_a_registry_whose_files_are_both_damaged_is_not_worked_out_again() {
+    let (disk, registry) = with_a_registry();
+    files_in(&disk, "store/registries").iter().for_each(|(path, _)| flip(&disk, path, 72));
+    assert_eq!(start(&disk, HEALING).registry(registry.hash()), None, "B747 seems to be mended");
 }
 
 /// Whatever has happened, no search passes over a block in silence, and each block is either held or known to be lost.

@@ -110,14 +110,26 @@ fn b700_ids_that_look_the_same_are_one_and_those_that_saving_changed_are_refused
     shell.ok(&file(&["2027-02/17", "02/01/2027"]));
     assert_eq!(scene.paid(), [(5, 13)].into());
 
-    // Earlier releases kept an id under its own spelling.
+    pay_full_width_34_as_of_old(scene);
+    assert_eq!(shell.json(&file(&["３４", "12"]))["earlier"], 2);
+}
+
+#[test]
+fn known_b700_an_id_that_an_earlier_release_kept_in_full_width_is_paid_again_in_plain_digits() {
+    let scene = &Scene::with_wallets(2);
+    pay_full_width_34_as_of_old(scene);
+    scene.shell.ok(&scene.pay_file("34,dev:1,5\n"));
+    assert_eq!(scene.paid(), [(5, 2)].into(), "B700 seems to be mended");
+}
+
+/// Earlier releases kept an id under its own spelling.
+fn pay_full_width_34_as_of_old(scene @ Scene { shell, .. }: &Scene) {
     shell.ok(&scene.line("send --to dev:1 --amount 5 --id 34"));
     let ids = shell.path("journal").read_dir().unwrap().next().unwrap().unwrap().path().join("ids");
     let [new, old] = ["34", "３４"].map(|name| ids.join(Hash::of("tessel/payment-id", &name).to_string()));
     for kind in ["", "receipt"] {
         std::fs::rename(new.with_extension(kind), old.with_extension(kind)).unwrap();
     }
-    assert_eq!(shell.json(&file(&["３４", "12"]))["earlier"], 2);
 }
 
 #[test]

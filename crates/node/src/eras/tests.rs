@@ -136,6 +136,14 @@ fn eras_that_are_restored_from_a_backup_and_linked_by_hand_are_not_copied_again(
 }
 
 #[test]
+fn known_b631_a_copy_takes_eras_that_were_linked_by_hand_if_it_starts_first() {
+    let (_folder, config, [disk, _]) = home();
+    let (eras, linked) = (config.store_path().join(ERAS), disk.join(ERAS));
+    fs::rename(&eras, &linked).and_then(|()| symlink(&linked, &eras)).unwrap();
+    assert!(place(&copied(&config, "-a"), None).unwrap().starts_with(&linked), "B631 seems to be mended");
+}
+
+#[test]
 fn b643_a_move_that_fails_leaves_nothing_and_what_an_earlier_one_left_spoils_no_backup() {
     let (_folder, config, [disk, _]) = home();
     let unreadable = config.store_path().join("eras/unreadable");
