@@ -26,6 +26,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
 [A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
+[A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md) are listed apart.
 
 ## Runs
 
