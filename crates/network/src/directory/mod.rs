@@ -169,6 +169,11 @@ impl Directory {
         self.change(id, |entry| entry.listed = Some(address));
     }
 
+    /// Gives this validator an address to announce, unless it has one.
+    pub fn announce(&mut self, sign: impl FnOnce() -> Option<Announcement>) {
+        self.announcement = self.announcement.or_else(sign);
+    }
+
     /// Another address than its own, if a third or more of the validators send this one's messages there.
     pub fn displaced_to(&self) -> Option<SocketAddr> {
         let own = self.peers[self.me.index()].entry.address()?;
@@ -279,7 +284,12 @@ impl Directory {
                 if peer.claim.as_ref().is_none_or(|claim| claim.announcement != announcement) {
                     peer.claim = Some(Claim { announcement, since: now, challenge_at: now });
                 }
-            } else if peer.claim.take().is_some() && !std::mem::replace(&mut peer.was_seen_twice, true) {
+            } else if peer
+                .claim
+                .take()
+                .is_some_and(|it| peer.entry.address_by(it.announcement) != Some(address))
+                && !std::mem::replace(&mut peer.was_seen_twice, true)
+            {
                 tracing::warn!(peer = %from, %address, "a peer's key also runs at a second address, which is ignored");
             }
         }

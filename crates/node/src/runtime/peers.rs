@@ -70,6 +70,7 @@ pub(super) struct Peers {
     transport: Arc<Transport>,
     chain: Arc<Chain>,
     me: ValidatorId,
+    keys: Keys,
     /// The last whose addresses were taken in this epoch.
     registry: Option<Arc<Registry>>,
     directing: Greeter,
@@ -120,6 +121,7 @@ impl Peers {
             transport,
             chain: Arc::clone(chain),
             me,
+            keys,
             registry: None,
             directing: greeter.clone(),
             greeter: greeter.start()?,
@@ -138,7 +140,12 @@ impl Peers {
         if self.registry.replace(Arc::clone(registry)).is_none_or(|last| !Arc::ptr_eq(&last, registry)) {
             let joined = registry.seats.iter().filter_map(|it| Some((it.number, it.address?)));
             for (number, address) in joined.filter(|&(number, _)| self.chain.members().contains(number)) {
-                self.directing.directory.lock().list(number, address);
+                let mut directory = self.directing.directory.lock();
+                directory.list(number, address);
+                // A peer that has only the handovers knows this key, but not where it is.
+                if number == self.me {
+                    directory.announce(|| Announcement::sign(&self.chain, &self.keys.vote_key(), address));
+                }
             }
             self.directing.carry_out();
         }

@@ -48,12 +48,14 @@ impl Drop for Porter {
 }
 
 fn answer(node: &Handle, transport: &Transport, from: ValidatorId, encoded: &[u8]) -> Result<()> {
-    match Lookout::as_leaver(node.store(), &node.chain(), &borsh::from_slice(encoded)?)? {
-        Some(Lookout::Call(answer)) => {
-            transport.send(vec![from], answer.priority(), Purpose::Answer, encode(&*answer).into())
+    for step in Lookout::as_leaver(node.store(), &node.chain(), &borsh::from_slice(encoded)?)? {
+        match step {
+            Lookout::Call(it) => {
+                transport.send(vec![from], it.priority(), Purpose::Answer, encode(&*it).into())
+            }
+            Lookout::Found { epoch, offence } => _ = node.accuse(epoch, offence),
+            Lookout::Later { .. } => {}
         }
-        Some(Lookout::Found { epoch, offence }) => _ = node.accuse(epoch, offence),
-        Some(Lookout::Later { .. }) | None => {}
     }
     Ok(())
 }

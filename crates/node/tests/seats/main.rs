@@ -279,6 +279,24 @@ fn b490_validators_halt_on_a_fork_that_only_an_upstream_holds() {
     });
 }
 
+#[test]
+fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut network = Network::found();
+    runtime.block_on(network.await_voting(3));
+    network.nodes.remove(&3);
+    runtime.block_on(async {
+        for (founder, heir) in [(0, 4), (1, 5), (2, 6)] {
+            network.claim(founder).await;
+            network.order(founder, SeatAction::Rotate { newcomer: network.newcomer(founder, heir) }).await;
+            network.await_voting(heir).await;
+        }
+    });
+    network.configs[3].follower = None;
+    network.start(3);
+    runtime.block_on(network.await_voting(3));
+}
+
 /// Only the certificates in the leaver's answer can show the fork to a validator of another branch.
 #[test]
 fn b791_a_key_that_has_left_shows_a_validator_of_its_last_epoch_how_that_closed() {

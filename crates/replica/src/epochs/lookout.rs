@@ -64,7 +64,7 @@ impl Lookout {
     /// E7: what a node whose key has left makes of a validator's datagram. One that is behind, or on another branch, may
     /// know nobody else. It is shown how its epoch closed here, and served from the store. It gets no status, since
     /// that would count as a member's, and only a request is answered, so two leavers never answer each other.
-    pub fn as_leaver(store: &Store, chain: &Chain, message: &Message) -> Result<Option<Self>, StoreError> {
+    pub fn as_leaver(store: &Store, chain: &Chain, message: &Message) -> Result<Vec<Self>, StoreError> {
         let when = if message.is_of_an_epoch() { When::of(chain, message.tag()) } else { When::Present };
         let (theirs, is_shared) = match when {
             When::Present => (chain.clone(), true),
@@ -74,7 +74,11 @@ impl Lookout {
             }
         };
         let Message::Ask(request) = message.bare() else {
-            return if is_shared { Self::found(store, &theirs, message.bare()) } else { Ok(None) };
+            return if is_shared {
+                Self::found(store, &theirs, message.bare()).map(Vec::from_iter)
+            } else {
+                Ok(Vec::new())
+            };
         };
         let store = &store.in_epoch(theirs.epoch().number);
         let answer = match request {
@@ -84,13 +88,18 @@ impl Lookout {
             Request::Poll { .. } | Request::Status { .. } => {
                 let call = Self::first_call(store, chain)?;
                 if matches!(call.bare(), Message::Offence(_)) {
-                    return Ok(Some(Self::Call(call)));
+                    return Ok(vec![Self::Call(call)]);
                 }
                 Some(Message::Signal { signal: Signal::Certified, best: Some(of_tip(store)?.into()) })
             }
             _ => None,
         };
-        Ok(answer.map(|answer| Self::Call(Arc::new(answer).tagged(theirs.epoch().id()))))
+        let answers = match answer {
+            // All together would be too long for one message.
+            Some(Message::Pieces(pieces)) => pieces.into_iter().map(|it| Message::Pieces(vec![it])).collect(),
+            answer => Vec::from_iter(answer),
+        };
+        Ok(answers.into_iter().map(|it| Self::Call(Arc::new(it).tagged(theirs.epoch().id()))).collect())
     }
 
     fn found(store: &Store, chain: &Chain, answer: &Message) -> Result<Option<Self>, StoreError> {
