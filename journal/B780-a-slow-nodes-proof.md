@@ -1,0 +1,13 @@
+# B780. The Rust feed did not wait for a node that took half a second
+
+**Found by** a model that read the journal for faults that it admits.
+
+**How it showed.** By reading, as what was left of [B260](B260-a-block-after-a-known-fork.md): a deposit could be credited after a listed node had proof of a fork.
+
+**Cause.** A slow node was left out of the next questions.
+
+**Fix.** That rest is gone. [Entry 320](320-asking-the-other-nodes.md) has the waits and their cost.
+
+**Left.** A node that takes over a slot is still heard late.
+
+**Test.** `b780_…` in `client/tests/lookout.rs`.

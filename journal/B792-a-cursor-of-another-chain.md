@@ -1,0 +1,13 @@
+# B792. One start against another chain wrote a false fork into a Rust cursor
+
+**Found by** an independent test of the clients on a forked chain, by a model, in the SDK.
+
+**How it showed.** Back on its own chain, the feed credited nothing.
+
+**Cause.** A cursor names no chain, and its certificates were believed.
+
+**Fix.** A fork that rests on the cursor's word alone stops that feed, but is saved only if its origin or its certificate is of this chain. Naming the chain in the cursor would have changed the format of both clients.
+
+**Left.** A cursor exactly at a closing block is still believed, or [B788](B788-a-fork-at-a-closing-block.md) would return.
+
+**Test.** `b792_…` in `client/tests/handovers.rs`.
