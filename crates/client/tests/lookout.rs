@@ -85,3 +85,13 @@ async fn b780_a_block_waits_for_a_node_that_is_always_slow() {
     cue.wait();
     assert!(matches!(feed.next().await, Err(Error::Forked(_))));
 }
+
+#[tokio::test]
+#[should_panic(expected = "a block came after a listed node had the proof")]
+async fn known_b780_the_proof_of_a_node_that_lets_its_turn_pass_comes_late() {
+    let (mut feed, _cue) = feed_with(serve(|_, stream| {
+        sleep(Duration::from_secs(120));
+        say(&stream, &proof());
+    }));
+    assert!(feed.next().await.is_err(), "a block came after a listed node had the proof");
+}

@@ -348,3 +348,18 @@ fn b710_a_watch_from_now_on_does_not_start_at_an_old_block() {
         assert!(matches!(watch.next().await, Err(Error::Undecided(_))));
     });
 }
+
+#[test]
+#[should_panic(expected = "the lie was believed")]
+fn known_b782_a_clients_only_node_can_deny_that_an_address_was_ever_paid() {
+    let stage = traded();
+    stage.run(async {
+        let deny = |_: &str, answer: &mut Value| {
+            for list in ["accounts", "blocks"] {
+                answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
+            }
+        };
+        let client = Client::new(&liar(&stage, deny).await, stage.client.verifier().clone()).unwrap();
+        assert!(client.statement(address(SHOP), heights(1, BLOCKS)).await.is_err(), "the lie was believed");
+    });
+}

@@ -3,26 +3,29 @@
 //! It enters only the epochs that lead to the checkpoint, and in each it holds the checkpoint's certificates, so another
 //! branch gives evidence. It answers no client until its own final blocks have reached the checkpoint.
 
-use tessel_protocol::{Chain, Handover, TrustedCheckpoint, Verified};
+use tessel_protocol::{Chain, Checkpoint, Handover, TrustedCheckpoint, Verified};
 
 use super::Blocks;
 use crate::context::Context;
 use crate::interface::{Doubt, Step};
 
 impl Blocks {
-    pub fn bind(&mut self, chain: &Chain, trusted: &Verified<TrustedCheckpoint>) {
-        self.trusted = Some(trusted.clone());
-        self.release_if_reached(chain);
+    /// Unless the store has that block as final, or began at a later checkpoint of the same epochs and has yet to fill it in.
+    pub fn bind(&mut self, chain: &Chain, trusted: &Verified<TrustedCheckpoint>) -> Step {
+        let (header, epoch) = (&trusted.header, trusted.header.epoch());
+        let is_in_the_hole = self.hole().is_some_and(|newest| header.round <= newest)
+            && chain.of_round(header.round).epoch().number == epoch
+            && trusted.is_after(chain, epoch);
+        let is_reached = self.anchor.checkpoint == header.checkpoint()
+            || is_in_the_hole
+            || self.store.final_header(header.height)?.as_ref() == Some(header);
+        self.trusted = (!is_reached).then(|| trusted.clone());
+        Ok(())
     }
 
-    /// A block that is final in the checkpoint's epoch, and in no earlier round, descends from it or has halted this node.
-    pub(super) fn release_if_reached(&mut self, chain: &Chain) {
-        self.trusted.take_if(|trusted| {
-            let (round, epoch) = (trusted.header.round, trusted.header.epoch());
-            self.anchor.checkpoint.round >= round
-                && chain.of_round(round).epoch().number == epoch
-                && trusted.is_after(chain, epoch)
-        });
+    /// Only the very block counts. Another branch may pass its round with no halt, if it has retired that epoch's keys.
+    pub(super) fn release_if_trusted(&mut self, anchored: Checkpoint) {
+        self.trusted.take_if(|it| it.header.round == anchored.round && it.header.checkpoint() == anchored);
     }
 
     /// The epoch has just begun.
@@ -44,9 +47,13 @@ impl Blocks {
     }
 
     pub fn checkpoint_doubt(&self, chain: &Chain) -> Option<Doubt> {
-        self.trusted.as_ref().map(|trusted| match trusted.is_after(chain, chain.epoch().number) {
-            true => Doubt::BeforeCheckpoint(trusted.header.height),
-            false => Doubt::OffCheckpoint,
+        self.trusted.as_ref().map(|trusted| {
+            match trusted.is_after(chain, chain.epoch().number)
+                && self.anchor.checkpoint.round < trusted.header.round
+            {
+                true => Doubt::BeforeCheckpoint(trusted.header.height),
+                false => Doubt::OffCheckpoint,
+            }
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tessel_protocol::{
     Chain, Header, Height, Parameters, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture,
 };
-use tessel_replica::{Best, Limits, Machine, Phase, Request, Source};
+use tessel_replica::{Best, Doubt, Limits, Machine, Phase, Request, Source};
 use tessel_store::Batch;
 
 use crate::follower::{Follower, PRUNING};
@@ -251,4 +251,23 @@ fn b672_a_checkpoint_brings_the_certificate_that_a_feed_needs_for_a_closing_bloc
     }
     whole.justifications[0].signers = tessel_protocol::Signers::none(1);
     assert!(whole.verify(chain).is_err());
+}
+
+#[test]
+fn b793_a_branch_cannot_get_past_a_checkpoint_by_retiring_the_keys_that_signed_both() {
+    let (ours, other) = fork();
+    let (chain, upstream, mut node) = (&ours.chain, ours.store(), Follower::new(&ours, 1, PRUNING));
+    node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request));
+    let closing = fixture::header(chain, Some(&ours.blocks[59].header), 121);
+    let handover =
+        fixture::handover(chain, closing, fixture::terms(chain, fixture::PARAMETERS, &[0], &[1]), 0);
+    let mut batch = Batch::default();
+    batch.anchor(handover.finality.header.clone().into());
+    batch.handover(handover.into());
+    node.store.write(batch).unwrap();
+    for (branch, is_off) in [(&ours, false), (&other, true)] {
+        trust(&mut node, branch, 11);
+        node.run(1_000, |_, _| None);
+        assert_eq!(node.replica.status().doubt == Some(Doubt::OffCheckpoint), is_off);
+    }
 }
