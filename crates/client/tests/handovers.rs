@@ -233,3 +233,23 @@ async fn b790_the_handover_that_a_client_has_verified_convicts_once_its_branch_h
     let end = outcome(&mut Nodes::new(&[other], &verifier).unwrap().feed(cursors[2].clone())).await;
     assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{end:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the cursor has a false fork")]
+async fn known_b792_a_cursor_at_a_closing_block_is_believed_on_another_chain() {
+    let other = Arc::new(Chain::new(Genesis { slot_ms: 500_000, ..fixture::genesis(4) }).unwrap());
+    let (cursor, url) = (node(&chain(), &[1], 1, &[]).1.remove(0), node(&other, &[1, 2], 0, &[]).0);
+    let mut feed = Client::new(&url, Verifier::new(other)).unwrap().feed(cursor);
+    feed.next().await.unwrap_err();
+    assert!(feed.cursor().forks.is_empty(), "the cursor has a false fork");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the fork was forgotten")]
+async fn known_b781_a_program_that_is_killed_before_it_saves_its_cursor_forgets_a_fork() {
+    let ((ours, saved), (other, _)) =
+        (node(&chain(), &[1, 2, 4], 2, &[]), node(&chain(), &[1, 3, 7], 0, &[]));
+    let run = |url| Client::new(url, Verifier::new(chain())).unwrap().feed(saved[1].clone());
+    assert_eq!(run(&other).next().await.err(), Some(Error::Diverged));
+    assert!(run(&ours).next().await.is_err(), "the fork was forgotten");
+}
