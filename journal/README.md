@@ -27,6 +27,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
 [A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
 [A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md) are listed apart.
+[Tests that changed with the Rust client's search for forks](changed-tests/forks.md) are listed apart.
 
 ## Runs
 
@@ -267,6 +268,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
 | [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
 | [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | Nothing that three runs could tell | Yes |
+| [320](320-asking-the-other-nodes.md) | What a Rust feed asks its other nodes, and how long it waits | See the entry | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -692,3 +694,33 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B777](B777-an-undoing-that-lost-an-import.md) | Undoing a `forget` did not save imported eras | Fixed |
 | [B778](B778-a-backup-with-a-short-log.md) | A backup whose log was cut short was listed as sound | Fixed |
 | [B779](B779-eras-copied-into-themselves.md) | A copied store copied its eras into themselves | Fixed |
+| [B612](B612-a-date-that-cut-a-statement.md) | A date cut a statement short, or let older transfers in | Fixed |
+| [B614](B614-an-id-taken-for-a-key.md) | Anyone could make `tessel receipt` deny a paid transfer | Fixed |
+| [B622](B622-a-stale-home-node.md) | The Rust client kept to a first node that was behind | Fixed |
+| [B623](B623-a-late-handover-called-a-lie.md) | A node that lacked a handover was called a liar | Fixed |
+| [B624](B624-a-proxy-that-refuses-streams.md) | `pay` paid nothing through the manual's nginx without TLS | Fixed |
+| [B626](B626-timeouts-that-were-not-kept.md) | Commands overran `--timeout` | Fixed |
+| [B651](B651-a-checkpoint-that-did-not-bind.md) | A checkpoint of another branch was ignored | Fixed |
+| [B654](B654-evidence-from-a-later-epoch.md) | A node that was behind called true evidence false, or kept it from its followers | Fixed |
+| [B657](B657-a-retired-fork-shown-in-replay.md) | A node that replayed a retired epoch made others halt | Fixed |
+| [B658](B658-a-number-with-its-last-holders-window.md) | A key that had left could mute the next holder of its number | Fixed |
+| [B663](B663-an-old-offence-told-once.md) | An offence of a closed epoch was passed on once, or never | Fixed |
+| [B664](B664-a-second-offender-uncounted.md) | A second offender set off no alert | Fixed |
+| [B666](B666-beats-that-ran-out.md) | A vote for more blocks in a slot could stop an old chain for good | Fixed |
+| [B667](B667-an-order-that-named-a-bystander.md) | One order aimed every validator at a bystander | Fixed |
+| [B672](B672-a-closing-block-left-undecided.md) | A node from a checkpoint called a final block `undecided` for good | Fixed |
+| [B673](B673-a-stranded-founder.md) | A founder that was down while the others changed keys never came back | In part |
+| [B780](B780-a-slow-nodes-proof.md) | The Rust feed did not wait for a node that took half a second | In part |
+| [B781](B781-a-watch-blind-to-forks.md) | A watch never looked for forks | In part |
+| [B782](B782-questions-to-the-first-node-only.md) | `balance`, `history` and `receipt` took their first node's word | Fixed |
+| [B783](B783-one-bad-gateway.md) | One 502 ended a command before it had sent anything | Fixed |
+| [B784](B784-a-pipeline-that-outlived-its-owner.md) | A dropped pipeline went on sending | Fixed |
+| [B785](B785-pins-of-nodes-never-asked.md) | Nodes were pinned to a chain that they had never named | Fixed |
+| [B786](B786-two-branches-unseen.md) | The Rust feed credited a private branch while another listed node showed the other | Fixed |
+| [B787](B787-a-halted-node-passed-over.md) | `send` and `pay` passed over a halted node, and said "paid" | Fixed |
+| [B788](B788-a-fork-at-a-closing-block.md) | A Rust feed whose cursor was at a closing block took a fork for a false proof | Fixed |
+| [B789](B789-a-feed-under-a-timeout.md) | A Rust feed under a timeout stopped in silence | Fixed |
+| [B790](B790-a-handover-that-could-convict.md) | The Rust feed did not use its own handover to name the culprits | Fixed |
+| [B791](B791-a-leaver-deaf-to-a-fork.md) | A validator that had left was deaf to the other branch of a fork | Fixed |
+| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
+| [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
