@@ -10,12 +10,16 @@
 - [Validity, and what an uncertified block may cost](33-validity.md) (33)
 - [What can be held against a steward](47-old-news.md) (47)
 - [A fork that only a client sees](50-a-fork-that-only-a-client-sees.md) (50)
+- [What a Rust feed asks its other nodes, and how long it waits](320-asking-the-other-nodes.md) (320)
 
 Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md), [B132](B132-evidence-denied-after-a-restart.md),
 [B156](B156-true-blocks-hid-a-forked-one.md), [B160](B160-an-offence-that-stopped-spreading.md), [B241](B241-evidence-without-its-handovers.md),
 [B260](B260-a-block-after-a-known-fork.md),
 [B653](B653-a-restore-that-erased-evidence.md), [B668](B668-evidence-without-bound.md), [B814](B814-a-fork-that-is-found-too-late.md),
-[B815](B815-branches-that-never-meet.md), [B816](B816-a-fork-behind-a-checkpoint.md), [B818](B818-two-proposals-and-no-offence.md).
+[B815](B815-branches-that-never-meet.md), [B816](B816-a-fork-behind-a-checkpoint.md), [B818](B818-two-proposals-and-no-offence.md),
+[B651](B651-a-checkpoint-that-did-not-bind.md), [B654](B654-evidence-from-a-later-epoch.md), [B657](B657-a-retired-fork-shown-in-replay.md),
+[B663](B663-an-old-offence-told-once.md), [B664](B664-a-second-offender-uncounted.md), [B791](B791-a-leaver-deaf-to-a-fork.md),
+[B793](B793-a-checkpoint-passed-by-retiring-keys.md).
 
 ## Rounds, votes and timers
 
@@ -111,7 +115,8 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 [B335](B335-old-fees-just-after-a-handover.md),
 [B652](B652-deposits-after-a-fork.md), [B655](B655-a-halt-on-a-chain-that-has-grown.md), [B656](B656-one-old-key-halts-the-chain.md),
 [B665](B665-longer-epochs-free-a-deposit.md), [B669](B669-turns-won-by-rotating.md), [B774](B774-a-newcomer-without-upstreams.md),
-[B817](B817-a-name-that-is-taken-first.md), [B829](B829-no-upgrade-one-by-one.md), [B830](B830-the-pause-before-shorter-beats.md).
+[B817](B817-a-name-that-is-taken-first.md), [B829](B829-no-upgrade-one-by-one.md), [B830](B830-the-pause-before-shorter-beats.md),
+[B658](B658-a-number-with-its-last-holders-window.md), [B666](B666-beats-that-ran-out.md), [B673](B673-a-stranded-founder.md).
 
 ## Spreading blocks, and the transport
 
@@ -135,7 +140,8 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 [B49](B49-replays-after-a-restart.md), [B60](B60-honest-peers-in-debt.md), [B72](B72-a-slow-link-that-is-not-waited-for.md),
 [B74](B74-pings-behind-shards.md), [B166](B166-a-name-with-both-kinds-of-address.md), [B167](B167-a-look-up-that-failed-once.md),
 [B185](B185-parity-that-nobody-promised.md), [B268](B268-collapse-on-thin-uplinks.md),
-[B763](B763-trains-on-an-old-kernel.md), [B819](B819-a-false-last-part.md), [B820](B820-replays-just-after-a-start.md).
+[B763](B763-trains-on-an-old-kernel.md), [B819](B819-a-false-last-part.md), [B820](B820-replays-just-after-a-start.md),
+[B667](B667-an-order-that-named-a-bystander.md).
 
 ## The pool, fees and forwarding
 
@@ -200,7 +206,8 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B188](B188-a-ration-spent-on-repeats.md), [B190](B190-slow-returns-among-1200.md), [B530](B530-no-place-for-a-ninth-state.md), [B192](B192-a-search-from-height-one.md),
 [B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md),
 [B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
-[B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md).
+[B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md),
+[B672](B672-a-closing-block-left-undecided.md).
 
 ## The store
 
@@ -225,7 +232,8 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 [B643](B643-a-failed-move.md), [B743](B743-a-sound-pack-called-damaged.md), [B745](B745-receipts-after-a-flipped-bit.md),
 [B747](B747-a-rotten-registry.md), [B760](B760-eras-under-a-mount.md), [B762](B762-bad-sectors.md),
 [B764](B764-a-rename-that-did-nothing.md), [B765](B765-a-second-store.md), [B768](B768-a-bad-sector-in-the-log.md),
-[B775](B775-leaving-a-read-only-disk.md).
+[B775](B775-leaving-a-read-only-disk.md),
+[B779](B779-eras-copied-into-themselves.md).
 
 ## Keeping history
 
@@ -245,7 +253,8 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B740](B740-a-lost-block-is-passed-over.md), [B741](B741-a-stale-count.md), [B744](B744-a-keeper-denies-its-own-eras.md),
 [B746](B746-an-era-in-many-pieces.md), [B748](B748-the-window-after-a-snapshot.md), [B761](B761-an-export-that-trusted-a-name.md),
 [B770](B770-an-import-without-empty-blocks.md), [B772](B772-forgetting-on-the-next-chain.md), [B773](B773-an-import-that-needed-its-own-blocks.md),
-[B810](B810-pruning-on-the-keepers-word.md).
+[B810](B810-pruning-on-the-keepers-word.md),
+[B777](B777-an-undoing-that-lost-an-import.md), [B778](B778-a-backup-with-a-short-log.md).
 
 ## The API and proofs
 
@@ -295,7 +304,10 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B702](B702-a-first-balance-with-a-comma.md), [B703](B703-a-genesis-that-funds-a-public-key.md), [B704](B704-again-paid-two.md),
 [B705](B705-an-end-that-was-learnt-elsewhere.md), [B706](B706-one-transfer-from-two-machines.md), [B707](B707-locks-on-nfs.md),
 [B708](B708-ids-after-a-fork.md), [B709](B709-a-stale-node-and-a-lost-journal.md), [B710](B710-a-watch-that-trusted-its-first-answer.md),
-[B822](B822-secrets-in-the-wrong-place.md), [B832](B832-a-cut-that-leaves-no-trace.md).
+[B822](B822-secrets-in-the-wrong-place.md), [B832](B832-a-cut-that-leaves-no-trace.md),
+[B612](B612-a-date-that-cut-a-statement.md), [B614](B614-an-id-taken-for-a-key.md), [B622](B622-a-stale-home-node.md),
+[B624](B624-a-proxy-that-refuses-streams.md), [B626](B626-timeouts-that-were-not-kept.md), [B782](B782-questions-to-the-first-node-only.md),
+[B785](B785-pins-of-nodes-never-asked.md).
 
 ## The clients and the withdrawal queue
 
@@ -324,7 +336,11 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B713](B713-final-transfers-called-refused.md), [B720](B720-a-slow-nodes-proof.md), [B721](B721-a-fork-forgotten-by-a-kill.md),
 [B723](B723-ids-that-look-the-same-in-the-sdk.md), [B724](B724-a-restore-behind-a-pruning.md), [B725](B725-a-signal-and-a-hung-journal.md),
 [B726](B726-an-order-made-of-getters.md), [B727](B727-a-pasted-development-address-in-the-sdk.md), [B728](B728-a-private-branch-beside-an-honest-node.md),
-[B730](B730-forgetting-after-null-days.md), [B733](B733-another-chains-cursor-in-the-sdk.md).
+[B730](B730-forgetting-after-null-days.md), [B733](B733-another-chains-cursor-in-the-sdk.md),
+[B623](B623-a-late-handover-called-a-lie.md), [B780](B780-a-slow-nodes-proof.md), [B781](B781-a-watch-blind-to-forks.md),
+[B783](B783-one-bad-gateway.md), [B784](B784-a-pipeline-that-outlived-its-owner.md), [B786](B786-two-branches-unseen.md),
+[B787](B787-a-halted-node-passed-over.md), [B788](B788-a-fork-at-a-closing-block.md), [B789](B789-a-feed-under-a-timeout.md),
+[B790](B790-a-handover-that-could-convict.md), [B792](B792-a-cursor-of-another-chain.md).
 
 ## The bridge
 
