@@ -8,6 +8,6 @@
 
 **Fix.** A client remembers each fork. With a chain from `loadChain` it also syncs a note in `tessel/checked/ID.forks` in the user's cache, before anything is yielded. Every feed and `watch` starts from those notes, and drops one whose signers prove retired. The cursor is yielded while the nodes are told.
 
-**What is left.** A kill before the note is synced still forgets the fork, and no program can rule that out. A browser, a chain from `new Chain` as the bridge makes it, and a container with no lasting cache have only the cursor. `watch` asks for evidence but compares no branches, and has no test of its own for this.
+**What is left.** A kill before the note is synced still forgets the fork, and no program can rule that out. A browser, a chain from `new Chain` as the bridge makes it, and a container with no lasting cache have only the cursor. `watch` asks for evidence but compares no branches.
 
-**Test.** Three named B721 in `sdk/test/lookout.test.ts`. Seen to fail without the fix.
+**Test.** Four named B721 in `sdk/test/lookout.test.ts`. Seen to fail without the fix. `known_b721` shows the rest.

@@ -10,4 +10,4 @@
 
 **What is left.** Refunds that an earlier release's relayer saw are not noted. An equal payment for another reason is taken for a refund.
 
-**Test.** B731 in `bridge/test/setbacks.test.ts`. Seen to fail without the fix.
+**Test.** B731 in `bridge/test/setbacks.test.ts`. Seen to fail without the fix. `known_b731` shows the first remainder.

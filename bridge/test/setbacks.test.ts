@@ -210,3 +210,11 @@ test("B735: a frozen bridge hands out no tag", async () => {
     stderr: /is frozen/,
   });
 });
+
+test("known_b731: after a fork, a refund that only an earlier release's relayer saw is listed again", async () => {
+  const { bridge, file, options, refunds } = await stage();
+  // That release noted the deposit, and nothing of its refund.
+  writeFileSync(`${file}.left`, `\n${JSON.stringify(forge.deposit(0n, { tag: null, amount: "7" }))}`);
+  await carry(bridge, forkedIn(1), options);
+  assert.match((await refunds()).stdout, /^refund-.*,7$/m);
+});

@@ -13,3 +13,5 @@ A model that wrote none of them read every change from bf61214a to 3d151faf in t
 | The story `typed_payrolls` | As strict. Two inputs are now refused with their causes, and their mended forms must be read |
 | `verdicts.py` | Stricter, since no promise with an open bug reads "held". A promise that is not checked no longer needs a reason |
 | The rest | Only visibility, arguments and added lines |
+
+The author's answer on the list of refunds: "B616: refunds fails while a freeze is not shown to be final", in `bridge/test/setbacks.test.ts`, shows it on the real command. That prints nothing and fails until the freeze is final.

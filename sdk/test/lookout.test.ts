@@ -160,3 +160,24 @@ test("a client whose feeds are all short still gets past a node that hangs", asy
     if (await feed.next().catch(() => undefined)) return void (await feed.return(undefined));
   }
 });
+
+test("B721: a watch stops at a fork that another node proves", async (t) => {
+  const urls = [
+    await node(t, { "/v1/balances": { accounts: [] }, "/": NOT_FOUND }),
+    await node(t, { "/v1/evidence": fork, "/": NOT_FOUND }),
+  ];
+  const { to } = pinned("a tagged transfer").transfer;
+  await assert.rejects(new Client(chain, urls, quiet).watch([to], { ...bounded(), after: 0 }).next(), Forked);
+});
+
+test("known_b721: a fork that reached neither a note nor a saved cursor is forgotten", async (t) => {
+  const witness: Record<string, unknown> = { "/v1/evidence": fork, "/": NOT_FOUND };
+  const urls = [await unaware(t), await node(t, witness)];
+  // This chain has no notes, so a new client is in the state that a kill before their sync leaves.
+  const start = () => new Client(chain, urls, quiet).blocks(chain.firstCursor, bounded());
+  await assert.rejects(start().next(), Forked);
+  witness["/v1/evidence"] = NOT_FOUND;
+  const feed = start();
+  t.after(() => feed.return(undefined));
+  assert.equal((await feed.next()).value.cursor.height, 1);
+});
