@@ -536,3 +536,15 @@ fn b252_it_gets_back_the_headers_certificates_and_bodies_of_a_deleted_pack() {
         }
     }
 }
+
+#[test]
+fn known_b748_a_follower_does_not_fetch_the_recent_bodies_that_it_passed_over() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut node, upstream) = (Follower::new(&history, 1, PRUNING), history.store());
+    node.run(5 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+    assert_eq!(node.height(), 100);
+    assert!(
+        node.holes().contains(&50),
+        "B748 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
