@@ -6,6 +6,6 @@
 
 **Cause.** It searched up to its old tip, and asked whether it was serving only afterwards.
 
-**Fix.** It asks before it takes the tip, too. One function now does all that may lead to a `not_found` for an id.
+**Fix.** The node notes its height when it begins to serve, and says `catching_up` for any lower tip. The end of a statement, the block at a date and an empty page of the feed had the same race, and use the same check.
 
 **Tests.** `b742_a_node_that_catches_up_during_a_look_up_does_not_deny_the_transfer`, seen to fail without the fix.

@@ -165,15 +165,13 @@ impl Api {
     }
 
     /// Only this may lead to a `not_found` for a transfer's id.
-    fn look_up(&self, id: &TransferId) -> Result<LookUp, Rejection> {
-        // In this order, or a node that caught up in between would vouch for a search of its old tip.
-        let (serving, tip) = (self.check_serving(), self.node.tip());
+    fn look_up(&self, tip: &Tip, id: &TransferId) -> Result<LookUp, Rejection> {
         let is_searchable = || self.node.status().history.is_searchable(self.node.store(), tip.height);
         let was_searchable = is_searchable()?;
-        if let Some(proof) = self.search(&tip, |history| history.find(&tip, id))? {
+        if let Some(proof) = self.search(tip, |history| history.find(tip, id))? {
             return Ok(LookUp::Paid(proof.into()));
         }
-        serving.and(self.check_serving())?;
+        self.check_current(tip)?;
         Ok(if was_searchable && is_searchable()? { LookUp::Absent } else { LookUp::Unsure })
     }
 
@@ -215,6 +213,12 @@ impl Api {
         self.check_not_halted()?;
         let is_in_doubt = self.node.status().doubt.is_some_and(tessel_replica::Doubt::is_of_the_branch);
         if is_in_doubt { Err(Refusal::CatchingUp.into()) } else { Ok(()) }
+    }
+
+    /// Guards an answer from a tip that was taken earlier, since the node may have caught up only in between.
+    fn check_current(&self, tip: &Tip) -> Result<(), Rejection> {
+        self.check_serving()?;
+        if self.node.was_behind_at(tip) { Err(Refusal::CatchingUp.into()) } else { Ok(()) }
     }
 
     /// Guards every answer that would be stale if the node were behind.

@@ -157,7 +157,7 @@ fn heights_of(api: &Api, tip: &Tip, period: Period) -> Result<(Height, Height), 
     check_reached(api, tip, to)?;
     // A node that is behind does not get to say where the chain ends.
     if to == tip.height && period.to != Some(to) {
-        api.check_serving()?;
+        api.check_current(tip)?;
         if period.before.is_some_and(|Utc(end)| end <= api.node.now()) {
             return Err(Rejection::NotFound(
                 "this node has no final block from after the period yet, so its list could be short; ask again, or another node",
@@ -170,7 +170,7 @@ fn heights_of(api: &Api, tip: &Tip, period: Period) -> Result<(Height, Height), 
 fn check_reached(api: &Api, tip: &Tip, height: Height) -> Result<(), Rejection> {
     let unreached =
         Rejection::NotFound("this node has no final block at that height; /v1/status names its latest");
-    if height > tip.height { api.check_serving().and(Err(unreached)) } else { Ok(()) }
+    if height > tip.height { api.check_current(tip).and(Err(unreached)) } else { Ok(()) }
 }
 
 pub(super) fn check_kept(api: &Api) -> Result<(), Rejection> {

@@ -90,7 +90,7 @@ pub async fn heights(
     prove_in_json(&api, &caller, move |api, tip| {
         let height = statements::height_before(api, tip, time)?;
         if height == tip.height {
-            api.check_serving()?;
+            api.check_current(tip)?;
         }
         let [before, after] = [height, height + 1].map(|height| statements::finality(api, tip, height, most));
         Ok(Neighbours { before: before?, after: after? })

@@ -180,11 +180,11 @@ pub(super) async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Res
     let mut blocks = api.desk.blocks();
     let news = blocks.wait_for(|_| api.node.tip().height > after || api.node.is_halted());
     drop(tokio::time::timeout(wait, news).await);
-    let height = api.node.tip().height;
-    if height <= after {
-        api.check_serving()?;
+    let tip = api.node.tip();
+    if tip.height <= after {
+        api.check_current(&tip)?;
     }
-    Ok(height)
+    Ok(tip.height)
 }
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {

@@ -162,7 +162,7 @@ async fn settled(
     caller: &Arc<Caller>,
     id: TransferId,
 ) -> Result<Result<Answer, Rejection>, Rejection> {
-    let unknown = match api.prove(caller, move |api, _| api.look_up(&id)).await? {
+    let unknown = match api.prove(caller, move |api, tip| api.look_up(tip, &id)).await? {
         LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
         LookUp::Absent => UNKNOWN,
         LookUp::Unsure => FETCHING,
