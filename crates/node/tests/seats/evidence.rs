@@ -180,3 +180,18 @@ fn b664_the_offenders_of_every_epoch_are_counted_and_shown() {
         assert_eq!(client.endpoint().get("/v1/evidence?epoch=0").await.as_ref(), Ok(&cases[0]));
     });
 }
+
+#[test]
+#[should_panic(expected = "the handovers are gone")]
+fn known_b794_the_handovers_of_a_later_fork_are_lost_with_the_file_of_evidence() {
+    let mut network = Network::of_founders();
+    let epoch = network.leave_gate_behind();
+    let fork = network.evidence_in(&run(network.await_epoch(0, epoch)), QUORUM);
+    let file = Evidence { handovers: network.handovers_to(epoch), ..fork };
+    network.restart_behind(GATE, FOUNDERS);
+    run(until("it halts", async || network.client().hand_in(&file).await.ok()));
+    network.nodes.remove(&GATE);
+    std::fs::remove_file(network.configs[usize::from(GATE)].data.join("evidence")).unwrap();
+    network.start(GATE);
+    assert_eq!(network.gate().handle().furthest().epoch().number, epoch, "the handovers are gone");
+}
