@@ -6,8 +6,8 @@
 
 **Fix.** Each pass sends its first transfer alone. Its receipt proves that the nonce was the wallet's next. That costs a run one more wait for finality, and a run that times out in a stall leaves only one row on its way.
 
-**Left.** A first transfer that an earlier run got paid proves less. That takes a journal that was restored from the middle of a run, and a node that stopped at the same moment.
+That first fix also trusted the receipt of an earlier run's try, which may be old if the journal was restored from the middle of a run. A pass that begins with such a try now ends before its first new one.
 
-**Test.** `b709_…`, in the command line's `journals`. It fails with the program of bf61214a.
+**Test.** Two tests named `b709_…`, in the command line's `journals`. Each fails without its fix.
 
 **Found by** the model that wrote that comparison, in reading it again.

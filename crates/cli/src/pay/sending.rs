@@ -162,6 +162,10 @@ impl Sender<'_> {
         let (pipeline, mut sent, mut signed) = (node.pipeline(), VecDeque::new(), VecDeque::new());
         // The first goes alone. Until it is paid, the proof may be stale, and later rows may have been paid from outside.
         let mut window = 1;
+        // An earlier run's try may have been paid long ago, so new ones wait for a pass that begins with one.
+        if let Some(first_new @ 1..) = steps.iter().position(|(_, step)| matches!(step, Step::New { .. })) {
+            steps.truncate(first_new);
+        }
         loop {
             while sent.len() < window {
                 if signed.is_empty() {

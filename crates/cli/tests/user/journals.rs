@@ -356,3 +356,33 @@ fn b709_a_stale_node_does_not_hide_the_rows_that_a_lost_journal_has_paid() {
     shell.exits(1, &longer);
     assert_eq!(scene.payments(), 1);
 }
+
+#[test]
+fn b709_the_receipt_of_an_earlier_runs_try_does_not_vouch_for_a_stale_node() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let pay = |file: &str| scene.pay("a", "--journal books").replace("pay a", &format!("pay {file}"));
+    shell.write("first.csv", "x,dev:1,1\n");
+    shell.write("longer.csv", "x,dev:1,1\nnew,dev:1,7\na,dev:1,100\n");
+    scene.freeze_the_payers_proof();
+    scene.interrupt_payroll(Transfers::Lost, &pay("first.csv"));
+    let copied =
+        std::process::Command::new("cp").args(["-R", "books", "backup"]).current_dir(shell.path("")).status();
+    assert!(copied.unwrap().success());
+    for file in ["first.csv", "a"] {
+        shell.ok(&pay(file).replace(&format!("{}/a", scene.gateway.url), &scene.node));
+    }
+    shell.exits(1, &pay("longer.csv --timeout 2").replace("books", "backup"));
+    assert_eq!(scene.payments(), 1);
+}
+
+#[test]
+fn known_b714_an_id_that_a_lost_journal_paid_is_paid_again_with_other_terms() {
+    let scene = Scene::with_payer();
+    scene.shell.ok(&scene.send("--id a"));
+    scene.shell.output(scene.send("--id a --tag 1 --journal new").split_whitespace(), []);
+    assert_eq!(
+        scene.payments(),
+        2,
+        "B714 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}

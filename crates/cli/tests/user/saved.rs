@@ -250,3 +250,9 @@ fn b703_no_real_chain_funds_a_development_wallet_by_its_address() {
         assert!(founder.found(1, balances, founder.start).contains(&format!("the key of dev:{number}")));
     }
 }
+
+#[test]
+fn known_b703_a_later_development_wallet_is_not_known_by_its_address() {
+    let founder = Founder::new();
+    founder.found(0, format!("{},1000", Wallet::dev(1_000).address()), founder.start);
+}
