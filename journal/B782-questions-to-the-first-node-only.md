@@ -8,6 +8,6 @@
 
 **Fix.** They go by the node with the latest proof of the wallet, and pass over one that denies it. `receipt` asks all. An open statement that ends over 30 s ago fails, where it warned. A frozen node among several costs up to 4 s a question.
 
-**Left.** A node can hide an incoming transfer of 0, and deny an address if it is the only one given.
+**Left.** A node can hide an incoming transfer of 0, and deny an address if it is the only one given. That is [B812](B812-an-account-that-is-denied.md).
 
 **Test.** `b782_…` in `cli/tests/user/questions.rs`.

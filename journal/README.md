@@ -268,7 +268,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [325](325-making-the-known-issues-true.md) | Which of the faults that the journal admits to are open bugs? | All that break a promise as worded, whatever the manual warns of | Yes |
 | [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
 | [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | Nothing that three runs could tell | Yes |
-| [320](320-asking-the-other-nodes.md) | What a Rust feed asks its other nodes, and how long it waits | See the entry | Yes |
+| [320](320-asking-the-other-nodes.md) | What does a Rust feed ask its other nodes? | For evidence and their own blocks, and an error is no answer | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

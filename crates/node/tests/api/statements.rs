@@ -242,21 +242,6 @@ fn no_money_can_be_left_out_or_made_up() {
 }
 
 #[test]
-fn known_b812_a_node_can_say_that_an_address_was_never_paid() {
-    let stage = traded();
-    stage.run(async {
-        let deny = |_: &str, answer: &mut Value| {
-            for list in ["accounts", "blocks"] {
-                answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
-            }
-        };
-        let client = Client::new(&liar(&stage, deny).await, stage.client.verifier().clone()).unwrap();
-        let statement = client.statement(address(SHOP), heights(10, 20)).await;
-        assert_eq!(statement.map(|it| it.postings.len()), Ok(0), "B812 seems to be mended");
-    });
-}
-
-#[test]
 fn a_watch_leaves_a_node_that_hides_a_deposit_and_goes_on_with_no_gap_or_repeat() {
     let stage = traded();
     stage.run(async {
@@ -351,7 +336,7 @@ fn b710_a_watch_from_now_on_does_not_start_at_an_old_block() {
 
 #[test]
 #[should_panic(expected = "the lie was believed")]
-fn known_b782_a_clients_only_node_can_deny_that_an_address_was_ever_paid() {
+fn known_b812_a_clients_only_node_can_deny_that_an_address_was_ever_paid() {
     let stage = traded();
     stage.run(async {
         let deny = |_: &str, answer: &mut Value| {
