@@ -707,7 +707,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B663](B663-an-old-offence-told-once.md) | An offence of a closed epoch was passed on once, or never | Fixed |
 | [B664](B664-a-second-offender-uncounted.md) | A second offender set off no alert | Fixed |
 | [B666](B666-beats-that-ran-out.md) | A vote for more blocks in a slot could stop an old chain for good | Fixed |
-| [B667](B667-an-order-that-named-a-bystander.md) | One order aimed every validator at a bystander | Fixed |
+| [B667](B667-an-order-that-named-a-bystander.md) | One order aimed every validator at a bystander | In part |
 | [B672](B672-a-closing-block-left-undecided.md) | A node from a checkpoint called a final block `undecided` for good | Fixed |
 | [B673](B673-a-stranded-founder.md) | A founder that was down while the others changed keys never came back | In part |
 | [B780](B780-a-slow-nodes-proof.md) | The Rust feed did not wait for a node that took half a second | In part |
@@ -724,3 +724,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B791](B791-a-leaver-deaf-to-a-fork.md) | A validator that had left was deaf to the other branch of a fork | Fixed |
 | [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
+| [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Open |
