@@ -19,7 +19,8 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 [B815](B815-branches-that-never-meet.md), [B816](B816-a-fork-behind-a-checkpoint.md), [B818](B818-two-proposals-and-no-offence.md),
 [B651](B651-a-checkpoint-that-did-not-bind.md), [B654](B654-evidence-from-a-later-epoch.md), [B657](B657-a-retired-fork-shown-in-replay.md),
 [B663](B663-an-old-offence-told-once.md), [B664](B664-a-second-offender-uncounted.md), [B791](B791-a-leaver-deaf-to-a-fork.md),
-[B793](B793-a-checkpoint-passed-by-retiring-keys.md).
+[B793](B793-a-checkpoint-passed-by-retiring-keys.md),
+[B794](B794-handovers-only-in-the-file.md).
 
 ## Rounds, votes and timers
 
