@@ -21,7 +21,7 @@ A limit that breaks no promise stays in the manual or in its entry.
 | A keeper vouches for a rotten era | B810 |
 | Two equal orders get one receipt | B148. Both are now paid |
 | `tessel_lacking_blocks` is a slot old | Fixed: B741 |
-| Ids that change unnoticed, and a run with no journal | Fixed: B700, B723 and entry 300, but for a rest of B700 |
+| Ids that change unnoticed, and a run with no journal | Fixed: B700, B723 and entry 300, but for B714 and a rest of B700 |
 | A comma in a payroll with no header | Fixed: B701 |
 | A queue sleeps through a restore and a pruning | Fixed: B724 |
 | A first balance of `1,000` | Fixed: B702 |

@@ -725,4 +725,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
 | [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Open |
-| [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | In part |
+| [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | Open |
