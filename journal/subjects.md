@@ -308,7 +308,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B822](B822-secrets-in-the-wrong-place.md), [B832](B832-a-cut-that-leaves-no-trace.md),
 [B612](B612-a-date-that-cut-a-statement.md), [B614](B614-an-id-taken-for-a-key.md), [B622](B622-a-stale-home-node.md),
 [B624](B624-a-proxy-that-refuses-streams.md), [B626](B626-timeouts-that-were-not-kept.md), [B782](B782-questions-to-the-first-node-only.md),
-[B785](B785-pins-of-nodes-never-asked.md).
+[B785](B785-pins-of-nodes-never-asked.md),
+[B714](B714-a-lost-journal-and-other-terms.md).
 
 ## The clients and the withdrawal queue
 
