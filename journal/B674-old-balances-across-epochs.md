@@ -9,6 +9,8 @@
 **Fix.** Two signs now count as a lag: a third of the members speak from beyond the next epoch, or the node learns of a closing block four slots or more after that block's time. The second also serves followers, whose upstreams answer in the follower's own epoch.
 The lag ends with a recent final block, or after two slots with no further sign, since the chain may really be standing at the handover.
 
+Neither sign counts while the last final block is within 4 s of the clock. The first version lacked that, and with slots of 50 ms on busy cores, a validator that had only had a hitch refused a command.
+
 **Rejected.** One peer's word: a liar could stop a node from serving. Peers in the very next epoch: some always cross first. The age of any final block: a node whose clock is ahead would never serve.
 
 **Cost.** A node whose clock is over four slots ahead says `catching_up` for two slots after each handover. So do all nodes, until the next final block, if a closing block becomes final only after a stall.

@@ -895,3 +895,13 @@ fn b540_few_bodies_are_wanted_and_those_after_one_base_keep_out_none_after_anoth
     let rounds = Vec::from_iter(wants.iter().map(|want| want.number));
     assert_eq!(rounds, Vec::from_iter((1..=64).chain(201..=264)));
 }
+
+#[test]
+fn b674_peers_that_are_epochs_ahead_count_only_once_the_last_block_is_seconds_old() {
+    let (mut bench, mut freshness) = (Bench::new(), Freshness::default());
+    for (ms, expected) in [(3_000, None), (4_000, Some(Phase::CatchingUp))] {
+        bench.at(0, ms);
+        freshness.review(&bench.cx, &bench.blocks, None, true);
+        assert_eq!(freshness.shortfall(&bench.cx, &bench.blocks), expected);
+    }
+}
