@@ -158,7 +158,7 @@ impl Epochs {
 
     /// Whether an honest peer has seen the whole of the next epoch pass.
     pub fn is_outrun(&self, cx: &Context) -> bool {
-        self.far_ahead.len() >= cx.chain.members().overlap()
+        3 * self.far_ahead.len() >= cx.chain.size()
     }
 
     /// A slot has begun.

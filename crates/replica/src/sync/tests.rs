@@ -667,7 +667,7 @@ fn served_at_once_a_second_later_and_to_another(parameters: Parameters) -> [usiz
     let (mut bench, mut serving) = (Bench::on(&Ledger::with(parameters)), Serving::default());
     let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
     let mut served = |peer, ms| {
-        bench.at(0, ms);
+        bench.cx.now = bench.blocks.anchor().date(&bench.cx.chain).time + ms;
         serving.resume(&mut bench.cx, &bench.blocks);
         let ask = |_| {
             serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(peer), &request);
@@ -684,7 +684,7 @@ fn requests_that_wait_cannot_overdraw_the_ration_and_are_answered_as_it_is_paid_
     let (mut bench, mut serving) = (Bench::new(), Serving::default());
     let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
     let mut served = |at_once, ms| {
-        bench.at(0, ms);
+        bench.cx.now = bench.blocks.anchor().date(&bench.cx.chain).time + ms;
         (0..at_once).for_each(|_| serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request));
         let is_waiting = serving.resume(&mut bench.cx, &bench.blocks).is_some();
         (serve_all(&mut bench, &mut serving).0.len(), is_waiting)
@@ -900,7 +900,7 @@ fn b540_few_bodies_are_wanted_and_those_after_one_base_keep_out_none_after_anoth
 fn b674_peers_that_are_epochs_ahead_count_only_once_the_last_block_is_seconds_old() {
     let (mut bench, mut freshness) = (Bench::new(), Freshness::default());
     for (ms, expected) in [(3_000, None), (4_000, Some(Phase::CatchingUp))] {
-        bench.at(0, ms);
+        bench.cx.now = bench.blocks.anchor().date(&bench.cx.chain).time + ms;
         freshness.review(&bench.cx, &bench.blocks, None, true);
         assert_eq!(freshness.shortfall(&bench.cx, &bench.blocks), expected);
     }
