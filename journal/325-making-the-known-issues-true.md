@@ -25,7 +25,7 @@ A limit that breaks no promise stays in the manual or in its entry.
 | A comma in a payroll with no header | Fixed: B701 |
 | A queue sleeps through a restore and a pruning | Fixed: B724 |
 | A first balance of `1,000` | Fixed: B702 |
-| Real money goes to a development wallet | Fixed for the first 1,000. The rest is B727 |
+| Real money goes to a development wallet | Fixed for the first 1,000. The rest is B703 and B727 |
 | A young chain begins anew | B811 |
 | The bridge strands deposits | Dropped mints are fixed: B722. It is promised that untagged deposits are not minted, and an old contract cannot be changed |
 

@@ -592,13 +592,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B700](B700-ids-that-look-alike.md) | An id that changed unnoticed was paid again | In part |
 | [B701](B701-a-comma-settled-by-another-row.md) | Another row settled what a comma meant | Fixed |
 | [B702](B702-a-first-balance-with-a-comma.md) | A first balance of `1,000` was read as 1 | Fixed |
-| [B703](B703-a-genesis-that-funds-a-public-key.md) | A real chain could fund a development wallet | Fixed |
+| [B703](B703-a-genesis-that-funds-a-public-key.md) | A real chain could fund a development wallet | In part |
 | [B704](B704-again-paid-two.md) | `send --again` paid a refused try as well | Fixed |
 | [B705](B705-an-end-that-was-learnt-elsewhere.md) | Without an id, an equal order is taken for a repeat | Open |
 | [B706](B706-one-transfer-from-two-machines.md) | Commands that share nothing can sign one transfer | In part |
 | [B707](B707-locks-on-nfs.md) | No payment could be made from NFS | Fixed |
 | [B708](B708-ids-after-a-fork.md) | On the chain that follows a fork, every id was paid again | Fixed |
-| [B709](B709-a-stale-node-and-a-lost-journal.md) | A stale node hid what a lost journal had paid | In part |
+| [B709](B709-a-stale-node-and-a-lost-journal.md) | A stale node hid what a lost journal had paid | Fixed |
 | [B720](B720-a-slow-nodes-proof.md) | The SDK's feed credited after a slow node had proof of a fork | In part |
 | [B721](B721-a-fork-forgotten-by-a-kill.md) | A program that was killed just after it saw a fork credited again | In part |
 | [B722](B722-a-mint-that-was-dropped.md) | A mint that the EVM chain dropped was not repeated | Fixed |
@@ -726,3 +726,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
 | [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Open |
 | [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | Open |
+| [B834](B834-lost-headers-and-upstreams.md) | A validator does not fetch lost headers from its upstreams | Open |

@@ -255,7 +255,8 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B746](B746-an-era-in-many-pieces.md), [B748](B748-the-window-after-a-snapshot.md), [B761](B761-an-export-that-trusted-a-name.md),
 [B770](B770-an-import-without-empty-blocks.md), [B772](B772-forgetting-on-the-next-chain.md), [B773](B773-an-import-that-needed-its-own-blocks.md),
 [B810](B810-pruning-on-the-keepers-word.md),
-[B777](B777-an-undoing-that-lost-an-import.md), [B778](B778-a-backup-with-a-short-log.md).
+[B777](B777-an-undoing-that-lost-an-import.md), [B778](B778-a-backup-with-a-short-log.md),
+[B834](B834-lost-headers-and-upstreams.md).
 
 ## The API and proofs
 
