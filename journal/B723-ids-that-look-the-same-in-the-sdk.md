@@ -8,6 +8,6 @@
 
 **Fix.** Ids with one plain form are one id, as on the command line. The journal keeps the spelling that came first, and an exact match wins, so older journals keep their meaning. A new id is refused if it is blank or has U+FFFD, or if it differs from a kept order's only in leading zeros (same payee) or capitals (same terms).
 
-**What is left.** Capitals and zeros are not compared once only the id is left, nor among orders that arrive in one write. A cancellation's mark names the first spelling, so after a lost journal it is found only under that one.
+**What is left.** Capitals and zeros are not compared once only the id is left, nor among orders that arrive in one write. A cancellation's mark named the first spelling until B737.
 
 **Test.** Three named B723 in `sdk/test/orders.test.ts`. Seen to fail without the fix.

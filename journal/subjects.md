@@ -339,7 +339,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B713](B713-final-transfers-called-refused.md), [B720](B720-a-slow-nodes-proof.md), [B721](B721-a-fork-forgotten-by-a-kill.md),
 [B723](B723-ids-that-look-the-same-in-the-sdk.md), [B724](B724-a-restore-behind-a-pruning.md), [B725](B725-a-signal-and-a-hung-journal.md),
 [B726](B726-an-order-made-of-getters.md), [B727](B727-a-pasted-development-address-in-the-sdk.md), [B728](B728-a-private-branch-beside-an-honest-node.md),
-[B730](B730-forgetting-after-null-days.md), [B733](B733-another-chains-cursor-in-the-sdk.md),
+[B730](B730-forgetting-after-null-days.md), [B733](B733-another-chains-cursor-in-the-sdk.md), [B737](B737-a-cancellation-in-another-spelling.md),
 [B623](B623-a-late-handover-called-a-lie.md), [B780](B780-a-slow-nodes-proof.md), [B781](B781-a-watch-blind-to-forks.md),
 [B783](B783-one-bad-gateway.md), [B784](B784-a-pipeline-that-outlived-its-owner.md), [B786](B786-two-branches-unseen.md),
 [B787](B787-a-halted-node-passed-over.md), [B788](B788-a-fork-at-a-closing-block.md), [B789](B789-a-feed-under-a-timeout.md),
@@ -360,7 +360,8 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 [B615](B615-vouchers-that-outlived-their-watchers.md), [B616](B616-a-wrong-list-of-refunds.md), [B617](B617-fees-without-bound.md),
 [B618](B618-a-holder-who-stopped-the-relayer.md), [B619](B619-a-relayer-that-gave-up.md), [B628](B628-a-watcher-without-an-alarm.md),
 [B722](B722-a-mint-that-was-dropped.md), [B729](B729-a-relayer-that-never-froze.md), [B731](B731-refunds-paid-again-after-a-fork.md),
-[B732](B732-refunds-of-the-old-vault.md), [B734](B734-deposits-unread-before-a-halt.md), [B735](B735-a-tag-from-a-frozen-bridge.md).
+[B732](B732-refunds-of-the-old-vault.md), [B734](B734-deposits-unread-before-a-halt.md), [B735](B735-a-tag-from-a-frozen-bridge.md),
+[B736](B736-refunds-after-anothers-freeze.md).
 
 ## Operating a node
 

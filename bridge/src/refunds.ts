@@ -45,10 +45,16 @@ export async function allRefunds(
     dealings.filter(({ from }) => from !== vault),
     frozenIn,
   );
-  const lack =
-    isCutShort &&
-    `this list is not whole: the relayer was at height ${cursor.height} when the chain halted. Find later deposits from the vault's balances, with \`tessel state --height\``;
-  return { rows: (cursor.forks ? lessRefunded(owed, dealings, vault, warn) : owed).map(rowOf), lack };
+  // A relayer reads no more once the contract is frozen, so its file may know nothing of the fork.
+  const mayHaveMissedFork = !client && frozenIn !== undefined && !cursor.forks;
+  const advice = "later deposits from the vault's balances, with `tessel state --height`";
+  let lack: string | undefined;
+  if (isCutShort)
+    lack = `this list is not whole: the relayer was at height ${cursor.height} when the chain halted. Find ${advice}`;
+  else if (mayHaveMissedFork)
+    lack = `this list may not be whole: the bridge is frozen, and the relayer stopped at height ${cursor.height} without seeing a fork. If the chain has not forked, give a URL. If it has, find ${advice}`;
+  const listed = cursor.forks || mayHaveMissedFork ? lessRefunded(owed, dealings, vault, warn) : owed;
+  return { rows: listed.map(rowOf), lack };
 }
 
 export const rowOf = (deposit: Transfer): string =>

@@ -61,6 +61,7 @@ test("B616: refunds lists the mints that were dropped before a freeze", async ()
   const before = await evm.provider.send("evm_snapshot", []);
   await carry(bridge, deposits, options);
   await evm.provider.send("evm_revert", [before]);
+  await carry(bridge, forkedIn(1), options);
   await bridge.freeze(forge.fork());
   await finalizeAll(evm);
   assert.equal((await refunds()).stdout.match(/^refund-.*,5$/gm)?.length, 5);
@@ -69,6 +70,7 @@ test("B616: refunds lists the mints that were dropped before a freeze", async ()
 test("B616: refunds fails while a freeze is not shown to be final", async (t) => {
   const { bridge, options, nothing, refunds } = await stage();
   await carry(bridge, nothing, options);
+  await carry(bridge, forkedIn(1), options);
   await bridge.freeze(forge.fork());
   await assert.rejects(refunds(), { stdout: "", stderr: /does not show that to be final/ });
   await finalizeAll(evm);
@@ -217,4 +219,17 @@ test("known_b731: after a fork, a refund that only an earlier release's relayer 
   writeFileSync(`${file}.left`, `\n${JSON.stringify(forge.deposit(0n, { tag: null, amount: "7" }))}`);
   await carry(bridge, forkedIn(1), options);
   assert.match((await refunds()).stdout, /^refund-.*,7$/m);
+});
+
+test("B736: if somebody else froze the bridge, refunds leaves out what was paid back, and fails", async () => {
+  const { bridge, options, feedOf, refunds } = await stage();
+  const refunded = forge.deposit(0n, { tag: null, amount: "7" });
+  const refund = { ...refunded, from: VAULT, to: refunded.from };
+  await carry(bridge, feedOf({ transfers: [refunded, refund, { ...refunded, amount: "9" }] }), options);
+  await bridge.freeze(forge.fork());
+  await finalizeAll(evm);
+  await assert.rejects(refunds(), {
+    stdout: /^id,to,amount\nrefund-.*,9\n$/,
+    stderr: /paid it back.*,7\n.*this list may not be whole/,
+  });
 });

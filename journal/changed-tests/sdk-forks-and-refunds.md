@@ -10,3 +10,4 @@ No second reader has checked these yet.
 | `private_fork.rs`: the SDK's feed | It credits the private branch with only the colluders' node listed, and then starts again with all nodes | With an honest node listed it no longer credits it (B728). It must still throw `Forked` and halt every validator |
 | `relay.test.ts`: two that compare the whole file | They also expect `minted` and `left`, exactly | B616 and B722 |
 | `relay.test.ts`: the list of refunds | It calls `owedAmong` and `rowOf`, with the same expected rows | `refundsAmong` was split |
+| `setbacks.test.ts`: the two named B616 that freeze the bridge | The relayer sees the fork first. The assertions are the same | Otherwise `refunds` now exits 1 (B736), which a new test expects |

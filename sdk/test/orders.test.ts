@@ -16,6 +16,7 @@ import {
 } from "../src/index.js";
 import { Books } from "../src/withdrawals/books.js";
 import type { Fact } from "../src/withdrawals/facts.js";
+import { cancelTag } from "../src/withdrawals/marks.js";
 import { Ledger, MemoryJournal, wallet } from "./ledger.js";
 import { chain } from "./pinned.js";
 
@@ -210,4 +211,40 @@ test("B730: options of null mean their defaults, so no id is forgotten", async (
   const queue = await ledger.open(journal, JSON.parse('{"forgetAfterDays":null,"journalBytes":1}'));
   for (const id of ["a", "b", "c", "a"]) await queue.pay(order(id));
   assert.equal(ledger.amounts.length, 3);
+});
+
+test("B737: a cancelled order stays cancelled in another spelling, after the journal is lost", async () => {
+  for (const [first, later] of [
+    ["w-1\r", "w-1"],
+    ["w-1", "w-1\r"],
+    ["w-1\r", "w-1\r"],
+    ["w-1\r", "\uFEFFw-1"],
+  ] as const) {
+    const [ledger, journal] = stage();
+    const queue = await ledger.open(journal);
+    const lose = journal.backUp();
+    const refused = assert.rejects(queue.pay(order(first)), Cancelled);
+    assert.equal(await queue.cancel(first), true);
+    await refused;
+    lose();
+
+    const next = await ledger.open(journal, patient);
+    await Promise.all([
+      assert.rejects(next.pay(order(later)), Cancelled),
+      next.reconcile(chain.firstCursor, () => undefined),
+    ]);
+    assert.deepEqual(ledger.amounts, []);
+  }
+});
+
+test("B737: an older journal's cancellation keeps the mark of its id as spelled", async () => {
+  const [[ledger, journal], id] = [stage(), "w-1\r"];
+  await ledger.open(journal);
+  const books = new Books(journal, chain.genesis, () => 1);
+  const facts = [
+    { kind: "ordered", order: order(id) },
+    { kind: "batch", tag: "1", beat: 1, items: [{ id, fee: "1", cancels: true }] },
+  ] as Fact[];
+  await books.commit(() => facts);
+  assert.equal(books.places.get(1n)?.terms?.tag, cancelTag(id));
 });

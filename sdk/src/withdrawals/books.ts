@@ -157,9 +157,16 @@ export class Books {
     return isMark(this.owner!.address, terms);
   }
 
+  /** An id's plain form, if that differs from it and is no other order's id, as it may be in an older journal. */
+  aliasOf(id: string): string | undefined {
+    const form = plain(id);
+    return form === id || this.knows(form) ? undefined : form;
+  }
+
   /** The nonce of a mark that the journal had lost, and that was to cancel this order. No batch may pay it. */
   lostMarkOf(id: string): bigint | undefined {
-    return this.#lostMarks.size > 0 ? this.#lostMarks.get(cancelTag(id)) : undefined;
+    if (this.#lostMarks.size === 0) return undefined;
+    return this.#lostMarks.get(cancelTag(id)) ?? this.#lostMarks.get(cancelTag(this.aliasOf(id) ?? id));
   }
 
   /**
@@ -168,7 +175,9 @@ export class Books {
    * be skipped counts for this one, and only a new seal can show that there is none.
    */
   isCancelledByLostMark(order: Order): boolean {
-    const [mark, payment] = [this.lostMarkOf(order.id), this.#lostPayments.get(termsOf(order))];
+    // Not by its alias, since an older journal may go on to pay such an order. It gets a new mark instead.
+    const mark = this.#lostMarks.get(cancelTag(order.id));
+    const payment = this.#lostPayments.get(termsOf(order));
     return mark !== undefined && (payment === undefined || mark < payment);
   }
 
@@ -311,9 +320,9 @@ export class Books {
     this.recovery &&= { validSlots: this.recovery.validSlots, nonce: this.seal };
     const fee = BigInt(batch.fee ?? this.#genesis.fees.least);
     this.places.set(this.seal, { terms: markOf(address, tag), fee, signings: [] });
-    for (const { id, fee, cancels } of items) {
+    for (const { id, fee, cancels, markedAs = id } of items) {
       const open = this.open.get(id)!;
-      const terms = cancels ? markOf(address, cancelTag(id)) : open.order;
+      const terms = cancels ? markOf(address, cancelTag(markedAs)) : open.order;
       open.nonce = this.nextNonce++;
       this.places.set(open.nonce, { id, terms, fee: BigInt(fee), signings: [] });
     }

@@ -11,7 +11,8 @@ export interface Order {
   tag?: string | undefined;
 }
 
-export type Item = { id: string; fee: string; cancels?: true };
+/** A cancellation's mark names `markedAs`, or else the id as it is spelled, as an older SDK's always did. */
+export type Item = { id: string; fee: string; cancels?: true; markedAs?: string };
 
 /** A block's time: its beat, and how many make a slot in its epoch. An older SDK knew only those of the genesis. */
 export interface Moment {

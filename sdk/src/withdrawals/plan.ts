@@ -93,7 +93,10 @@ export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, 
     made.items.push(item);
     spare -= cost;
   };
-  for (const { id } of cancels) add({ id, fee: String(fees.least), cancels: true }, fees.least);
+  for (const { id } of cancels) {
+    const markedAs = books.aliasOf(id);
+    add({ id, fee: String(fees.least), cancels: true, ...(markedAs && { markedAs }) }, fees.least);
+  }
   for (const { id, to, amount } of pays) {
     if (made.items.length === BATCH_ORDERS) break;
     const [least, left] = [fees.byPayee.get(to), spare - BigInt(amount)];
