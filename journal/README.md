@@ -729,3 +729,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Open |
 | [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | Open |
 | [B834](B834-lost-headers-and-upstreams.md) | A validator does not fetch lost headers from its upstreams | Open |
+| [B715](B715-payments-written-off.md) | A failing node turned the comparison with the chain off for good | In part |
+| [B716](B716-a-backup-made-while-paying.md) | A journal that was copied while it paid can pay again once restored | Open |
+| [B717](B717-a-row-equal-to-a-held-back-one.md) | A held-back row let an equal row be paid again | Fixed |
+| [B718](B718-a-month-rewritten.md) | An id that a spreadsheet rewrote as a month or a decimal is paid again | Open |
+| [B719](B719-a-plus-before-a-split-amount.md) | A plus hid that a comma had split an amount | In part |

@@ -310,7 +310,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B612](B612-a-date-that-cut-a-statement.md), [B614](B614-an-id-taken-for-a-key.md), [B622](B622-a-stale-home-node.md),
 [B624](B624-a-proxy-that-refuses-streams.md), [B626](B626-timeouts-that-were-not-kept.md), [B782](B782-questions-to-the-first-node-only.md),
 [B785](B785-pins-of-nodes-never-asked.md),
-[B714](B714-a-lost-journal-and-other-terms.md).
+[B714](B714-a-lost-journal-and-other-terms.md),
+[B715](B715-payments-written-off.md), [B716](B716-a-backup-made-while-paying.md), [B717](B717-a-row-equal-to-a-held-back-one.md), [B718](B718-a-month-rewritten.md), [B719](B719-a-plus-before-a-split-amount.md).
 
 ## The clients and the withdrawal queue
 

@@ -91,6 +91,7 @@ impl Source<'_> {
     /// Whether this cell and the next are written like one number with a comma in it, as in `2,500` or `2,500.00`.
     pub fn may_split(&self, row: &StringRecord, column: usize) -> bool {
         let [number, next] = [column, column + 1].map(|column| row.get(column).map_or("", trim));
+        let number = number.strip_prefix('+').unwrap_or(number);
         let group = next.split(['.', ' ']).next().unwrap_or_default();
         // India writes 2,50,000.
         let is_lakh =

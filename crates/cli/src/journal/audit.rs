@@ -3,6 +3,7 @@
 //! That a journal lacks an id does not show that it was never paid: the journal may be new, old, or one of several. But
 //! the wallet's nonce counts its payments. So each that the journal cannot answer for is fetched from the chain.
 
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,6 +16,7 @@ use super::accounted::Nonces;
 use super::{Journal, Places};
 
 const AT_ONCE: usize = 16;
+const PRUNED: &str = "history_unavailable";
 /// How long payments that the user has vouched for are still looked up, for the sake of later commands.
 const RECONCILED_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -29,11 +31,14 @@ pub fn outside_advice(latest: &Transfer) -> String {
 
 impl Journal {
     /// Fails unless the journal ends up knowing each payment before `next_nonce`, but for the first `reconciled`.
+    ///
+    /// Those are written off only if they are pruned and the command is to pay. Otherwise the next one looks again.
     pub async fn audit(
         &self,
         nodes: &Nodes,
         next_nonce: u64,
         reconciled: u64,
+        only_checks: bool,
         deadline: Instant,
     ) -> Result<()> {
         ensure!(
@@ -67,7 +72,14 @@ impl Journal {
         let missing = missing()?;
         let (count, end) = missing.iter().fold((0, 0), |(count, _), it| (count + it.end - it.start, it.end));
         if end <= reconciled {
-            return self.account_for(&missing);
+            if !only_checks && matches!(&trouble, Error::Node(problem) if problem.code == PRUNED) {
+                self.account_for(&missing)?;
+                _ = writeln!(
+                    io::stderr(),
+                    "The journal has written off {count} pruned payments. Never give their ids again: they would be paid."
+                );
+            }
+            return Ok(());
         }
         Err(anyhow::Error::new(trouble).context(format!(
             "the journal lacks {count} of this wallet's payments, and no node has shown what they were. Use the journal \
@@ -107,7 +119,7 @@ async fn spender(node: &Client, Places { chain, wallet }: Places, nonce: u64) ->
         Ok(FailureReason::Replaced { rival }) => Ok(rival),
         Ok(FailureReason::Expired { .. }) => Err(Error::Undecided("the node is behind".into())),
         // Waiting does not bring back what was pruned.
-        Err(Error::Node(problem)) if problem.code == "history_unavailable" => {
+        Err(Error::Node(problem)) if problem.code == PRUNED => {
             Err(Error::Node(Problem { retry: false, ..problem }))
         }
         Err(error) => Err(error),

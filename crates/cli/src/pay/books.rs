@@ -1,6 +1,6 @@
 //! Making sure that no row was paid in a way that its id does not show.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use tessel_client::{Client, Error, Outcome, Settlement};
@@ -15,10 +15,7 @@ use crate::journal::{Fate, Owner, Terms, outside_advice};
 /// Nothing else is paid then either, since more of the file may be on its way from there.
 pub fn check_outside(payroll: &Payroll, reconciled: u64) -> Result<()> {
     let left = || payroll.unpaid().map(|(row, _)| &payroll.orders[row]);
-    let mut outside = payroll.journal.outside(left().map(|it| it.terms), reconciled)?;
-    // Each of these holds back a row of its own.
-    let rivals: HashSet<_> = payroll.doubtful().map(|(_, rival)| rival.nonce).collect();
-    outside.retain(|it| !rivals.contains(&it.nonce));
+    let outside = payroll.journal.outside(left().map(|it| it.terms), reconciled)?;
     let by_terms: HashMap<_, _> = outside.iter().map(|it| (Terms::of(it), it)).collect();
     let mut equal = left().filter_map(|order| Some((order, by_terms.get(&order.terms)?)));
     let Some(((order, transfer), latest)) = equal.next().zip(outside.last()) else { return Ok(()) };

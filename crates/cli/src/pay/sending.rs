@@ -115,7 +115,10 @@ impl Sender<'_> {
         if self.payroll.unpaid().next().is_none() {
             return Ok(Rest::default());
         }
-        self.payroll.journal.audit(all, payer.account.nonce, self.reconciled, deadline).await?;
+        self.payroll
+            .journal
+            .audit(all, payer.account.nonce, self.reconciled, self.only_checks, deadline)
+            .await?;
         books::check_outside(&self.payroll, self.reconciled)?;
         within(left(), books::check_unnamed(&self.payroll, node, &payer, self.reconciled)).await??;
         let Plan { steps, cost } = within(left(), self.planner.plan(node, &self.payroll, &payer)).await??;

@@ -164,7 +164,7 @@ impl Payment<'_> {
         let (Owner::Id(_), reconciled) = (&self.owner, self.arguments.books.reconciled) else {
             return Ok(());
         };
-        let audit = self.journal.audit(&self.nodes, next_nonce, reconciled, self.deadline);
+        let audit = self.journal.audit(&self.nodes, next_nonce, reconciled, false, self.deadline);
         audit.await.context("nothing new was sent")?;
         let mut equal = self.journal.outside([self.terms].into_iter(), reconciled)?;
         // --again is the answer about one that took a try's nonce.

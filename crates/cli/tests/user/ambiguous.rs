@@ -141,3 +141,26 @@ fn b629_a_wrong_argument_is_told_in_json_and_a_request_may_hold_a_url() {
     let request = request.replace("chain=", "x-back=https://shop.example/&chain=");
     shell.ok(&scene.line(&format!("send --request {request}")));
 }
+
+#[test]
+fn known_b718_a_month_that_a_spreadsheet_rewrote_is_a_new_id() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("2027.10,dev:1,5\n2027-01,dev:1,6\n"));
+    scene.shell.ok(&scene.pay_file("2027.1,dev:1,5\nJan-27,dev:1,6\n"));
+    assert_eq!(scene.paid(), [(5, 2), (6, 2)].into(), "B718 seems to be mended");
+}
+
+#[test]
+fn b719_a_plus_does_not_hide_that_a_comma_may_split_an_amount() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.fails(&scene.pay_file("a,dev:1,+2,500\n"), "line 1");
+    scene.shell.ok(&scene.pay_file("a,dev:1,+2500\n"));
+    assert_eq!(scene.paid(), [(2500, 1)].into());
+}
+
+#[test]
+fn known_b719_a_decimal_comma_before_a_missing_note_cuts_the_amount() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("id,to,amount,note\na,dev:1,12,50\n"));
+    assert_eq!(scene.paid(), [(12, 1)].into(), "B719 seems to be mended");
+}

@@ -386,3 +386,48 @@ fn known_b714_an_id_that_a_lost_journal_paid_is_paid_again_with_other_terms() {
         "B714 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
+
+#[test]
+fn b715_neither_a_failing_node_nor_a_check_writes_payments_off() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
+    shell.ok(&scene.pay("jan", ""));
+    gateway.state().old_answer = Some(("/v1/failures".into(), "Bad Gateway".into()));
+    shell.ok(&scene.pay("feb", "--journal failed --reconciled 1"));
+    gateway.state().old_answer = None;
+    shell.fails(&scene.pay("jan", "--journal failed"), OUTSIDE);
+
+    gateway.state().is_pruned = true;
+    shell.ok(&scene.pay("mar", "--journal checked --check --reconciled 2"));
+    gateway.state().is_pruned = false;
+    shell.fails(&scene.pay("jan", "--journal checked"), OUTSIDE);
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
+fn known_b715_an_id_whose_pruned_payment_was_written_off_is_paid_again() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
+    shell.ok(&scene.pay("jan", ""));
+    gateway.state().is_pruned = true;
+    shell.ok(&scene.pay("feb", "--journal new --reconciled 1"));
+    shell.ok(&scene.pay("jan", "--journal new"));
+    assert_eq!(scene.payments(), 3, "B715 seems to be mended");
+}
+
+#[test]
+fn known_b716_a_copy_whose_marks_are_newer_than_its_ids_pays_again() {
+    let scene = Scene::with_payer();
+    let send = scene.send("--id a --journal books");
+    scene.shell.ok(&send);
+    fs::remove_dir_all(scene.place("books").join("ids")).unwrap();
+    scene.shell.ok(&send);
+    assert_eq!(scene.payments(), 2, "B716 seems to be mended");
+}
+
+#[test]
+fn b717_a_payment_that_holds_one_row_back_stops_an_equal_row_too() {
+    let scene = Scene::with_payer();
+    scene.interrupt_payroll(Transfers::Lost, &scene.pay("a", "--journal one"));
+    scene.shell.ok(&scene.pay("b", "--journal other"));
+    scene.shell.fails(&scene.pay("a,b", "--journal one"), "line 2 may be paid already");
+    assert_eq!(scene.payments(), 1);
+}
