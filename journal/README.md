@@ -616,7 +616,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B734](B734-deposits-unread-before-a-halt.md) | After a fork, a deposit that the relayer had not read is never listed for a refund | In part |
 | [B735](B735-a-tag-from-a-frozen-bridge.md) | A frozen bridge handed out tags, and a closed one was called forked | Fixed |
 | [B736](B736-refunds-after-anothers-freeze.md) | If somebody else froze the bridge, `refunds` repeated paid refunds, and exited 0 with a short list | Fixed |
-| [B737](B737-a-cancellation-in-another-spelling.md) | After a lost journal, the queue paid a cancelled order in another spelling | Fixed |
+| [B737](B737-a-cancellation-in-another-spelling.md) | After a lost journal, the queue paid a cancelled order in another spelling | In part |
 | [B760](B760-eras-under-a-mount.md) | Eras that a disk was mounted over were called lost | In part |
 | [B761](B761-an-export-that-trusted-a-name.md) | An export counted a file that was cut short as saved | Fixed |
 | [B762](B762-bad-sectors.md) | Rot that the disk reports was never healed | Fixed |
