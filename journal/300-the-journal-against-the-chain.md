@@ -20,7 +20,7 @@ A gap is filled from the chain, by asking for the failure proof of a made-up tra
 Transfers that were not signed here are kept for good. A journal of an earlier release gets its marks from its receipts.
 
 **Going on.** `--reconciled N` names a count, so left in a script it excuses no later payment. It holds for one command, so last month's file is still refused without it.
-Only payments that no node showed in time are written off for good, since otherwise such a wallet could never pay without the option. [B715](B715-payments-written-off.md) narrowed that to pruned ones.
+Only payments that no node showed in time are written off for good, since otherwise such a wallet could never pay without the option. [Entry 335](335-one-record-for-each-nonce.md) has since replaced both that and the marks.
 
 **Cost.** One more sync in each place for each payment or file of receipts. A wallet that once paid a payee from elsewhere needs the option for every later equal payment.
 If its unknown payments are older than its nodes' blocks, it needs an archive or the option, once.

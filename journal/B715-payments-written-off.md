@@ -4,10 +4,10 @@
 
 **Cause.** [The comparison](300-the-journal-against-the-chain.md) wrote off whatever the user had vouched for and no node had shown in time, for any reason.
 
-**Fix.** Payments are written off only if a node says that they are pruned, and never under `--check`. The command says so. Otherwise the next command looks again, so a long history can cost several commands 5 s each.
+**Fix.** Nothing is written off. `--reconciled` holds for its own command alone, and the next one looks again. A first fix still wrote off what a node called pruned, and those ids were then paid again.
 
-**Left.** An id whose pruned payment was written off is paid again if it is given again. A node's word that it has pruned is believed, even if an archive is only down. Without write-offs such a wallet would need the option for ever.
+**Cost.** A wallet with pruned payments that its journal lacks needs the option until one command has been run at an archive.
 
-**Test.** `b715_…`, which fails without the fix, and `known_b715_…`, in the command line's `journals`.
+**Test.** Two named `b715_…`, in the command line's `journals`. The second was `known_b715`, turned round.
 
 **Found by** an independent test of the journal, by a model.

@@ -3,22 +3,31 @@
 //! That a journal lacks an id does not show that it was never paid: the journal may be new, old, or one of several. But
 //! the wallet's nonce counts its payments. So each that the journal cannot answer for is fetched from the chain.
 
-use std::io::{self, Write};
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use itertools::Itertools;
 use tessel_client::{Client, Error, Nodes, Problem};
-use tessel_protocol::{FailureReason, Receipt, Slot, Transfer};
+use tessel_protocol::{FailureReason, Hash, Receipt, Slot, Transfer};
 
-use super::accounted::Nonces;
-use super::{Journal, Places};
+use super::spent::{Nonces, Purpose, Spender, Spenders, nonces};
+use super::{Journal, Places, Terms};
 
 const AT_ONCE: usize = 16;
 const PRUNED: &str = "history_unavailable";
 /// How long payments that the user has vouched for are still looked up, for the sake of later commands.
 const RECONCILED_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What the wallet's payments say of some ids that have no receipts.
+#[derive(Default)]
+pub struct Findings {
+    /// Those that are paid, by their nonces.
+    pub paid: BTreeMap<u64, Hash>,
+    /// The payments from outside that are equal to any of them, the latest last.
+    pub outside: Vec<Transfer>,
+}
 
 /// How to go on when a payment from outside the journal is equal to one that is to be made.
 pub fn outside_advice(latest: &Transfer) -> String {
@@ -30,15 +39,78 @@ pub fn outside_advice(latest: &Transfer) -> String {
 }
 
 impl Journal {
-    /// Fails unless the journal ends up knowing each payment before `next_nonce`, but for the first `reconciled`.
-    ///
-    /// Those are written off only if they are pruned and the command is to pay. Otherwise the next one looks again.
+    /// Looks for these ids in each payment before `next_nonce`. Of the first `reconciled`, only those of known ids count.
     pub async fn audit(
+        &self,
+        nodes: &Nodes,
+        unpaid: impl Iterator<Item = (Hash, Terms)>,
+        next_nonce: u64,
+        reconciled: u64,
+        deadline: Instant,
+    ) -> Result<Findings> {
+        self.fill_gaps(nodes, next_nonce, reconciled, deadline).await?;
+        let keys = HashSet::from_iter(unpaid.flat_map(|(id, terms)| [id, terms.key()]));
+        let search = || {
+            let (found, searched) = self.search_spent(&keys)?;
+            ensure!(
+                searched.gaps(&(reconciled..next_nonce)).next().is_none(),
+                "files have left the journal while it was read; run this command again"
+            );
+            // One place may know what another does not.
+            let best = self.spenders_of(&nonces(found.iter().map(|(nonce, _)| *nonce)))?;
+            let mut findings = Findings::default();
+            for (nonce, spender) in Spenders::from_iter(found.into_iter().chain(best)) {
+                match spender.purpose {
+                    Purpose::Id(id) if keys.contains(&id) => _ = findings.paid.insert(nonce, id),
+                    Purpose::Unknown(transfer) if nonce >= reconciled => findings.outside.push(*transfer),
+                    _ => {}
+                }
+            }
+            Ok(findings)
+        };
+        let findings = search()?;
+        if findings.outside.is_empty() {
+            return Ok(findings);
+        }
+        // A place that was away when they were noted may have signed them.
+        self.recount()?;
+        self.note_final(findings.outside)?;
+        search()
+    }
+
+    /// The receipts of the wallet's transfers with the first of these nonces, and with as many more as a node gives at once.
+    pub async fn fetch_receipts(
+        &self,
+        nodes: &Nodes,
+        nonces: impl Iterator<Item = u64>,
+        deadline: Instant,
+    ) -> Result<Vec<Receipt>> {
+        let some = &nonces.take(AT_ONCE).collect_vec();
+        nodes.ask(deadline, |node| receipts(node, self.places, some)).await.with_context(|| {
+            format!(
+                "this id was PAID with nonce {}, but the journal has lost its receipt, and no node has given it; try \
+                 again, if need be at an archive",
+                some[0]
+            )
+        })
+    }
+
+    /// Takes in transfers of this wallet that are proved to be final.
+    fn note_final(&self, transfers: Vec<Transfer>) -> Result<()> {
+        let mut owners = Vec::new();
+        let outside = self.secure(transfers, |it| owners.push((it.signed.transfer, Some(it.owner))))?;
+        let all = owners.into_iter().chain(outside.into_iter().map(|it| (it, None)));
+        let spenders =
+            all.map(|(paid, owner)| Ok(Spender::of(&paid, self.purpose_of(&paid, owner.as_ref())?)));
+        self.account_for(&spenders.collect::<Result<_>>()?)
+    }
+
+    /// Fails unless the journal ends up knowing each payment before `next_nonce`, but for the first `reconciled`.
+    async fn fill_gaps(
         &self,
         nodes: &Nodes,
         next_nonce: u64,
         reconciled: u64,
-        only_checks: bool,
         deadline: Instant,
     ) -> Result<()> {
         ensure!(
@@ -48,7 +120,7 @@ impl Journal {
         let missing = || anyhow::Ok(Nonces::from_iter(self.accounted()?.gaps(&(0..next_nonce))));
         let (began, mut is_first) = (Instant::now(), true);
         let sooner = began + RECONCILED_PATIENCE.min(deadline.saturating_duration_since(began) / 2);
-        if missing()?.contains(&0) {
+        if !missing()?.is_empty() {
             self.recount()?;
         }
         let trouble = loop {
@@ -68,31 +140,27 @@ impl Journal {
                 Err(trouble) => break trouble,
             }
         };
-        self.recount()?;
         let missing = missing()?;
         let (count, end) = missing.iter().fold((0, 0), |(count, _), it| (count + it.end - it.start, it.end));
         if end <= reconciled {
-            if !only_checks && matches!(&trouble, Error::Node(problem) if problem.code == PRUNED) {
-                self.account_for(&missing)?;
-                _ = writeln!(
-                    io::stderr(),
-                    "The journal has written off {count} pruned payments. Never give their ids again: they would be paid."
-                );
-            }
             return Ok(());
         }
         Err(anyhow::Error::new(trouble).context(format!(
             "the journal lacks {count} of this wallet's payments, and no node has shown what they were. Use the journal \
              that made them, or try again at an archive. Or compare the wallet's first {end} payments with your books, \
-             never give their ids again, and add --reconciled {end}"
+             leave out what is paid, and add --reconciled {end}"
         )))
     }
 }
 
+async fn receipts(node: &Client, places: Places, nonces: &[u64]) -> Result<Vec<Receipt>, Error> {
+    let mut answers = join_all(nonces.iter().map(|&nonce| spender(node, places, nonce))).await.into_iter();
+    Ok(answers.next().transpose()?.into_iter().chain(answers.flatten()).collect())
+}
+
 /// The wallet's transfers with the first of these nonces, and with as many more as the node gives.
 async fn fetch(node: &Client, places: Places, nonces: &[u64]) -> Result<Vec<Transfer>, Error> {
-    let mut answers = join_all(nonces.iter().map(|&nonce| spender(node, places, nonce))).await.into_iter();
-    let receipts = answers.next().transpose()?.into_iter().chain(answers.flatten()).collect_vec();
+    let receipts = receipts(node, places, nonces).await?;
     let mut found = receipts.iter().map(|it| it.transfer).collect_vec();
     // A payroll fills blocks, which are much quicker to fetch whole.
     if let [.., one, other] = &receipts[..]

@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Slot, Transfer, Wallet, encode};
 use tessel_store::fs::{CHECKSUM_BYTES, seal, unseal};
 
-use super::accounted::nonces_of;
+use super::spent::{Purpose, Spender};
 use super::tries::name_of;
 use super::{Journal, Terms, Try, claim, names_in};
 
@@ -31,7 +31,7 @@ const BATCHES: &str = "batches";
 const PAID: &str = "paid";
 const UNSHOWN: &str = "unshown";
 
-type Start = [u8; 8];
+pub(super) type Start = [u8; 8];
 type Tries = Vec<(Hash, SignedTransfer)>;
 /// For each block, its proof, and each id's transfer, index and path.
 type Receipts = Vec<(Arc<FinalityProof>, Vec<(Hash, Transfer, u32, Vec<Hash>)>)>;
@@ -141,7 +141,8 @@ impl Journal {
 
     /// The start of every id that the journal has.
     pub(super) fn starts(&self) -> Result<HashSet<Start>> {
-        let mut starts = HashSet::from_iter(self.all_single_ids()?.map(|id| start_of(&id)));
+        let mut starts = self.spent_starts()?;
+        starts.extend(self.all_single_ids()?.map(|id| start_of(&id)));
         for path in self.files_in(BATCHES)?.values() {
             read::<Tries>(path, |start| {
                 starts.insert(*start);
@@ -166,15 +167,35 @@ impl Journal {
         })
     }
 
+    pub(super) fn batched_with_nonce(&self, nonce: u64) -> Result<Vec<Try>> {
+        let mut found = Vec::new();
+        for (name, path) in self.files_in(BATCHES)? {
+            if Label::of(&name).is_some_and(|it| it.nonces.contains(&nonce)) {
+                let tries = read::<Tries>(&path, |_| true)?.unwrap_or_default().into_iter();
+                found.extend(
+                    tries.filter(|(_, it)| it.transfer.nonce == nonce).map(|(id, it)| Try::of_id(id, it)),
+                );
+            }
+        }
+        Ok(found)
+    }
+
     pub(super) fn batched_try(&self, transfer: &Transfer) -> Result<Option<Try>> {
         let mut found = None;
         self.locate(vec![*transfer], |_, one| found = Some(one)).map(|_| found)
     }
 
-    /// Syncs in every place the batches that have any of these transfers, and returns the other transfers.
-    pub(super) fn secure_batches(&self, transfers: Vec<Transfer>) -> Result<Vec<Transfer>> {
+    /// Syncs in every place the batches that have any of these transfers. Gives `take` their tries, and returns the others.
+    pub(super) fn secure_batches(
+        &self,
+        transfers: Vec<Transfer>,
+        mut take: impl FnMut(Try),
+    ) -> Result<Vec<Transfer>> {
         let mut names = HashSet::new();
-        let others = self.locate(transfers, |name, _| _ = names.insert(name.to_owned()))?;
+        let others = self.locate(transfers, |name, one| {
+            names.insert(name.to_owned());
+            take(one)
+        })?;
         for name in names {
             self.spread(&Path::new(BATCHES).join(&name))?;
             self.mark_unshown(&name)?;
@@ -215,23 +236,24 @@ impl Journal {
             blocks.map(|all| (Arc::clone(&all[0].1.finality), all.iter().map(record).collect())).collect();
         let name = format!("{:020}-{}", first.transfer.nonce, Hash::of("tessel/paid", &blocks));
         self.write_records(&Path::new(PAID).join(name), paid.iter().map(|(id, _)| id), &blocks)?;
-        self.account_for(&nonces_of(paid.iter().map(|(_, receipt)| &receipt.transfer)))
+        self.account_for(&paid.iter().map(|(id, it)| Spender::of(&it.transfer, Purpose::Id(*id))).collect())
     }
 
-    pub(super) fn each_paid_in_batches(&self, mut take: impl FnMut(Hash, Transfer)) -> Result<()> {
-        self.read_all(PAID, |blocks: Receipts| {
-            blocks.into_iter().flat_map(|(_, paid)| paid).for_each(|(id, transfer, ..)| take(id, transfer))
-        })
-    }
-
-    pub(super) fn read_all<T: BorshDeserialize>(&self, part: &str, mut take: impl FnMut(T)) -> Result<()> {
-        self.files_in(part)?
-            .values()
-            .try_for_each(|path| read(path, |_| true).map(|it| it.map_or((), &mut take)))
+    /// Reads the files of receipts that have a wanted id.
+    pub(super) fn each_paid_in_batches(
+        &self,
+        is_wanted: impl Fn(&Start) -> bool,
+        mut take: impl FnMut(Hash, Transfer),
+    ) -> Result<()> {
+        for path in self.files_in(PAID)?.values() {
+            let blocks = read::<Receipts>(path, &is_wanted)?.unwrap_or_default();
+            blocks.into_iter().flat_map(|(_, paid)| paid).for_each(|(id, transfer, ..)| take(id, transfer));
+        }
+        Ok(())
     }
 
     /// Reads the files that may have any of the ids, in the order of their names.
-    pub(super) fn search<T: BorshDeserialize>(
+    fn search<T: BorshDeserialize>(
         &self,
         part: &str,
         ids: &HashSet<Hash>,
@@ -302,7 +324,10 @@ pub(super) fn start_of(id: &Hash) -> Start {
 }
 
 /// A file's records, if any of its ids is wanted.
-fn read<T: BorshDeserialize>(path: &Path, is_wanted: impl FnMut(&Start) -> bool) -> Result<Option<T>> {
+pub(super) fn read<T: BorshDeserialize>(
+    path: &Path,
+    is_wanted: impl FnMut(&Start) -> bool,
+) -> Result<Option<T>> {
     let read = || {
         let (mut file, mut head, mut records) = (File::open(path)?, vec![0; size_of::<u32>()], Vec::new());
         file.read_exact(&mut head)?;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use tessel_client::{Outcome, Settlement};
 use tessel_protocol::{FailureReason, Receipt, Transfer};
 
-use super::accounted::Spender;
+use super::spent::{Purpose, Spender};
 use super::{Journal, Owner, Terms, Try};
 
 pub enum Fate {
@@ -23,11 +23,12 @@ pub enum Fate {
 impl Spender {
     /// The fate of a try with its nonce. `None` if only a node's receipt can end that.
     pub fn fate_of(&self, tried: &Transfer, owner: &Owner) -> Option<Fate> {
-        match self.id {
-            _ if self.transfer == *tried => None,
-            Some(id) => (*owner != Owner::Id(id)).then_some(Fate::Outrun),
-            None if Terms::of(&self.transfer) == Terms::of(tried) => Some(Fate::Matched(self.transfer)),
-            None => Some(Fate::Failed),
+        match &self.purpose {
+            Purpose::Id(id) => (*owner != Owner::Id(*id)).then_some(Fate::Outrun),
+            Purpose::NoId => None,
+            Purpose::Unknown(paid) if **paid == *tried => None,
+            Purpose::Unknown(paid) if self.terms == Terms::of(tried) => Some(Fate::Matched(**paid)),
+            Purpose::Unknown(_) => Some(Fate::Failed),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::Result;
 use tessel_protocol::{Hash, Receipt};
 
-use super::accounted::nonces_of;
+use super::spent::Spender;
 use super::{Journal, Owner, Terms};
 
 const IDS: &str = "ids";
@@ -23,6 +23,8 @@ impl Journal {
         };
         let name = terms_name(id);
         agree(self)?;
+        let (paid, _) = self.search_spent(&[id].into())?;
+        paid.iter().try_for_each(|(_, paid)| paid.terms.check_same(terms, "--id"))?;
         self.add(&name, &terms)?;
         // Another command may have got there first.
         agree(self)?;
@@ -71,7 +73,8 @@ impl Journal {
 
     /// What each of these ids pays, if the journal has it.
     pub(super) fn terms_of(&self, ids: &HashSet<Hash>) -> Result<HashMap<Hash, Terms>> {
-        let mut found = HashMap::new();
+        let mut found =
+            HashMap::from_iter(self.search_spent(ids)?.0.iter().map(|(_, it)| (it.key(), it.terms)));
         self.each_batched(ids, |id, signed| _ = found.insert(id, Terms::of(&signed.transfer)))?;
         for id in self.single_ids(ids)? {
             found.extend(self.terms(id)?.pop().map(|terms| (id, terms)));
@@ -95,7 +98,8 @@ impl Journal {
             self.add(&receipt_name(id), receipt)?;
         }
         // The next audit makes up for a failure.
-        _ = self.account_for(&nonces_of([&receipt.transfer]));
+        let purpose = self.purpose_of(&receipt.transfer, Some(owner));
+        _ = purpose.and_then(|it| self.account_for(&[Spender::of(&receipt.transfer, it)].into()));
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 //! ids/HASH                 what an --id pays, for ever
 //! ids/HASH.receipt         its receipt, for ever
 //! batches/, paid/          the same for `tessel pay`, many to a file, for ever
+//! spent/                   what each nonce has paid, for ever
 //! ```
 //!
 //! A file is made whole or not at all, and its content never changes. So the journal's [`places`] are read as one, and
@@ -13,7 +14,6 @@
 //!
 //! What the journal lacks may have been paid all the same, so it is compared with the chain: see [`audit`].
 
-mod accounted;
 mod audit;
 mod batches;
 mod claim;
@@ -23,6 +23,7 @@ mod locks;
 mod names;
 mod places;
 mod running;
+mod spent;
 mod tries;
 
 use std::fs;
@@ -31,22 +32,23 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tessel_node::files;
 use tessel_protocol::{Address, Hash, Transfer, decimal};
 
 use crate::home;
-pub use accounted::Spender;
-pub use audit::outside_advice;
+pub use audit::{Findings, outside_advice};
 pub use batches::BatchSigner;
 pub use fate::Fate;
 use locks::Locks;
 pub use names::{Wanted, plain};
 pub use places::Places;
+pub use spent::Spenders;
 pub use tries::{Owner, Try};
 
 /// What makes two payments from one wallet equal.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub to: Address,
     #[serde(with = "decimal")]

@@ -109,6 +109,13 @@ impl Journal {
         Ok(self.try_of(transfer)?.is_some_and(|it| it.owner != Owner::Nonce))
     }
 
+    /// Whether this may be a try by hand at an id's payment.
+    pub(super) fn repeats_an_ids_try(&self, transfer: &Transfer) -> Result<bool> {
+        let key = |it: &Transfer| (it.nonce, Terms::of(it));
+        let mut tries = self.open_tries()?.into_iter().chain(self.batched_with_nonce(transfer.nonce)?);
+        Ok(tries.any(|it| matches!(it.owner, Owner::Id(_)) && key(&it.signed.transfer) == key(transfer)))
+    }
+
     pub(super) fn try_of(&self, transfer: &Transfer) -> Result<Option<Try>> {
         match self.single(&name_of("", transfer))? {
             Some(single) => Ok(Some(single)),
@@ -150,24 +157,22 @@ impl Journal {
         self.add(&name_of(OPEN, &one.signed.transfer), one)
     }
 
-    /// Syncs in every place which ids these transfers are for. Returns those that were not signed here.
-    pub fn secure(&self, transfers: Vec<Transfer>) -> Result<Vec<Transfer>> {
+    /// Syncs in every place which ids these transfers are for. Gives `take` their tries, and returns the transfers that
+    /// were not signed here.
+    pub fn secure(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Try)) -> Result<Vec<Transfer>> {
         let (names, mut unknown) = (self.single_names()?, Vec::new());
-        for transfer in self.secure_batches(transfers)? {
+        for transfer in self.secure_batches(transfers, &mut take)? {
             let name = name_of("", &transfer);
-            match if names.contains(&name) { self.single(&name)? } else { None } {
-                Some(Try { owner: Owner::Id(id), .. }) => {
-                    let notes = [
-                        terms_name(id),
-                        receipt_name(id),
-                        name_of(SETTLED, &transfer),
-                        name_of(OPEN, &transfer),
-                    ];
-                    notes.iter().try_for_each(|it| self.spread(it))?
-                }
-                Some(_) => {}
-                None => unknown.push(transfer),
+            let Some(one) = (if names.contains(&name) { self.single(&name)? } else { None }) else {
+                unknown.push(transfer);
+                continue;
+            };
+            if let Owner::Id(id) = one.owner {
+                let notes =
+                    [terms_name(id), receipt_name(id), name_of(SETTLED, &transfer), name_of(OPEN, &transfer)];
+                notes.iter().try_for_each(|it| self.spread(it))?
             }
+            take(one);
         }
         Ok(unknown)
     }

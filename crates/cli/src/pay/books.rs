@@ -1,21 +1,45 @@
 //! Making sure that no row was paid in a way that its id does not show.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use tessel_client::{Client, Error, Outcome, Settlement};
+use anyhow::{Context, Result, bail};
+use tessel_client::{Client, Error, Nodes, Outcome, Settlement};
+use tessel_protocol::Transfer;
 
 use super::payroll::Payroll;
 use super::plan::Proved;
 use crate::explain;
-use crate::journal::{Fate, Owner, Terms, outside_advice};
+use crate::journal::{Fate, Findings, Owner, Terms, outside_advice};
 
-/// Fails if a payment from outside the journal is equal to a row that is left. The journal must have been audited.
+/// Closes the rows that an audit has found paid, and fails if any other may be.
+pub async fn heed(
+    payroll: &mut Payroll<'_>,
+    findings: Findings,
+    nodes: &Nodes,
+    patience: Duration,
+) -> Result<()> {
+    let (Findings { mut paid, outside }, orders) = (findings, payroll.orders);
+    let rows: HashMap<_, _> =
+        payroll.unpaid().filter(|_| !paid.is_empty()).map(|(row, _)| (orders[row].id, row)).collect();
+    while let Some(first) = paid.values().next().map(|id| &orders[rows[id]]) {
+        let fetched = payroll.journal.fetch_receipts(nodes, paid.keys().copied(), Instant::now() + patience);
+        for receipt in fetched.await.with_context(|| format!("line {}", first.line))? {
+            let Some(row) = paid.remove(&receipt.transfer.nonce).map(|id| rows[&id]) else { continue };
+            let agreed = Terms::of(&receipt.transfer).check_same(orders[row].terms, "id");
+            agreed.with_context(|| format!("line {}", orders[row].line))?;
+            let transfer = receipt.transfer;
+            payroll.apply(row, &transfer, Fate::Paid(receipt.into()))?;
+        }
+    }
+    check_outside(payroll, &outside)
+}
+
+/// Fails if a payment from outside the journal is equal to a row that is left.
 ///
 /// Nothing else is paid then either, since more of the file may be on its way from there.
-pub fn check_outside(payroll: &Payroll, reconciled: u64) -> Result<()> {
+fn check_outside(payroll: &Payroll, outside: &[Transfer]) -> Result<()> {
     let left = || payroll.unpaid().map(|(row, _)| &payroll.orders[row]);
-    let outside = payroll.journal.outside(left().map(|it| it.terms), reconciled)?;
     let by_terms: HashMap<_, _> = outside.iter().map(|it| (Terms::of(it), it)).collect();
     let mut equal = left().filter_map(|order| Some((order, by_terms.get(&order.terms)?)));
     let Some(((order, transfer), latest)) = equal.next().zip(outside.last()) else { return Ok(()) };

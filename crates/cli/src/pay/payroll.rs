@@ -84,7 +84,7 @@ impl<'a> Payroll<'a> {
                 self.apply(row, &transfer, fate)?;
             }
         }
-        self.journal.secure(self.tries().into_iter().map(|(_, it)| it.transfer).collect()).map(drop)
+        self.journal.secure(self.tries().into_iter().map(|(_, it)| it.transfer).collect(), drop).map(drop)
     }
 
     pub fn paid(&self) -> usize {
@@ -131,7 +131,7 @@ impl<'a> Payroll<'a> {
         self.apply(row, transfer, self.journal.fate(answer, *terms, tries, &Owner::Id(*id))?)
     }
 
-    fn apply(&mut self, row: usize, transfer: &Transfer, fate: Fate) -> Result<bool> {
+    pub fn apply(&mut self, row: usize, transfer: &Transfer, fate: Fate) -> Result<bool> {
         let (Order { id, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
             return Ok(true);
         };

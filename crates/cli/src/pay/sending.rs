@@ -110,16 +110,21 @@ impl Sender<'_> {
         }
         let undecided = self.settle(node, &used, patience).await?;
         self.payroll.note_receipts()?;
-        let deadline = began.max(self.progress.last_change()) + patience;
-        let left = || deadline.saturating_duration_since(Instant::now());
+        let deadline = |sender: &Self| began.max(sender.progress.last_change()) + patience;
+        let Payroll { orders, journal, .. } = self.payroll;
+        if self.payroll.unpaid().next().is_some() {
+            let unpaid = self.payroll.unpaid().map(|(row, _)| (orders[row].id, orders[row].terms));
+            let findings =
+                journal.audit(all, unpaid, payer.account.nonce, self.reconciled, deadline(self)).await?;
+            let heeded = books::heed(&mut self.payroll, findings, all, patience).await;
+            self.progress.show(self.payroll.paid());
+            heeded?;
+        }
         if self.payroll.unpaid().next().is_none() {
             return Ok(Rest::default());
         }
-        self.payroll
-            .journal
-            .audit(all, payer.account.nonce, self.reconciled, self.only_checks, deadline)
-            .await?;
-        books::check_outside(&self.payroll, self.reconciled)?;
+        let deadline = deadline(self);
+        let left = || deadline.saturating_duration_since(Instant::now());
         within(left(), books::check_unnamed(&self.payroll, node, &payer, self.reconciled)).await??;
         let Plan { steps, cost } = within(left(), self.planner.plan(node, &self.payroll, &payer)).await??;
         let rest = Rest { cost, balance: Some(payer.account.balance) };

@@ -3,7 +3,6 @@
 //! Every try is in the journal before it is sent. While any of a payment's tries could still be paid, a new one gets
 //! the same nonce, so that the chain pays one at most.
 
-use std::collections::HashMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +11,7 @@ use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
 
 use super::delivery::Sent;
 use super::{Arguments, present_slot};
-use crate::journal::{Fate, Journal, Owner, Spender, Terms, Try, outside_advice};
+use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, outside_advice};
 use crate::printout::{Format, Printout};
 use crate::{explain, fees};
 
@@ -36,7 +35,7 @@ pub struct Standing {
     next_nonce: u64,
     /// Of the block after which that was the payer's next nonce.
     slot: Option<Slot>,
-    spenders: HashMap<u64, Spender>,
+    spenders: Spenders,
 }
 
 impl Standing {
@@ -86,10 +85,13 @@ impl Payment<'_> {
         own.sort_by_key(|it| standing.is_live(it));
         let (first_live, mut refused) = (own.iter().position(|it| standing.is_live(it)), None);
         for index in 0.. {
-            if Some(index) == first_live
-                && let Some(better) = self.prepare_to_resend(&own, &standing).await?
-            {
-                own.insert(index, better);
+            if Some(index) == first_live {
+                if let Some(receipt) = self.check_books(standing.next_nonce, &own).await? {
+                    return self.paid(receipt, None);
+                }
+                if let Some(better) = self.prepare_to_resend(&own, &standing).await? {
+                    own.insert(index, better);
+                }
             }
             let Some(earlier) = own.get(index) else { break };
             let (fate, sent) = match standing.fate_of(earlier) {
@@ -140,7 +142,6 @@ impl Payment<'_> {
              this command again after slot {}",
             live.iter().map(|it| it.last_valid_slot).min().unwrap_or_default()
         );
-        self.check_books(standing.next_nonce, own).await?;
         // A try that waits for want of a fee would never give way to a better one. Whoever has the turn may sign anew
         // once its own try has expired, and only the payer's next nonce is sure to be taken into account then.
         if fee.is_some_and(|fee| live.iter().all(|it| it.fee != fee))
@@ -159,19 +160,23 @@ impl Payment<'_> {
         Ok(Standing { next_nonce, slot, spenders })
     }
 
-    /// Fails if this id may have been paid before that nonce, by a command that had another journal.
-    async fn check_books(&self, next_nonce: u64, own: &[Try]) -> Result<()> {
-        let (Owner::Id(_), reconciled) = (&self.owner, self.arguments.books.reconciled) else {
-            return Ok(());
+    /// The receipt, if this id was paid before that nonce. Fails if a command with another journal may have paid it.
+    async fn check_books(&self, next_nonce: u64, own: &[Try]) -> Result<Option<Receipt>> {
+        let Self { owner: Owner::Id(id), terms, journal, nodes, deadline, .. } = self else {
+            return Ok(None);
         };
-        let audit = self.journal.audit(&self.nodes, next_nonce, reconciled, false, self.deadline);
-        audit.await.context("nothing new was sent")?;
-        let mut equal = self.journal.outside([self.terms].into_iter(), reconciled)?;
+        let reconciled = self.arguments.books.reconciled;
+        let audit = journal.audit(nodes, [(*id, *terms)].into_iter(), next_nonce, reconciled, *deadline);
+        let Findings { paid, outside: mut equal } = audit.await.context("nothing new was sent")?;
+        if !paid.is_empty() {
+            let receipt = journal.fetch_receipts(nodes, paid.into_keys(), *deadline).await?.remove(0);
+            return Terms::of(&receipt.transfer).check_same(*terms, "--id").map(|()| Some(receipt));
+        }
         // --again is the answer about one that took a try's nonce.
         equal.retain(|it| {
             !self.arguments.again || own.iter().all(|own| own.signed.transfer.nonce != it.nonce)
         });
-        let Some(latest) = equal.last() else { return Ok(()) };
+        let Some(latest) = equal.last() else { return Ok(None) };
         bail!(
             "nothing new was sent: transfer {}, which is not in this journal, has PAID this payee this amount, and may \
              have been for this id. {}",
@@ -198,7 +203,9 @@ impl Payment<'_> {
                 (Some(_), Owner::Id(_)) => self.nodes.next_nonce(draft.from, self.deadline).await?.0,
                 _ => draft.nonce,
             };
-            self.check_books(next_nonce, &own).await?;
+            if let Some(receipt) = self.check_books(next_nonce, &own).await? {
+                return self.paid(receipt, None);
+            }
             let new = self.sign(draft, &own)?;
             let sent = Sent::to(&self.nodes, &new.signed, self.deadline, self.format).await;
             own.push(new);

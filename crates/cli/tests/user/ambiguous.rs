@@ -127,6 +127,7 @@ fn pay_full_width_34_as_of_old(scene @ Scene { shell, .. }: &Scene) {
     shell.ok(&scene.line("send --to dev:1 --amount 5 --id 34"));
     let ids = shell.path("journal").read_dir().unwrap().next().unwrap().unwrap().path().join("ids");
     let [new, old] = ["34", "３４"].map(|name| ids.join(Hash::of("tessel/payment-id", &name).to_string()));
+    std::fs::remove_dir_all(ids.with_file_name("spent")).unwrap();
     for kind in ["", "receipt"] {
         std::fs::rename(new.with_extension(kind), old.with_extension(kind)).unwrap();
     }

@@ -1,8 +1,11 @@
 //! A journal that is new, old or incomplete pays no id twice, and commands heed each other's tries.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::gateway::{Scene, Transfers};
 use crate::shell::until;
@@ -120,7 +123,7 @@ fn b605_a_job_whose_journal_never_lasts_pays_its_id_once_even_at_a_node_that_has
     shell.fails(&job("third", "--id a"), "the journal lacks 1 of this wallet's payments");
     assert_eq!(scene.payments(), 1);
     shell.ok(&job("third", "--id b --reconciled 1"));
-    shell.ok(&job("third", "--id c"));
+    shell.ok(&job("third", "--id c --reconciled 1"));
 }
 
 #[test]
@@ -242,7 +245,7 @@ fn b625_an_id_whose_nonce_a_payroll_took_is_paid_though_the_node_has_pruned_that
     scene.shell.ok(&scene.pay("b", ""));
     // Earlier releases kept only the receipts.
     for place in [HOME, "payer.key.signed"] {
-        _ = fs::remove_dir_all(scene.place(place).join("accounted"));
+        fs::remove_dir_all(scene.place(place).join("spent")).unwrap();
     }
     scene.gateway.state().is_pruned = true;
     scene.shell.ok(&scene.send("--id a"));
@@ -404,23 +407,65 @@ fn b715_neither_a_failing_node_nor_a_check_writes_payments_off() {
 }
 
 #[test]
-fn known_b715_an_id_whose_pruned_payment_was_written_off_is_paid_again() {
+fn b715_a_pruned_payment_is_not_written_off_and_an_archive_is_needed_only_once() {
     let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
     shell.ok(&scene.pay("jan", ""));
     gateway.state().is_pruned = true;
     shell.ok(&scene.pay("feb", "--journal new --reconciled 1"));
-    shell.ok(&scene.pay("jan", "--journal new"));
-    assert_eq!(scene.payments(), 3, "B715 seems to be mended");
+    for line in [scene.pay("jan", "--journal new"), scene.send("--id jan --journal new")] {
+        shell.fails(&line, "the journal lacks 1 of this wallet's payments");
+    }
+    for is_pruned in [false, true] {
+        gateway.state().is_pruned = is_pruned;
+        shell.fails(&scene.pay("jan", "--journal new"), OUTSIDE);
+    }
+    shell.ok(&scene.send("--id mar --tag 1 --journal new"));
+    assert_eq!(scene.payments(), 3);
 }
 
 #[test]
-fn known_b716_a_copy_whose_marks_are_newer_than_its_ids_pays_again() {
-    let scene = Scene::with_payer();
-    let send = scene.send("--id a --journal books");
-    scene.shell.ok(&send);
-    fs::remove_dir_all(scene.place("books").join("ids")).unwrap();
-    scene.shell.ok(&send);
-    assert_eq!(scene.payments(), 2, "B716 seems to be mended");
+fn b716_a_copy_that_lacks_an_ids_own_files_gives_its_receipt_and_pays_nothing() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let (send, pay) = (scene.send("--id 007 --journal books"), scene.pay("007,b,c", "--journal books"));
+    let first = shell.json(&send)["id"].take();
+    let lose =
+        || ["ids", "batches", "paid"].map(|it| fs::remove_dir_all(scene.place("books").join(it)).is_ok());
+    lose();
+    assert_eq!(shell.json(&send)["id"], first);
+    shell.ok(&pay);
+    assert_eq!(lose(), [true; 3]);
+    shell.fails(&format!("{send} --tag 1"), "is for another payment");
+    shell.fails(&scene.pay("7", "--journal books"), "this id may be");
+    shell.write("other.csv", "b,dev:1,200\n");
+    shell.fails(&pay.replace("007,b,c", "other.csv"), "line 1: this id is for another payment");
+    shell.ok(&format!("{pay} --receipts receipts"));
+    assert_eq!((shell.read("receipts").lines().count(), scene.payments()), (3, 3));
+}
+
+#[test]
+fn b716_no_part_of_a_journal_pays_an_id_again() {
+    let (scene @ Scene { shell, .. }, mut random) = (&Scene::with_payer(), StdRng::seed_from_u64(1));
+    let lines = [scene.send("--id a"), scene.pay("b,c", ""), scene.send("--id d"), scene.pay("a,e", "")];
+    // A copy that is made meanwhile can have any of the files that the journal has ever had.
+    let mut files = BTreeMap::new();
+    for line in &lines {
+        shell.ok(&format!("{line} --journal books"));
+        let parts = scene.place("books").read_dir().unwrap().flat_map(|it| it.unwrap().path().read_dir());
+        for path in parts.flatten().map(|it| it.unwrap().path()) {
+            files
+                .insert(path.strip_prefix(shell.path("books")).unwrap().to_owned(), fs::read(&path).unwrap());
+        }
+    }
+    for (copy, line) in lines.iter().cycle().take(60).enumerate() {
+        for (name, content) in files.iter().filter(|_| random.random()) {
+            let path = shell.path(&format!("copy{copy}")).join(name);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();
+        }
+        let ended = shell.output(format!("{line} --journal copy{copy}").split_whitespace(), []);
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert!(ended.status.success() || said.contains("has PAID"), "{line}: {said}");
+    }
+    assert_eq!(scene.payments(), 5);
 }
 
 #[test]
