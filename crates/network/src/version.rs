@@ -18,6 +18,7 @@ pub struct Versions {
 
 impl Versions {
     /// This build's. Once there has been a release, any change to how a frame or a message is encoded needs a new number.
+    /// A new kind of request or answer needs none, if its sender can do without it: a build drops what it cannot decode.
     pub const OWN: Self = Self { writes: 5, oldest: 5, newest: 5 };
 
     pub fn reads(self, version: u8) -> bool {

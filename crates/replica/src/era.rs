@@ -41,9 +41,15 @@ impl Era {
 
     /// Those with the lowest lots. A validator that comes or goes therefore moves only its own eras.
     pub fn keepers(self, chain: &Chain) -> Vec<ValidatorId> {
+        let mut validators = self.by_lot(chain);
+        validators.truncate(keeper_count(chain));
+        validators
+    }
+
+    /// All validators, from the lowest lot up. Any two are in the same order in every epoch.
+    pub fn by_lot(self, chain: &Chain) -> Vec<ValidatorId> {
         let mut validators = chain.members().numbers().to_vec();
         validators.sort_by_cached_key(|&validator| self.lot(chain, validator));
-        validators.truncate(keeper_count(chain));
         validators
     }
 
@@ -66,6 +72,12 @@ impl Era {
 
 pub fn keeper_count(chain: &Chain) -> usize {
     chain.members().quorum().min(MOST_KEEPERS)
+}
+
+/// How many validators must prove that they have an era before another prunes it. That is more than can lie, as far as
+/// an era has so many keepers.
+pub(crate) fn proofs_needed(chain: &Chain) -> usize {
+    chain.size().div_ceil(3).min(keeper_count(chain))
 }
 
 #[cfg(test)]

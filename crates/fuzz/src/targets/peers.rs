@@ -88,7 +88,8 @@ fn piece(piece: Piece) {
         }
         Piece::Holding(holding) => _ = holding.heights(),
         Piece::Terms(terms) => _ = terms.hash(),
-        Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {}
+        Piece::Best(_) | Piece::Audited { .. } | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use tessel_store::Heights;
 
 use super::stock::{covers, one, within};
 use crate::context::Context;
-use crate::era::Era;
+use crate::era::{Era, keeper_count};
 use crate::message::{Holding, MAX_HELD_RUNS, Request};
 
 /// For how many slots peers are asked. A follower waits for its upstreams' own census too.
@@ -26,6 +26,8 @@ pub(super) struct Census {
     era: Era,
     /// For a follower, its upstreams.
     keepers: Vec<ValidatorId>,
+    /// Some other validators whose lots are lower than this node's.
+    stand_ins: Vec<ValidatorId>,
     asked: BTreeSet<ValidatorId>,
     /// `None` for one that is struck off.
     answers: BTreeMap<ValidatorId, Option<Answer>>,
@@ -47,15 +49,27 @@ struct Answer {
 }
 
 impl Census {
-    /// It asks the keepers, and these `others`.
-    pub fn open(cx: &mut Context, era: Era, others: impl IntoIterator<Item = ValidatorId>) -> Self {
-        let keepers = if cx.peers.me().is_some() { era.keepers(&cx.chain) } else { cx.peers.all().collect() };
-        let asked =
-            keepers.iter().copied().chain(others).filter(|&peer| Some(peer) != cx.peers.me()).collect();
+    /// It asks the keepers, so many of those who are `next` in line, and these `others`.
+    pub fn open(
+        cx: &mut Context,
+        era: Era,
+        next: usize,
+        others: impl IntoIterator<Item = ValidatorId>,
+    ) -> Self {
+        let (mut keepers, mut stand_ins) = (Vec::from_iter(cx.peers.upstreams()), Vec::new());
+        if let Some(me) = cx.peers.me() {
+            keepers = era.by_lot(&cx.chain);
+            stand_ins.extend(keepers.iter().take_while(|&&it| it != me).skip(keeper_count(&cx.chain)));
+            keepers.truncate(keeper_count(&cx.chain));
+        }
+        stand_ins.truncate(next);
+        let asked = keepers.iter().chain(&stand_ins).copied().chain(others);
+        let asked = asked.filter(|&peer| Some(peer) != cx.peers.me()).collect();
         let first_taken = era.start() + cx.random_below(cx.limits.era_blocks as usize) as u32;
         let census = Self {
             era,
             keepers,
+            stand_ins,
             asked,
             answers: BTreeMap::new(),
             unfinished: BTreeMap::new(),
@@ -196,14 +210,20 @@ impl Census {
             .count()
     }
 
-    /// Whether most of the keepers have all of these heights. Each must say that it keeps them, so that nodes which
-    /// disagree on the keepers cannot each prune on the other's word.
-    pub fn confirms(&self, cx: &Context, heights: &Heights) -> bool {
-        let has_all =
-            |answer: &Answer| answer.is_kept && heights.iter().all(|run| covers(&answer.held, run.clone()));
-        let confirming = self.standing().filter(|&(peer, answer)| self.is_keeper(peer) && has_all(answer));
+    /// The keepers and stand-ins who say that they have all of these heights. A keeper must say that it keeps them, or it
+    /// disagrees with this node on who the keepers are.
+    pub fn holders_of(&self, heights: &Heights) -> BTreeSet<ValidatorId> {
+        let has_all = |peer: &ValidatorId| {
+            self.answers.get(peer).and_then(Option::as_ref).is_some_and(|answer| {
+                (answer.is_kept || !self.is_keeper(*peer))
+                    && heights.iter().all(|run| covers(&answer.held, run.clone()))
+            })
+        };
+        self.keepers.iter().chain(&self.stand_ins).copied().filter(has_all).collect()
+    }
+
+    pub fn is_fresh(&self, cx: &Context) -> bool {
         cx.now.distance_to(self.opened_at) <= FRESH_SLOTS * cx.chain.slot_duration()
-            && 2 * confirming.count() > self.keepers.len()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Keeping old bodies: fetching those that this node should hold, and pruning the others once their keepers have them.
 //!
-//! Invariant: a validator never prunes an era that it keeps, nor any other before most of its keepers have said that they
-//! have it. Nothing fetched is stored before it is checked against its header. No vote waits for any of this.
+//! Invariant: a validator never prunes an era that it keeps, nor any other before enough others have proved that they
+//! can read it, as `pruning` says. Nothing fetched is stored before it is checked against its header. No vote waits for any of this.
 //!
 //! It is one loop over eras. In each slot, `visits` looks for eras that have a body missing or are old enough to prune, and
 //! opens a `census` of each, which asks peers what they hold of it. Whenever there is room, a missing body is given to a
@@ -11,6 +11,8 @@
 mod census;
 mod errands;
 mod fetch;
+mod proving;
+mod pruning;
 mod stock;
 mod suppliers;
 mod visits;
@@ -26,6 +28,8 @@ use tessel_store::Heights;
 use self::census::Census;
 use self::errands::Pending;
 use self::fetch::{Fetch, Progress};
+use self::proving::Proving;
+use self::pruning::Audits;
 use self::stock::{Stock, without};
 use self::suppliers::Suppliers;
 use self::visits::Rest;
@@ -55,6 +59,8 @@ pub struct History {
     jobs: BTreeMap<Height, Job>,
     errands: Vec<Pending>,
     vouching: Vouching,
+    audits: Audits,
+    proving: Proving,
     /// The slot of the last visit to the eras.
     turn: Option<Slot>,
     /// The last block that was read back to find rot, and the last era whose copies were counted.
@@ -85,6 +91,8 @@ impl History {
             jobs,
             errands,
             vouching: Vouching::default(),
+            audits: Audits::default(),
+            proving: Proving::default(),
             turn: None,
             rechecked: None,
             counted: None,
@@ -97,7 +105,8 @@ impl History {
     pub fn on_other_peers(&mut self) {
         self.stock.redraw();
         self.jobs.retain(|_, job| job.fetch.is_none());
-        (self.censuses, self.rests, self.suppliers, self.turn) = Default::default();
+        self.proving.forget_askers();
+        (self.censuses, self.audits, self.rests, self.suppliers, self.turn) = Default::default();
     }
 
     pub fn status(&self) -> Arc<HistoryStatus> {
@@ -179,7 +188,13 @@ impl History {
         Ok(())
     }
 
-    pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, holding: &Holding) {
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        holding: &Holding,
+    ) -> Step {
         let era = Era::of(&cx.limits, holding.start);
         let is_news = self.censuses.get_mut(&era).is_some_and(|census| census.on_answer(cx, from, holding));
         if is_news && self.wants_any(cx, era) {
@@ -189,6 +204,7 @@ impl History {
             }
             cx.notify(Notice::Changed);
         }
+        if is_news { self.audit(cx, blocks, era) } else { Ok(()) }
     }
 
     fn wants_any(&self, cx: &Context, era: Era) -> bool {

@@ -112,7 +112,7 @@ impl Stock {
             .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
         self.spare = without(&within(&(&self.held | &self.lost), old), &(&self.kept | &self.imported));
-        // A follower takes no census, and others may have pruned on its word while it had a seat.
+        // A follower cannot audit the keepers, and others may have pruned on its word while it had a seat.
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
             let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));
             if !vouched.is_empty() {
@@ -122,8 +122,8 @@ impl Stock {
 
         // After a trusted checkpoint, the headers before it come little by little.
         let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
-        // What it is about to prune without asking anybody is not worth fetching.
-        let unwanted = within(&self.spare, Height(1)..if cx.peers.me().is_some() { self.floor } else { end });
+        // What it is about to prune with no proof is not worth fetching.
+        let unwanted = within(&self.spare, Height(1)..self.floor);
         let lacking = without(&within(&(&self.kept | &self.lost), first..end), &(&self.held | &unwanted));
         let new = without(&lacking, &self.lacking);
         self.lacking = lacking;
@@ -181,10 +181,10 @@ impl Stock {
         self.pruning.remove(one(height));
     }
 
-    pub fn on_pruned(&mut self, era: Era) {
-        self.pruning.insert(era.heights());
+    pub fn on_pruned(&mut self, pruned: Range<Height>) {
+        self.pruning.insert(pruned.clone());
         for heights in [&mut self.held, &mut self.lost, &mut self.lacking, &mut self.spare] {
-            heights.remove(era.heights());
+            heights.remove(pruned.clone());
         }
     }
 }

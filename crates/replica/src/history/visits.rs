@@ -7,15 +7,14 @@ use tessel_store::Heights;
 
 use super::History;
 use super::census::Census;
-use super::stock::{covers, within, without};
+use super::stock::{covers, without};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::{Era, keeper_count};
 use crate::interface::{Lack, Output, Step};
-use crate::notice::Notice;
 
 /// How many eras it fetches at once, and how many it prunes.
-const MOST_ERAS: usize = 16;
+pub(super) const MOST_ERAS: usize = 16;
 /// How many of each kind get another try in one slot, after one that brought nothing.
 const RETRIES_PER_SLOT: usize = 2;
 const LONGEST_REST_SLOTS: u32 = 150;
@@ -31,6 +30,8 @@ pub(super) struct Rest {
     /// It doubles with each census in a row that brings nothing.
     slots: u32,
     waited: u32,
+    /// How many the next census asks. That doubles too, while most keepers have the era and it still cannot be pruned.
+    stand_ins: usize,
     /// What has been logged as missing, and with how many peers unheard.
     told: Option<(Heights, usize)>,
     /// What every peer has said that it lacks, and none has offered since.
@@ -67,17 +68,20 @@ impl History {
         self.take_stock(cx, blocks)?;
         self.rests.values_mut().for_each(|rest| rest.waited = rest.waited.saturating_add(1));
         let present = Era::of(&cx.limits, blocks.reported().height() + 1);
+        self.audits.enter(cx);
+        self.proving.read_bytes = 0;
+        self.read_on(cx, blocks);
         for (era, census) in std::mem::take(&mut self.censuses) {
             self.go_on_with(cx, blocks, era, census, present);
+            self.audit(cx, blocks, era)?;
         }
         for era in self.due(cx, self.stock.lacking()) {
             self.open_census(cx, era);
         }
         // A halted node's bodies are what a new chain is founded on.
         for era in self.due(cx, self.stock.spare()).into_iter().filter(|_| !blocks.is_halted()) {
-            // Nobody counts on a follower's copy.
-            if cx.peers.me().is_none() || era.start() < self.stock.floor() {
-                self.prune(cx, era);
+            if era.start() < self.stock.floor() {
+                self.prune(cx, era.heights());
             } else {
                 self.open_census(cx, era);
             }
@@ -90,7 +94,8 @@ impl History {
     pub(super) fn open_census(&mut self, cx: &mut Context, era: Era) {
         let wants_any = self.wants_any(cx, era);
         let others = self.suppliers.remembered().filter(|_| wants_any);
-        self.censuses.entry(era).or_insert_with(|| Census::open(cx, era, others));
+        let next = self.rests.get(&era).map_or(0, |rest| rest.stand_ins);
+        self.censuses.entry(era).or_insert_with(|| Census::open(cx, era, next, others));
     }
 
     /// The eras to take up next, of those that have any of these heights. The newest of the untried go first.
@@ -107,15 +112,15 @@ impl History {
 
     /// Prunes the era if that is now allowed, and keeps the census open if it may yet bring anything.
     fn go_on_with(&mut self, cx: &mut Context, blocks: &Blocks, era: Era, mut census: Census, present: Era) {
-        let spare = within(self.stock.spare(), era.heights());
-        if !spare.is_empty() && !blocks.is_halted() && census.confirms(cx, &spare) {
-            self.prune(cx, era);
+        if !blocks.is_halted() {
+            self.prune_if_safe(cx, era, &census);
         }
         let (lacking, wants_any) = (self.stock.lacking_in(era), self.wants_any(cx, era));
         let is_fetching = self.jobs.range(era.heights()).next().is_some()
             || census.offers(cx, &lacking, |_| true).any(|(peer, _)| !self.suppliers.has_failed(peer));
         let is_asking = if wants_any { !census.is_over(cx) } else { !census.is_answered(cx) };
-        if census.age < CENSUS_SLOTS && (is_asking || is_fetching || self.serves_errands(cx, era, &census)) {
+        let is_busy = is_asking || is_fetching || self.awaits_proofs(cx, era, &census);
+        if census.age < CENSUS_SLOTS && (is_busy || self.serves_errands(cx, era, &census)) {
             census.enter(cx, wants_any);
             self.censuses.insert(era, census);
             return;
@@ -135,6 +140,10 @@ impl History {
         let mut rest = earlier.unwrap_or_default();
         rest.waited = 0;
         rest.slots = if census.has_brought_any { 0 } else { (2 * rest.slots).clamp(1, LONGEST_REST_SLOTS) };
+        rest.stand_ins = match self.needs_stand_ins(cx, era, census) {
+            true => (2 * rest.stand_ins).clamp(keeper_count(&cx.chain), cx.chain.size()),
+            false => 0,
+        };
         let (lacking, unheard) = (self.stock.lacking_in(era), census.unheard());
         if census.is_conclusive(cx) && !census.has_brought_any {
             rest.denied = without(&lacking, &census.offered());
@@ -147,11 +156,6 @@ impl History {
             rest.told = Some((lacking, unheard));
         }
         self.rests.insert(era, rest);
-    }
-
-    fn prune(&mut self, cx: &mut Context, era: Era) {
-        self.stock.on_pruned(era);
-        cx.notify(Notice::Spare(era.heights()));
     }
 
     /// Goes round the eras that are complete, from one drawn at random. Those with few copies are counted again each

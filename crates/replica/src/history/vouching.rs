@@ -1,4 +1,5 @@
-//! Telling validators what this node holds. They prune on its word, so it first looks whether an era's files are there.
+//! Telling validators what this node holds. They count copies by its word, and earlier releases prune on it.
+//! So it first looks whether an era's files are there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

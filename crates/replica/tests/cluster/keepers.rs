@@ -13,7 +13,7 @@ use tessel_store::fs::Fs;
 use crate::harness::{Cluster, MINUTE_MS};
 
 /// Four validators that keep so many bodies, well after a block of 30 kB. Returns its height and its era.
-fn keeping(bodies: u32) -> (Cluster, Height, Era) {
+pub fn keeping(bodies: u32) -> (Cluster, Height, Era) {
     let limits = Limits { era_blocks: 4, snapshot_interval_blocks: 4, ..Limits::default() };
     let mut cluster = Cluster::healthy(4);
     for me in 0..4 {
@@ -101,34 +101,6 @@ fn a_validator_counts_the_copies_of_each_era_and_sees_them_fall() {
     assert_eq!(cluster.status(0).history.fewest_copies(), Some(3));
     cluster.cut_power(1);
     assert!(cluster.run_until(2 * MINUTE_MS, |it| it.status(0).history.fewest_copies() == Some(2)));
-}
-
-/// The keepers' copies have rotted unnoticed. A lie would do as well.
-#[test]
-fn known_b810_a_node_prunes_the_last_sound_copy_on_its_keepers_word() {
-    let (mut cluster, height, era) = keeping(100_000);
-    let holder = cluster.chain.validators().find(|&it| !era.is_kept_by(&cluster.chain, it)).unwrap().index();
-    let restart = |cluster: &mut Cluster, me: usize| {
-        cluster.cut_power(me);
-        cluster.nodes[me].settings.keep_bodies = Some(4);
-        cluster.start(me);
-    };
-    let holds = |it: &Cluster| it.store(holder).held().unwrap().contains(&height);
-    let (block, keepers) = (cluster.store(0).final_header(height).unwrap().unwrap(), [1, 2, 3]);
-    let keepers = keepers.map(|it| (holder + it) % 4);
-    // A start moves the log's bodies to the folder of their era.
-    keepers.iter().for_each(|&keeper| restart(&mut cluster, keeper));
-    cluster.run(20_000);
-    for keeper in keepers {
-        let files = &cluster.nodes[keeper].files;
-        for (path, _) in files.files().iter().filter(|(path, _)| path.starts_with("store/eras")) {
-            files.edit(path, |bytes| bytes.fill(0));
-        }
-    }
-    assert!(holds(&cluster));
-    restart(&mut cluster, holder);
-    assert!(cluster.run_until(2 * MINUTE_MS, |it| !holds(it)), "B810 seems to be mended");
-    assert!(keepers.iter().all(|&it| !matches!(cluster.store(it).body(&block.checkpoint()), Ok(Some(_)))));
 }
 
 #[test]
