@@ -3,6 +3,7 @@
 //! ```text
 //! open/NONCE-TRANSFER      synced before the transfer is sent
 //! settled/NONCE-TRANSFER   moved here once it has failed for good, or its user has been told that it is paid
+//! told/NONCE-TRANSFER      empty: a refusal has shown how this open try ended, so --again may settle it
 //! ids/HASH                 what an --id pays, for ever
 //! ids/HASH.receipt         its receipt, for ever
 //! batches/, paid/          the same for `tessel pay`, many to a file, for ever
@@ -44,6 +45,7 @@ pub use fate::Fate;
 use locks::Locks;
 pub use names::{Wanted, plain};
 pub use places::Places;
+pub use running::{Bid, Running};
 pub use spent::Spenders;
 pub use tries::{Owner, Try};
 
@@ -64,7 +66,6 @@ pub struct Journal {
     is_chosen: bool,
     /// What is locked besides the folders, so that commands with other journals take turns too.
     other_locks: Vec<PathBuf>,
-    notices: Vec<running::Notice>,
     /// With `--nonce` alone the caller keeps payments apart, so folders that cannot be used are passed over.
     is_optional: bool,
     locks: Locks,
@@ -106,8 +107,7 @@ impl Journal {
         let folders = match chosen {
             Some(parent) => vec![places.make_in(parent)?],
             None if is_optional => {
-                let beside = key_file.and_then(|it| places::beside(it).ok());
-                beside.into_iter().chain(home::folder()).map(|parent| places.within(&parent)).collect()
+                places::parents(key_file, None).iter().map(|it| places.within(it)).collect()
             }
             None => match (key_file.map(|it| places.make_beside(it)).transpose()?, places.make_users()?) {
                 // Nothing that a development wallet pays is worth anything, so its journal need not last.
@@ -128,8 +128,8 @@ impl Journal {
     }
 
     fn in_folders(places: Places, folders: Vec<PathBuf>) -> Self {
-        let (other_locks, notices, locks) = Default::default();
-        Self { places, folders, is_chosen: false, is_optional: false, other_locks, notices, locks }
+        let (other_locks, locks) = Default::default();
+        Self { places, folders, is_chosen: false, is_optional: false, other_locks, locks }
     }
 
     /// Waits until no other command is choosing a nonce, whether it has this key file or this journal.

@@ -82,6 +82,14 @@ impl Places {
     }
 }
 
+/// Where the journal's folders are, if all can be written.
+pub fn parents(key_file: Option<&Path>, chosen: Option<&Path>) -> Vec<PathBuf> {
+    match chosen {
+        Some(chosen) => vec![chosen.into()],
+        None => key_file.and_then(|it| beside(it).ok()).into_iter().chain(home::folder()).collect(),
+    }
+}
+
 /// `KEY_FILE.signed`
 pub fn beside(key_file: &Path) -> Result<PathBuf> {
     let mut folder = fs::canonicalize(key_file)?.into_os_string();

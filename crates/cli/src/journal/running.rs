@@ -1,46 +1,80 @@
 //! The `send`s with no id that are running, even if they have signed nothing yet.
 //!
-//! Each holds a lock on an empty file, `running/TERMS-FEE-RANDOM`.
+//! Each holds a lock on an empty file, `running-WALLET-TERMS-FEE-AGAIN-RANDOM`, from before it first waits for a node or a
+//! password. It may not know its chain by then, so the file is beside the journal's folders.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use tessel_protocol::Address;
 
-use super::{Journal, Terms, names_in};
+use super::{Terms, names_in, places};
+use crate::home;
 
-const RUNNING: &str = "running";
+const RUNNING: &str = "running-";
 
-pub struct Notice {
-    path: PathBuf,
-    _lock: File,
+/// How a command differs from an equal one.
+#[derive(Clone, Copy)]
+pub struct Bid {
+    /// 0 without `--fee`.
+    pub fee: u64,
+    pub again: bool,
 }
 
-impl Journal {
-    /// Makes this command known, and returns whether an equal one is running with a lower `--fee`, or with none.
-    pub fn announce(&mut self, terms: Terms, fee: Option<u64>) -> Result<bool> {
-        let (start, fee, mut outbids) = (format!("{}-", terms.key()), fee.unwrap_or(0), false);
-        let fee_in =
-            |name: &Path| name.to_str()?.strip_prefix(&start)?.split_once('-')?.0.parse::<u64>().ok();
-        for folder in Vec::from_iter(self.paths(Path::new(RUNNING))) {
-            for name in names_in(&folder, usize::MAX)? {
-                let path = folder.join(&name);
-                match File::open(&path).is_ok_and(|it| it.try_lock_shared().is_err()) {
-                    true => outbids |= fee_in(&name).is_some_and(|other| other < fee),
-                    false => _ = fs::remove_file(path),
-                }
-            }
-            let path = folder.join(format!("{start}{fee}-{}", rand::random::<u64>()));
-            let lock = fs::create_dir_all(&folder).and_then(|()| File::create(&path))?;
-            lock.lock()?;
-            self.notices.push(Notice { path, _lock: lock });
+#[derive(Default)]
+pub struct Running {
+    /// The equal commands that were running when this one began.
+    pub others: Vec<Bid>,
+    notices: Vec<(PathBuf, File)>,
+}
+
+impl Running {
+    /// A place that cannot be written is passed over, since opening the journal decides whether that matters.
+    pub fn announce(
+        wallet: Address,
+        terms: Terms,
+        bid: Bid,
+        key_file: Option<&Path>,
+        chosen: Option<&Path>,
+    ) -> Self {
+        let (mut running, start) = (Self::default(), format!("{RUNNING}{wallet}-{}-", terms.key()));
+        places::parents(key_file, chosen)
+            .iter()
+            .for_each(|parent| _ = running.announce_in(parent, &start, bid));
+        if running.notices.is_empty() {
+            _ = home::stand_in().map(|parent| running.announce_in(&parent, &start, bid));
         }
-        Ok(outbids)
+        running
+    }
+
+    fn announce_in(&mut self, parent: &Path, start: &str, Bid { fee, again }: Bid) -> Result<()> {
+        let bid_in = |name: &str| {
+            let mut parts = name.strip_prefix(start)?.split('-');
+            Some(Bid { fee: parts.next()?.parse().ok()?, again: parts.next()?.parse().ok()? })
+        };
+        let names = names_in(parent, usize::MAX)?;
+        for name in names.iter().filter_map(|it| it.to_str()).filter(|it| it.starts_with(RUNNING)) {
+            let path = parent.join(name);
+            match File::open(&path).is_ok_and(|it| it.try_lock_shared().is_err()) {
+                true => self.others.extend(bid_in(name)),
+                false => _ = fs::remove_file(path),
+            }
+        }
+        fs::create_dir_all(parent)?;
+        let path = parent.join(format!("{start}{fee}-{again}-{}", rand::random::<u64>()));
+        // Until it is locked, another command may remove it as a killed one's.
+        while !path.exists() {
+            let lock = File::create(&path)?;
+            lock.lock()?;
+            self.notices.push((path.clone(), lock));
+        }
+        Ok(())
     }
 }
 
-impl Drop for Notice {
+impl Drop for Running {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
+        self.notices.iter().for_each(|(path, _)| _ = fs::remove_file(path));
     }
 }

@@ -16,6 +16,7 @@ use crate::home;
 
 pub const OPEN: &str = "open";
 pub const SETTLED: &str = "settled";
+const TOLD: &str = "told";
 /// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
 const RECENT: Duration = Duration::from_secs(3_600);
 /// How many settled tries one command looks at, to remove the old ones.
@@ -41,11 +42,14 @@ pub struct Try {
     /// The payment's first try, if this is a later one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first: Option<Box<TransferId>>,
+    /// Whether the payment was ordered with `--again`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub again: bool,
 }
 
 impl Try {
     pub fn of_id(id: Hash, signed: SignedTransfer) -> Self {
-        Self { signed, owner: Owner::Id(id), first: None }
+        Self { signed, owner: Owner::Id(id), first: None, again: false }
     }
 
     fn first(&self) -> TransferId {
@@ -188,6 +192,7 @@ impl Journal {
         transfer: Transfer,
         owner: &Owner,
         earlier: Option<&Try>,
+        again: bool,
     ) -> Result<Try> {
         let wanted = transfer.last_valid_slot.0;
         for slot in (wanted..=u32::MAX).chain((0..wanted).rev()) {
@@ -199,6 +204,7 @@ impl Journal {
                 signed: payer.sign(transfer),
                 owner: owner.clone(),
                 first: earlier.map(|it| it.first().into()),
+                again: again || earlier.is_some_and(|it| it.again),
             };
             if self.note(&new)? {
                 if self.is_chosen && !matches!(owner, Owner::Id(_)) {
@@ -208,6 +214,15 @@ impl Journal {
             }
         }
         anyhow::bail!("this transfer has been signed for every slot")
+    }
+
+    /// Notes that a command was refused because of this try, and has told its user how it ended.
+    pub fn mark_told(&self, transfer: &Transfer) -> Result<()> {
+        self.add_bytes(&name_of(TOLD, transfer), &[]).map(drop)
+    }
+
+    pub fn is_told(&self, transfer: &Transfer) -> bool {
+        self.paths(&name_of(TOLD, transfer)).any(|path| path.exists())
     }
 
     /// For a try that has failed for good, or that its user has dealt with.
@@ -223,7 +238,9 @@ impl Journal {
             };
             self.unless_optional(settle().with_context(|| format!("cannot move {}", open.display())))?;
         }
-        _ = places::signpost(transfer).map(fs::remove_file);
+        self.paths(&name_of(TOLD, transfer))
+            .chain(places::signpost(transfer))
+            .for_each(|it| _ = fs::remove_file(it));
         Ok(())
     }
 

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-use crate::journal::{self, Journal, Places, Terms};
+use crate::journal::{self, Bid, Journal, Places, Running, Terms};
+use crate::keyfile::KeyFile;
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named};
@@ -110,15 +111,21 @@ impl Arguments {
             }
         };
         let amount = amount.context("the request leaves the amount to you; give --amount")?;
-        let (payer, to) = (from.open().context("--from")?, payee.address().context("--to")?);
+        // A pipe can be read only once.
+        let key = from.file().map(KeyFile::read).transpose().context("--from")?;
+        let wallet = key.as_ref().map_or_else(|| from.address(), |key| Ok(key.address()))?;
+        let to = payee.address().context("--to")?;
         ensure!(
             !to.is_weak(),
             "--to: {to} is a key of low order, for which anyone can sign; check the address"
         );
+        let (terms, bid) = (Terms { to, amount, tag }, Bid { fee: self.fee.unwrap_or(0), again: self.again });
+        let announce = || Running::announce(wallet, terms, bid, from.file(), self.journal.as_deref());
+        let running = if self.is_plain() { announce() } else { Running::default() };
+        let payer = key.map_or_else(|| from.open(), |key| key.wallet()).context("--from")?;
         self.delivery.check()?;
         let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
-        let terms = Terms { to, amount, tag };
         let prepare = async {
             request.map_or(Ok(()), |request| request.check_on(chain))?;
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
@@ -127,10 +134,10 @@ impl Arguments {
                 // A handover may have raised the fees since the genesis.
                 fees::check(fee, &nodes.ask(deadline, |client| client.present_chain()).await?, self.max_fee)?;
             }
-            let places = Places { chain: chain.id(), wallet: payer.address() };
+            let places = Places { chain: chain.id(), wallet };
             let is_optional = self.id.is_none() && self.nonce.is_some();
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), is_optional)?;
-            let turn = self.take_turn(&mut journal, terms, deadline, format).await?;
+            let turn = self.take_turn(&mut journal, terms, &running.others, deadline, format).await?;
             anyhow::Ok((journal, turn))
         };
         let (journal, turn::Turn { owner, hurried, is_held }) = prepare.await.context("nothing was sent")?;

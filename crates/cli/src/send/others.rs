@@ -35,6 +35,11 @@ impl Payment<'_> {
 
     async fn settle_other(&self, other: &Try, all: &[Try], standing: &Standing) -> Result<()> {
         let (again, transfer) = (self.arguments.again, other.signed.transfer);
+        let has_id = matches!(other.owner, Owner::Id(_));
+        // Its own command may yet be repeated, and would pay anew if the try were settled unseen.
+        if again && !has_id && standing.is_used(other) {
+            return if self.journal.is_told(&transfer) { self.journal.settle(&transfer) } else { Ok(()) };
+        }
         let kept_for_later = self.deadline.saturating_duration_since(Instant::now()) / 2;
         let deadline = if again { self.deadline - kept_for_later } else { self.deadline };
         let fate = match standing.fate_of(other) {
@@ -49,19 +54,32 @@ impl Payment<'_> {
             }
         };
         let earlier = "nothing new was sent: an earlier command never learnt what became of an equal payment";
-        match fate {
+        let end = match fate {
             Fate::Failed | Fate::Outrun => return self.journal.settle(&transfer),
-            Fate::Paid(receipt) if again => {
+            Fate::Paid(receipt) if again && has_id => {
                 self.journal.keep(&receipt, &other.owner)?;
                 return self.journal.settle_nonce(&receipt.transfer);
             }
-            Fate::Paid(receipt) => bail!("{earlier}, and {}; {AGAIN}", explain::paid(receipt.transfer.id())),
-            Fate::Matched(rival) => ensure!(again, "{earlier}, and {}; {AGAIN}", explain::paid(rival.id())),
+            _ if again => return Ok(()),
+            Fate::Paid(receipt) => explain::paid(receipt.transfer.id()),
+            Fate::Matched(rival) => explain::paid(rival.id()),
             Fate::Refused | Fate::Unknown => {
-                ensure!(again, "{earlier}, and {}", explain::undecided(&transfer, AGAIN))
+                let undecided = explain::undecided(&transfer, AGAIN);
+                // Once its block is pruned, this is all that its user will ever be told.
+                ensure!(standing.is_used(other), "{earlier}, and {undecided}");
+                self.tell(other, all)?;
+                bail!("{earlier}, and {undecided}")
             }
-        }
-        // An id's own command must still find out.
-        if matches!(other.owner, Owner::Id(_)) { Ok(()) } else { self.journal.settle(&transfer) }
+        };
+        self.tell(other, all)?;
+        bail!("{earlier}, and {end}; {AGAIN}")
+    }
+
+    fn tell(&self, other: &Try, all: &[Try]) -> Result<()> {
+        let mut tries =
+            all.iter().filter(|it| !matches!(it.owner, Owner::Id(_))).map(|it| it.signed.transfer);
+        tries.try_for_each(|it| {
+            if it.nonce == other.signed.transfer.nonce { self.journal.mark_told(&it) } else { Ok(()) }
+        })
     }
 }

@@ -39,9 +39,13 @@ pub struct Standing {
 }
 
 impl Standing {
+    pub fn is_used(&self, one: &Try) -> bool {
+        one.signed.transfer.nonce < self.next_nonce
+    }
+
     /// Whether sending it could get it paid.
     pub fn is_live(&self, one: &Try) -> bool {
-        one.signed.transfer.nonce >= self.next_nonce && self.fate_of(one).is_none()
+        !self.is_used(one) && self.fate_of(one).is_none()
     }
 
     pub fn fate_of(&self, Try { signed, owner, .. }: &Try) -> Option<Fate> {
@@ -258,7 +262,9 @@ impl Payment<'_> {
     }
 
     fn sign(&self, transfer: Transfer, own: &[Try]) -> Result<Try> {
-        self.journal.sign(&self.payer, transfer, &self.owner, own.last()).context("nothing was sent")
+        self.journal
+            .sign(&self.payer, transfer, &self.owner, own.last(), self.arguments.again)
+            .context("nothing was sent")
     }
 
     /// One whose fee is more than this command may burn is only looked up.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 
 use super::Arguments;
-use crate::journal::{Journal, Owner, Terms, Try, Wanted};
+use crate::journal::{Bid, Journal, Owner, Terms, Try, Wanted};
 use crate::printout::Format;
 
 pub struct Turn {
@@ -22,11 +22,12 @@ impl Arguments {
         &self,
         journal: &mut Journal,
         terms: Terms,
+        running: &[Bid],
         deadline: Instant,
         format: Format,
     ) -> Result<Turn> {
-        let is_plain = self.id.is_none() && self.nonce.is_none();
-        let outbids = is_plain && journal.announce(terms, self.fee)?;
+        let outbids = running.iter().any(|it| Some(it.fee) < self.fee);
+        self.check_again(journal, terms, running)?;
         let hurried = self.hurried(journal, terms)?;
         ensure!(
             !outbids || self.again || !hurried.is_empty(),
@@ -51,6 +52,24 @@ impl Arguments {
             journal.take_id(id, terms, deadline).await?;
         }
         Ok(Turn { owner, hurried, is_held: true })
+    }
+
+    pub(super) fn is_plain(&self) -> bool {
+        self.id.is_none() && self.nonce.is_none()
+    }
+
+    /// A command is hurried by running it with a higher fee, but `--again` asks for another payment.
+    fn check_again(&self, journal: &Journal, terms: Terms, running: &[Bid]) -> Result<()> {
+        let Some(fee) = self.fee.filter(|_| self.again && self.is_plain()) else { return Ok(()) };
+        let mut tries = journal.open_tries()?;
+        tries.retain(|it| it.owner == Owner::Plain && Terms::of(&it.signed.transfer) == terms);
+        let signed = tries.iter().map(|it| Bid { fee: it.signed.transfer.fee, again: it.again });
+        ensure!(
+            !signed.chain(running.iter().copied()).any(|it| it.again && it.fee < fee),
+            "an equal `tessel send --again` with a lower fee has not shown its end; to hurry or finish that payment, \
+             leave out --again, and to make another, give it an --id as well"
+        );
+        Ok(())
     }
 
     fn owner(&self, journal: &Journal, terms: Terms) -> Result<Owner> {

@@ -214,6 +214,25 @@ fn b601_a_higher_fee_hurries_a_command_that_is_still_waiting_and_pays_once() {
 }
 
 #[test]
+fn b860_a_command_that_still_waits_for_the_genesis_is_not_paid_beside_its_hurrier() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", frozen.local_addr().unwrap());
+    let (_first, _call) = (shell.start(&scene.send("").replace(&scene.gateway.url, &url)), frozen.accept());
+    shell.fails(&scene.send("--fee 9"), "stop that one first");
+    assert_eq!(scene.payments(), 0);
+}
+
+#[test]
+fn b862_hurrying_a_command_that_has_again_pays_no_third_time() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Unanswered, &scene.send("--again"));
+    shell.fails(&scene.send("--again --fee 9"), "leave out --again");
+    shell.ok(&scene.send("--fee 9"));
+    assert_eq!(scene.payments(), 1);
+}
+
+#[test]
 fn b611_a_payment_that_was_looked_up_is_not_taken_for_the_next_in_a_journal_of_its_own() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     let send = scene.send("--journal books");

@@ -84,6 +84,8 @@ fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
     scene.interrupt(Transfers::Unanswered, &send);
     shell.ok(&scene.send("--tag 2"));
     shell.ok(&format!("{send} --again"));
+    // B862: nobody has seen the end of the interrupted one yet.
+    assert_eq!(shell.json(&send)["earlier"], true);
     assert_eq!((scene.payments(), scene.notes("open").len()), (6, 0));
 
     shell.exits_on_a_full_disk(1, &send);
