@@ -6,9 +6,12 @@
 
 **Fix.** Names that look the same have one plain form, which is hashed: compatibility forms, invisible characters, spaces, dashes, and Cyrillic or Greek twins of Latin letters. A name's own spelling is looked up first, so earlier journals keep their ids.
 
-Names that differ visibly stay different ids, since calling `7` paid for `007` could be wrong too. But for each new id we hash the names that it could have been made from, by zeros, case, a mark, a date or rounding. If the journal has one for the same payee, the command refuses. That needs nothing new on disk, so it works on earlier journals. It costs up to 25 hashes for most ids.
+Names that differ visibly stay different ids, since calling `7` paid for `007` could be wrong too. But for each new id we hash the names that it could have been made from, by zeros, case, a mark, a date or rounding. If the journal has one for the same payee, the command refuses. That needs nothing new on disk, so it works on earlier journals.
 
-**Left.** An id that an earlier release kept with full-width or invisible characters is known only in that spelling. An earlier release does not know the plain form. `known_b700` shows the first of these.
+An earlier release kept the hash of an id as it was spelt. So a new id is also looked up in its likely disguises: in full width, with other dashes, spaces or twins of its letters, and with an invisible character at any one place. A file of over 20,000 rows is tried only with the changes at an id's ends or throughout it.
+
+**Left, with no fix.** An id that an earlier release kept with several oddities at once is known only in that spelling. A plain id has infinitely many spellings, and the journal has only a SHA-256 hash of one.
+Without inverting that, "a spelling of this id" and "last month's id for the same wage" are the same to a command, and the second must be paid. `known_b700` shows it. Ids that 7dac21e6 or a later build paid are not affected.
 
 **Test.** `b700_…`, in the command line's `ambiguous`. It fails with the program of bf61214a.
 

@@ -2,10 +2,13 @@
 
 **How it showed.** `2027.10` was paid, saved as `2027.1`, and paid again. So was `2027-01` as `Jan-27`.
 
-**Cause.** `other_forms` knows neither change. The same test showed that the rest of [B700](B700-ids-that-look-alike.md) includes dashes, and no-break or doubled spaces.
+**Cause.** The list of an id's other forms knew neither change.
 
-**Fix.** None, and it is open. `2027.1` and `2027.10` are also January and October, so a refusal would stop honest files.
+**Fix.** An id is read as each number, date or time that a spreadsheet could take it for, and that value is written in each way that one could save it. That covers decimals, thousands, months by name in nine languages, dates with no day or no year, serial days and times.
+A new id is refused if the journal has any of those for the same payee, amount and tag. Nothing new is stored, so it works on earlier journals. The SDK's queue has the same rule.
 
-**Test.** `known_b718_…`, in the command line's `ambiguous`.
+**Cost.** Someone who names January `2027.1` and October `2027.10`, for equal payments, is refused in October, and must name that one otherwise.
+
+**Test.** `b718_…` in the command line's `ambiguous`, which was `known_b718`. The pairs in `sdk/test/rewritten-ids.json` are run both ways, by the command line and by the SDK.
 
 **Found by** an independent test of the journal, by a model.

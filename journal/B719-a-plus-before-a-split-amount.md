@@ -6,8 +6,11 @@
 
 **Fix.** It passes over the plus.
 
-**Left.** Under `id,to,amount,note`, the row `a,dev:1,12,50` pays 12, with the note 50. Nothing tells a decimal comma from such a row.
+**Decimal commas.** Under `id,to,amount,note`, the row `a,dev:1,12,50` paid 12. An amount that is followed by a comma and up to three digits, with or without a currency, is now refused if the row would also fit with the two as one cell. That holds for first balances too.
 
-**Test.** `b719_…`, which fails without the fix, and `known_b719_…`, in the command line's `ambiguous`.
+**Left, with no fix.** Under `id,to,amount,tag`, or with no header, that row pays 12 with the tag 50. It is byte for byte the row that the manual prescribes for that payment, so whatever reads it must either pay that or refuse the documented form.
+The same goes for a whole row whose next cell has four digits or more. A file with semicolons or tabs, as spreadsheets save where commas are decimal, has no such row.
+
+**Test.** Two named `b719_…`, which fail without their fixes, and `known_b719_…`, in the command line's `ambiguous`.
 
 **Found by** an independent test of the journal, by a model.

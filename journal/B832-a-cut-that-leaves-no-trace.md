@@ -1,9 +1,15 @@
 # B832. A file of payments that is cut short can still be paid
 
-**Open.** Found by a model, in mending [B610](B610-files-that-were-misread.md).
+Found by a model, in mending [B610](B610-files-that-were-misread.md).
 
-**How it shows.** A cut between two rows leaves the later ones unpaid, with exit 0. A cut within the last tag pays that row with a wrong tag, if what is left is as long as every other.
+**How it showed.** A cut within the last tag paid that row with a wrong tag, if what was left was as long as every other. A cut between two rows leaves the later ones unpaid, with exit 0.
 
-**Cause.** Such a file is also a whole one. Refusing every file with no last line break would end the second case, but many programs write none.
+**Cause.** The last row was judged by comparing it with the others.
 
-**Test.** `known_b832` in `crates/cli/tests/user/ambiguous.rs`.
+**Fix.** That guess is gone. A new last row is taken only if its id, amount and tag are each ended by a separator, a quote or a line break. So no cut changes a payment.
+
+**Cost.** A file whose last cell is a tag needs a last line break, as one that ends with an amount already did.
+
+**Left, with no fix.** A file that is cut between two rows is byte for byte the whole file of a shorter payroll, which must be paid. No money goes astray: the whole file pays the rest.
+
+**Test.** `b832_…` in `crates/cli/tests/user/ambiguous.rs` cuts three files at every byte. `known_b832` shows the rest.

@@ -84,7 +84,7 @@ impl Table for Accounts {
         let cells = Vec::from_iter(row.iter().filter(|cell| self.columns.is_some() || !cell.is_empty()));
         let Columns { address, balance, all } =
             self.columns.unwrap_or(Columns { address: 0, balance: 1, all: 2 });
-        let may_be_split = address < balance && source.may_split(row, balance);
+        let may_be_split = address < balance && source.comma_after(row, balance).is_some();
         let [owner, balance] =
             [address, balance].map(|column| cells.get(column).copied().unwrap_or_default());
         if self.accounts.is_empty() && whole_number(balance).is_none() && !row.iter().any(may_name_a_wallet) {

@@ -20,6 +20,14 @@ pub struct Source<'a> {
     pub text: &'a str,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Comma {
+    /// As in `2,500` or `2,500.00`.
+    Thousands,
+    /// As in `12,50`. No currency has more than three decimals.
+    Decimal,
+}
+
 /// What is made of a file's rows.
 pub trait Table {
     const LEAST_CELLS: usize;
@@ -88,17 +96,25 @@ fn ends_in_a_quote(row: &str, delimiter: u8) -> bool {
 }
 
 impl Source<'_> {
-    /// Whether this cell and the next are written like one number with a comma in it, as in `2,500` or `2,500.00`.
-    pub fn may_split(&self, row: &StringRecord, column: usize) -> bool {
+    /// Whether this cell and the next are written like one number with a comma in it.
+    pub fn comma_after(&self, row: &StringRecord, column: usize) -> Option<Comma> {
         let [number, next] = [column, column + 1].map(|column| row.get(column).map_or("", trim));
         let number = number.strip_prefix('+').unwrap_or(number);
-        let group = next.split(['.', ' ']).next().unwrap_or_default();
+        let (digits, rest) = next.split_at(next.find(|it: char| !it.is_ascii_digit()).unwrap_or(next.len()));
+        let is_joined = || self.text.replace(' ', "").contains(&format!("{number},{digits}"));
+        if !(is_digits(number) && (1..=3).contains(&digits.len()) && is_joined()) {
+            return None;
+        }
+        // Such as nothing, `€` or `EUR`.
+        let is_unit = rest.trim().chars().count() <= 3 && !rest.contains(|it: char| it.is_ascii_digit());
         // India writes 2,50,000.
         let is_lakh =
-            || group.len() == 2 && row.get(column + 2).is_some_and(|it| it.len() > 1 && is_digits(it));
-        (number.len() <= 3 && is_digits(number))
-            && (is_digits(group) && (group.len() == 3 || is_lakh()))
-            && self.text.replace(' ', "").contains(&format!("{number},{group}"))
+            digits.len() == 2 && row.get(column + 2).is_some_and(|it| it.len() > 1 && is_digits(it));
+        match number.len() <= 3 && (digits.len() == 3 || is_lakh) && (is_unit || rest.starts_with(['.', ' ']))
+        {
+            true => Some(Comma::Thousands),
+            false => is_unit.then_some(Comma::Decimal),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use tessel_protocol::{Chain, Hash};
 
 use super::columns::Columns;
 use crate::journal::{self, Journal, Terms, Wanted};
-use crate::table::{self, PLAIN_DIGITS, Source, Table, may_name_a_wallet, whole_number};
+use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, may_name_a_wallet, whole_number};
 use crate::wallet::{self, Named};
 
 const MOST_ORDERS: usize = 1_000_000;
@@ -37,7 +37,7 @@ pub struct Order<Id = Hash> {
 
 pub struct Entries {
     orders: Vec<Order<()>>,
-    /// Whether the file ends with an amount or an id, of which more may be missing.
+    /// Whether the file ends where more of an id, an amount or a tag may be missing.
     is_open_ended: bool,
 }
 
@@ -81,7 +81,7 @@ fn at(path: &Path, line: usize) -> String {
 pub fn read(path: &Path, chain: &Chain) -> Result<Entries> {
     let text = files::read_up_to(path, files::LARGE)?;
     let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
-    let Some((last, others)) = rows.split_last() else {
+    let Some(last) = rows.last() else {
         bail!("{} orders no payment; write a row of {FORM} for each", path.display())
     };
     let narrowest = rows.iter().min_by_key(|row| row.cells).unwrap_or(last);
@@ -93,9 +93,9 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Entries> {
         }
     }
     drop(lines);
-    check_end(last, others, columns).with_context(|| at(path, last.line))?;
-    let Columns { id, amount, .. } = columns.unwrap_or(Columns::USUAL);
-    let is_open_ended = last.end == End::Open && [id, amount].contains(&(last.cells - 1));
+    let Columns { id, amount, tag, .. } = columns.unwrap_or(Columns::USUAL);
+    let whole_cells = last.cells - usize::from(last.end == End::Open);
+    let is_open_ended = last.end != End::Line && id.max(amount).max(tag.unwrap_or(0)) >= whole_cells;
     let order = |Row { line, name, to, amount, tag, .. }| {
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
         let to = checked.with_context(|| at(path, line))?;
@@ -170,21 +170,6 @@ fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<
          or move its column",
         split + 1,
         split + 2
-    );
-    Ok(())
-}
-
-/// For a last row that may have lost cells, or some of its tag.
-fn check_end(last: &Row, others: &[Row], columns: Option<Columns>) -> Result<()> {
-    let usual = others.iter().map(|row| row.cells).max().or(columns.map(|it| it.all)).unwrap_or(0);
-    let Columns { tag, all, .. } = columns.unwrap_or(Columns::USUAL);
-    let digits = |row: &Row| row.tag.map(u64::checked_ilog10);
-    let has_lost_tag = last.end == End::Open
-        && tag == Some(last.cells - 1)
-        && others.iter().any(|row| digits(row) > digits(last));
-    ensure!(
-        last.end == End::Line || (last.cells >= usual.min(all) && !has_lost_tag),
-        "it is shorter than the lines above and has no end, {CUT_SHORT}"
     );
     Ok(())
 }
@@ -267,8 +252,12 @@ impl Table for Rows {
         check_name(name)?;
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
         let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
-        let split =
-            numbers.find(|&column| source.may_split(row, column) && columns.fit_if_joined(row, column));
+        let may_split = |column| match source.comma_after(row, column) {
+            // An amount and a short tag are just what a row should have, and a tag has no decimals.
+            Some(Comma::Decimal) => column == columns.amount && columns.tag != Some(column + 1),
+            comma => comma.is_some(),
+        };
+        let split = numbers.find(|&column| may_split(column) && columns.fit_if_joined(row, column));
         let end = match source.text.chars().next_back() {
             Some('\n') => End::Line,
             Some('"') => End::Quote,

@@ -1,5 +1,6 @@
 //! What could be read in two ways that move different money is refused.
 
+use serde_json::Value;
 use tessel_protocol::{Hash, Wallet};
 
 use crate::gateway::Scene;
@@ -56,11 +57,11 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     let scene = Scene::with_wallets(2);
     scene.refuses(&[
         ("id,to,amount\n\"a\",\"dev:1\",\"31", "line 2: a quote opens here and never closes"),
-        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it is shorter"),
-        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it is shorter"),
+        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it has no end"),
+        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it has no end"),
         ("a,dev:1,25\nb,dev:1,31", "line 2: it has no end"),
-        ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it is shorter"),
-        ("a,dev:1,25,7\nb,dev:1,31", "line 2: it is shorter"),
+        ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it has no end"),
+        ("a,dev:1,25,7\nb,dev:1,31", "line 2: it has no end"),
         ("id,to,amount,note\na,dev:1,2,500\nb,dev:1,3,gift\n", "line 2: cells 3 and 4 may be one number"),
         ("id,to,amount,tag,note\na,dev:1,2000,40,417\n", "line 2: cells 4 and 5 may be one number"),
         ("id,to,amount,tag\na,dev:1,5,12345678901234500000\n", "line 2: the tag ends in zeros"),
@@ -68,7 +69,7 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     ]);
     for text in [
         "id,to,amount\na,dev:1,25\nb,dev:1,\"31\"",
-        "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,8",
+        "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,8\n",
         "id,to,amount,room\na,dev:1,31,\"500\"\n",
         "id;to;amount;room\na;dev:1;31;500\n",
         "to,amount,id\ndev:1,31,500\n",
@@ -78,10 +79,28 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     }
 }
 
-/// The last tag was 4017, and more rows followed.
 #[test]
-fn known_b832_a_file_that_is_cut_within_its_longest_tag_is_taken() {
-    assert_eq!(Scene::with_wallets(2).reads("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,40"), "31");
+fn b832_a_file_that_is_cut_anywhere_orders_no_payment_that_the_whole_one_does_not() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let orders = |text: &str| {
+        let checked = shell.output(format!("{} --check --json", scene.pay_file(text)).split(' '), []);
+        serde_json::from_slice::<Value>(&checked.stdout).unwrap()["orders"].as_array().cloned()
+    };
+    for text in [
+        "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,4017\n",
+        "\"a\",\"dev:1\",\"25\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
+        "to;amount;id;tag;note\ndev:1;31;ab;4017;gift\n",
+    ] {
+        let whole = orders(text).unwrap();
+        (0..text.len())
+            .for_each(|end| assert!(whole.starts_with(&orders(&text[..end]).unwrap_or_default()), "{end}"));
+    }
+}
+
+/// More rows followed.
+#[test]
+fn known_b832_a_file_that_is_cut_between_two_rows_is_taken() {
+    assert_eq!(Scene::with_wallets(2).reads("id,to,amount,tag\na,dev:1,25,7\n"), "25");
 }
 
 #[test]
@@ -110,23 +129,32 @@ fn b700_ids_that_look_the_same_are_one_and_those_that_saving_changed_are_refused
     shell.ok(&file(&["2027-02/17", "02/01/2027"]));
     assert_eq!(scene.paid(), [(5, 13)].into());
 
-    pay_full_width_34_as_of_old(scene);
+    pay_as_of_old(scene, "３４");
     assert_eq!(shell.json(&file(&["３４", "12"]))["earlier"], 2);
 }
 
 #[test]
-fn known_b700_an_id_that_an_earlier_release_kept_in_full_width_is_paid_again_in_plain_digits() {
+fn b700_an_id_that_an_earlier_release_kept_in_an_odd_spelling_is_known_in_its_plain_one() {
     let scene = &Scene::with_wallets(2);
-    pay_full_width_34_as_of_old(scene);
+    let old = ["３４", "ＩＮＶ－１", "a\u{2013}1-2", "b\u{a0}2", "c  3", "d\u{200b}4", "\u{410}\u{412}-5"];
+    old.iter().for_each(|name| pay_as_of_old(scene, name));
+    let rows = ["34", "INV-1", "a-1-2", "b 2", "c 3", "d4", "AB-5"].map(|id| format!("{id},dev:1,5\n"));
+    assert_eq!(scene.shell.json(&scene.pay_file(&rows.concat()))["earlier"], old.len());
+}
+
+#[test]
+fn known_b700_one_that_it_kept_with_several_oddities_is_paid_again() {
+    let scene = &Scene::with_wallets(2);
+    pay_as_of_old(scene, "３\u{200b}4");
     scene.shell.ok(&scene.pay_file("34,dev:1,5\n"));
     assert_eq!(scene.paid(), [(5, 2)].into(), "B700 seems to be mended");
 }
 
 /// Earlier releases kept an id under its own spelling.
-fn pay_full_width_34_as_of_old(scene @ Scene { shell, .. }: &Scene) {
-    shell.ok(&scene.line("send --to dev:1 --amount 5 --id 34"));
+fn pay_as_of_old(scene @ Scene { shell, .. }: &Scene, name: &str) {
+    shell.ok(&scene.line("send --to dev:1 --amount 5 --id old"));
     let ids = shell.path("journal").read_dir().unwrap().next().unwrap().unwrap().path().join("ids");
-    let [new, old] = ["34", "３４"].map(|name| ids.join(Hash::of("tessel/payment-id", &name).to_string()));
+    let [new, old] = ["old", name].map(|name| ids.join(Hash::of("tessel/payment-id", &name).to_string()));
     std::fs::remove_dir_all(ids.with_file_name("spent")).unwrap();
     for kind in ["", "receipt"] {
         std::fs::rename(new.with_extension(kind), old.with_extension(kind)).unwrap();
@@ -144,11 +172,34 @@ fn b629_a_wrong_argument_is_told_in_json_and_a_request_may_hold_a_url() {
 }
 
 #[test]
-fn known_b718_a_month_that_a_spreadsheet_rewrote_is_a_new_id() {
+fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_first() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let pairs = [
+        ("2027.10", "2027.1"),
+        ("2028.1", "2028.10"),
+        ("2029-01", "Jan-29"),
+        ("1/17/27", "2027-01/17"),
+        ("123456789012346000", "123456789012345678"),
+    ];
+    shell.ok(&scene.pay_file(&pairs.map(|(id, _)| format!("{id},dev:1,5\n")).concat()));
+    for (_, id) in pairs {
+        shell.fails(&scene.pay_file(&format!("{id},dev:1,5\n")), "line 1: this id may be");
+        shell.fails(&scene.line(&format!("send --to dev:1 --amount 5 --id {id}")), "this id may be");
+    }
+    shell.ok(&scene.pay_file("2027.11,dev:1,5\nFeb-29,dev:1,5\n2028.10,dev:1,6\n"));
+    assert_eq!(scene.paid(), [(5, 7), (6, 1)].into());
+}
+
+#[test]
+fn b861_every_rounded_id_of_a_file_is_looked_up_or_the_file_is_refused() {
     let scene = &Scene::with_wallets(2);
-    scene.shell.ok(&scene.pay_file("2027.10,dev:1,5\n2027-01,dev:1,6\n"));
-    scene.shell.ok(&scene.pay_file("2027.1,dev:1,5\nJan-27,dev:1,6\n"));
-    assert_eq!(scene.paid(), [(5, 2), (6, 2)].into(), "B718 seems to be mended");
+    scene.shell.ok(&scene.pay_file("123456789012345678,dev:1,5\n"));
+    let new =
+        |rows, zeros| String::from_iter((1..=rows).map(|it: u32| format!("9{it:014}{zeros},dev:1,5\n")));
+    scene.refuses(&[
+        (&(new(40, "000") + "123456789012346000,dev:1,5\n"), "line 41: this id may be"),
+        (&new(300, "00000"), "line 201: this id and many above it end in zeros"),
+    ]);
 }
 
 #[test]
@@ -160,8 +211,24 @@ fn b719_a_plus_does_not_hide_that_a_comma_may_split_an_amount() {
 }
 
 #[test]
-fn known_b719_a_decimal_comma_before_a_missing_note_cuts_the_amount() {
+fn b719_a_decimal_comma_does_not_pass_for_the_end_of_the_amount() {
     let scene = &Scene::with_wallets(2);
-    scene.shell.ok(&scene.pay_file("id,to,amount,note\na,dev:1,12,50\n"));
-    assert_eq!(scene.paid(), [(12, 1)].into(), "B719 seems to be mended");
+    for row in ["12,50", "12,5", "1250,75", "1250,125", "+12,50 EUR", "12,50€", "12,50,gift"] {
+        scene.refuses(&[(
+            &format!("id,to,amount,note,more\na,dev:1,{row}\n"),
+            "cells 3 and 4 may be one number",
+        )]);
+    }
+    for row in ["12,\"50\"", "12,2 weeks", "12,09.01.2027", "12,40417"] {
+        assert_eq!(scene.reads(&format!("id,to,amount,note\na,dev:1,{row}\n")), "12");
+    }
+}
+
+#[test]
+fn known_b719_a_decimal_comma_before_a_missing_tag_is_read_as_an_amount_and_a_tag() {
+    assert_eq!(
+        Scene::with_wallets(2).reads("id,to,amount,tag\na,dev:1,12,50\n"),
+        "12",
+        "B719 seems to be mended"
+    );
 }

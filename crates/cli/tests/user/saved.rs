@@ -239,7 +239,9 @@ fn b702_a_first_balance_with_a_comma_is_refused_whatever_column_follows() {
     assert!(
         found(1, "address,balance,name\n$A,1,000\n$B,20,Bob").contains("line 2: the balance and the next")
     );
-    assert_eq!(found(0, "address,balance,room\n$A,1,\"100\"\n$B,20,7"), found(0, "$A,1\n$B,20"));
+    assert_eq!(found(0, "address,balance,room\n$A,1,\"100\"\n$B,20,\"7\""), found(0, "$A,1\n$B,20"));
+    // B719
+    assert!(found(1, "address,balance,name\n$A,1250,50").contains("line 2: the balance and the next"));
 }
 
 #[test]

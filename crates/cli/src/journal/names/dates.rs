@@ -1,0 +1,175 @@
+//! The other ways to write a name that a spreadsheet takes for a date or a time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use itertools::{Itertools, iproduct};
+use jiff::ToSpan;
+use jiff::civil::{self, date};
+
+use super::looks::plain;
+
+/// As spreadsheets write them in English, German, French, Spanish, Italian, Portuguese, Dutch, Polish and Russian.
+const MONTHS: [&str; 12] = [
+    "jan january jän janv ene gen sty янв",
+    "feb february févr fev lut фев",
+    "mar march mär mrz mars mrt мар",
+    "apr april avr abr kwi апр",
+    "may mai mag mei maj май",
+    "jun june juin giu cze июн",
+    "jul july juil lug lip июл",
+    "aug august août ago sie авг",
+    "sep september sept set wrz сен",
+    "oct october okt ott out paź окт",
+    "nov november lis ноя",
+    "dec december dez déc dic gru дек",
+];
+const MIDNIGHTS: [&str; 6] = [" 00:00:00", "T00:00:00", " 00:00", " 0:00", " 0:00:00", " 12:00:00 AM"];
+/// A date in a cell for numbers shows as its days since this one.
+const DAY_ZERO: civil::Date = date(1899, 12, 30);
+const YEARS: Range<i16> = 2020..2050;
+/// The days of those years.
+const SERIALS: Range<i32> = 43_831..54_789;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Date {
+    year: Option<i16>,
+    month: i8,
+    day: Option<i8>,
+}
+
+pub fn other_forms(name: &str) -> Vec<String> {
+    let name = MIDNIGHTS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name);
+    let mut forms =
+        readings(name).into_iter().flat_map(Date::relatives).unique().flat_map(Date::spellings).collect_vec();
+    // 01/02/2027 and 02/01/2027 are two days to whoever writes both.
+    let start = |text: &str| parts(text).map_while(|it| it.parse::<i8>().ok()).next_tuple::<(_, _)>();
+    if let Some((first, second)) = start(name).filter(|(first, second)| first != second) {
+        forms.retain(|it| start(it) != Some((second, first)));
+    }
+    forms.extend(other_times(name).unwrap_or_default());
+    forms
+}
+
+fn parts(name: &str) -> impl Iterator<Item = &str> {
+    name.split(['-', '/', '.', ' ', ',', '年', '月', '日']).filter(|it| !it.is_empty())
+}
+
+fn number(part: &str, digits: Range<usize>) -> Option<i16> {
+    part.parse().ok().filter(|_| digits.contains(&part.len()))
+}
+
+fn readings(name: &str) -> Vec<Date> {
+    if let Some(days) = name.parse().ok().filter(|it| SERIALS.contains(it)) {
+        let day = DAY_ZERO + i32::days(days);
+        return vec![Date { year: Some(day.year()), month: day.month(), day: Some(day.day()) }];
+    }
+    let parts = parts(name).take(4).collect_vec();
+    let read = |order: &&str| {
+        let part = |letter| order.find(letter).map(|at| parts[at]);
+        let year = part('y').map(|it| number(it, 2..3).map(|it| 2000 + it));
+        let year = year.or(part('Y').map(|it| number(it, 4..5).filter(|it| *it >= 1900)));
+        let day = part('d').map(|it| number(it, 1..3).filter(|it| (1..=31).contains(it)).map(|it| it as i8));
+        if year == Some(None) || day == Some(None) {
+            return None;
+        }
+        Some(Date { year: year.flatten(), month: month(part('m')?)?, day: day.flatten() })
+    };
+    let orders = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "md", "dm"];
+    orders.iter().filter(|order| order.len() == parts.len()).filter_map(read).collect()
+}
+
+fn month(part: &str) -> Option<i8> {
+    static BY_NAME: LazyLock<HashMap<String, i8>> =
+        LazyLock::new(|| (1..=12).flat_map(|month| names_of(month).map(move |it| (it, month))).collect());
+    let numbered = number(part, 1..3).filter(|it| (1..=12).contains(it));
+    numbered.map(|it| it as i8).or_else(|| BY_NAME.get(part).copied())
+}
+
+fn names_of(month: i8) -> impl Iterator<Item = String> + Clone {
+    MONTHS[month as usize - 1].split(' ').flat_map(super::rewrites::cases).map(|it| plain(&it))
+}
+
+fn widths(number: i8) -> Vec<String> {
+    [format!("{number}"), format!("{number:02}")].into_iter().dedup().collect()
+}
+
+impl Date {
+    /// Itself, and the same with or without what a spreadsheet fills in: a year, or the month's first day.
+    fn relatives(self) -> Vec<Self> {
+        match (self.year, self.day) {
+            (None, _) => vec![self],
+            (_, None) => vec![self, Self { day: Some(1), ..self }],
+            (_, Some(1)) => vec![self, Self { year: None, ..self }, Self { day: None, ..self }],
+            _ => vec![self, Self { year: None, ..self }],
+        }
+    }
+
+    fn spellings(self) -> Vec<String> {
+        let Self { year, month, day } = self;
+        let years = year.map_or(vec![String::new()], |it| vec![it.to_string(), format!("{:02}", it % 100)]);
+        let years = years.iter().filter(|it| it.len() != 2 || year.is_some_and(|it| it / 100 == 20));
+        let (days, mut forms) = (day.map_or(vec![String::new()], widths), Vec::new());
+        for (y, m, d) in iproduct!(years, widths(month).into_iter().chain(names_of(month)), &days) {
+            let join = |order: [&String; 3], by| order.into_iter().filter(|it| !it.is_empty()).join(by);
+            let orders =
+                [[&m, d, y], [d, &m, y], [y, &m, d]].into_iter().take(if y.len() == 4 { 3 } else { 2 });
+            if m.len() > 2 {
+                forms.extend(iproduct!(orders, ["-", "/", ".", " "]).map(|(order, by)| join(order, by)));
+                forms.push(join([d, &format!("{m}."), y], "-"));
+                forms.extend([format!("{d}. {m} {y}").trim_end().into(), format!("{m} {d}, {y}")]);
+                continue;
+            }
+            for form in iproduct!(orders, ["-", "/", "."]).map(|(order, by)| join(order, by)) {
+                forms.extend(
+                    MIDNIGHTS.iter().filter(|_| year.and(day).is_some()).map(|it| format!("{form}{it}")),
+                );
+                forms.push(form);
+            }
+            let separators = iproduct!("-/.".chars(), "-/.".chars()).filter(|_| year.and(day).is_some());
+            for (a, b) in separators {
+                forms.extend([format!("{m}{a}{d}{b}{y}"), format!("{d}{a}{m}{b}{y}")]);
+                forms.extend((y.len() == 4).then(|| format!("{y}{a}{m}{b}{d}")));
+            }
+            let units = [(y, '年'), (&m, '月'), (d, '日')].into_iter().filter(|(it, _)| !it.is_empty());
+            forms.push(units.map(|(number, unit)| format!("{number}{unit}")).collect());
+        }
+        // A spreadsheet fills in the year in which it is run.
+        for (y, m, d, by) in iproduct!(YEARS.filter(|_| year.is_none()), widths(month), &days, "-/.".chars())
+        {
+            forms.extend([
+                format!("{m}{by}{d}{by}{y}"),
+                format!("{d}{by}{m}{by}{y}"),
+                format!("{y}{by}{m}{by}{d}"),
+            ]);
+        }
+        let whole = year.zip(day).and_then(|(year, day)| civil::Date::new(year, month, day).ok());
+        forms.extend(
+            whole
+                .map(|it| (it - DAY_ZERO).get_days())
+                .filter(|it| SERIALS.contains(it))
+                .map(|it| it.to_string()),
+        );
+        forms
+    }
+}
+
+/// For a name such as `7:15`.
+fn other_times(name: &str) -> Option<Vec<String>> {
+    let (clock, half) = name.split_once(' ').unwrap_or((name, ""));
+    let numbers: Vec<i8> =
+        clock.split(':').map(|it| number(it, 1..3).map(|it| it as i8)).collect::<Option<_>>()?;
+    let ([hour, minute] | [hour, minute, 0]) = numbers[..] else { return None };
+    let hour = match half {
+        "" => hour,
+        "AM" => hour % 12,
+        "PM" => hour % 12 + 12,
+        _ => return None,
+    };
+    let clocks = [(hour, ""), ((hour + 11) % 12 + 1, if hour < 12 { " AM" } else { " PM" })];
+    let write = |(hour, half)| {
+        iproduct!(widths(hour), widths(minute), ["", ":00"]).map(move |(h, m, s)| format!("{h}:{m}{s}{half}"))
+    };
+    Some(clocks.into_iter().flat_map(write).collect())
+}

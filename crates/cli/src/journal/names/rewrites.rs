@@ -1,0 +1,133 @@
+//! The names that a spreadsheet, or someone who marks a row as done, may have made of one, or made it from.
+//!
+//! Either may have been paid first, so each change is listed in both directions.
+
+use itertools::{Itertools, iproduct};
+
+use super::dates;
+use crate::table::{self, SPREADSHEET_DIGITS};
+
+const LONGEST_NUMBER: usize = 20;
+/// A name with more words is tried only with all of them in one case.
+const MOST_RECASED_WORDS: usize = 3;
+/// How many zeros a number with decimals may have lost at either end.
+const MOST_ZEROS: usize = 5;
+
+/// What two payments must have in common, besides names that are alike, to be taken for one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shared {
+    Payee,
+    /// Programs make different ids that are alike in this way, so that alone says little.
+    Terms,
+}
+
+/// `name` is in its plain form, and may be among the result.
+pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
+    let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
+    let mut sure = vec![unmarked.into(), format!("#{name}")];
+    let mut weak = other_cases(name);
+    if table::is_digits(name) && name.len() <= LONGEST_NUMBER {
+        let number = name.trim_start_matches('0');
+        sure.extend((number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}")));
+        sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
+        sure.extend(unrounded(name));
+        weak.extend(rounded(number));
+        weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
+    }
+    weak.extend(other_numbers(name));
+    // Two numbers, or one, are less surely a date than three.
+    let is_whole_date = |text: &str| text.split(['-', '/', '.']).count() >= 3;
+    for form in dates::other_forms(name) {
+        if is_whole_date(name) && is_whole_date(&form) { &mut sure } else { &mut weak }.push(form);
+    }
+    let with = |forms: Vec<String>, shared| forms.into_iter().map(move |it| (it, shared));
+    with(sure, Shared::Payee).chain(with(weak, Shared::Terms))
+}
+
+pub fn cases(text: &str) -> [String; 3] {
+    let lower = text.to_lowercase();
+    let capitalized =
+        lower.chars().take(1).flat_map(char::to_uppercase).chain(lower.chars().skip(1)).collect();
+    [text.to_uppercase(), capitalized, lower]
+}
+
+fn other_cases(name: &str) -> Vec<String> {
+    let letters = name.chars().collect_vec();
+    let words = letters.chunk_by(|one, next| one.is_alphabetic() || !next.is_alphabetic()).collect_vec();
+    if !(2..=MOST_RECASED_WORDS).contains(&words.len()) {
+        return cases(name).into();
+    }
+    words
+        .into_iter()
+        .map(|it| cases(&String::from_iter(it)))
+        .multi_cartesian_product()
+        .map(|it| it.concat())
+        .collect()
+}
+
+/// How many numbers a spreadsheet may have turned into this one.
+pub fn count_unrounded(name: &str) -> usize {
+    match table::may_be_rounded(name) && name.len() <= LONGEST_NUMBER {
+        true => 15 * 10_usize.pow((name.len() - SPREADSHEET_DIGITS - 1) as u32),
+        false => 0,
+    }
+}
+
+/// Some cut the digits off, and some round to the nearest.
+fn unrounded(name: &str) -> impl Iterator<Item = String> {
+    let count = count_unrounded(name);
+    let first = name.parse().unwrap_or(0_u128).saturating_sub(count as u128 / 3);
+    (first..).take(count).map(|it| it.to_string())
+}
+
+fn rounded(number: &str) -> [String; 2] {
+    let (unit, number) = (
+        10_u128.pow(number.len().saturating_sub(SPREADSHEET_DIGITS) as u32),
+        number.parse().unwrap_or(0_u128),
+    );
+    [number, number + unit / 2].map(|it| (it - it % unit).to_string())
+}
+
+fn grouped(digits: &str, separator: &str) -> String {
+    digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).join(separator)
+}
+
+/// The same number with other zeros after its decimals, or without separators between its thousands.
+fn other_numbers(name: &str) -> Vec<String> {
+    let (mut forms, digits) = (Vec::new(), name.replace([',', '.', ' '], ""));
+    if !table::is_digits(&digits) {
+        return forms;
+    }
+    let (whole, decimals) = name.split_once(['.', ',']).unwrap_or((name, ""));
+    let before = if decimals.is_empty() { 0 } else { MOST_ZEROS };
+    let (whole, decimals) = (whole.trim_start_matches('0'), decimals.trim_end_matches('0'));
+    for (before, point, after) in iproduct!(0..=before, ['.', ','], 0..=MOST_ZEROS) {
+        let form = format!("{}{whole}{point}{decimals}{}", "0".repeat(before), "0".repeat(after));
+        forms.push(form.trim_end_matches(point).into());
+    }
+    forms.extend([",", ".", " "].iter().any(|it| grouped(&digits, it) == name).then_some(digits));
+    forms
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::super::plain;
+    use super::*;
+
+    #[test]
+    fn b718_the_pairs_that_the_sdk_takes_for_alike_are_alike_in_both_directions() {
+        let pairs: HashMap<String, Vec<[String; 2]>> =
+            serde_json::from_str(include_str!("../../../../../sdk/test/rewritten-ids.json")).unwrap();
+        for (kind, is_alike) in [("alike", true), ("apart", false)] {
+            for [one, other] in pairs[kind].iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+                assert_eq!(
+                    other_forms(&plain(one)).any(|it| it.0 == plain(other)),
+                    is_alike,
+                    "{one} and {other}"
+                );
+            }
+        }
+    }
+}
