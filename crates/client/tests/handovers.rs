@@ -29,7 +29,8 @@ fn pruned_node(
     left: &[u16],
     is_pruned: Arc<AtomicBool>,
 ) -> (String, Vec<Cursor>) {
-    let [first, second] = [0, 1].map(|branch| fixture::quorum(chain, fixture::finalize(1, branch)));
+    let [first, second] =
+        [0, 1].map(|branch| fixture::certificate(chain, fixture::finalize(1, branch), 1..4));
     // Leavers sign a fork, which the node keeps.
     let evidence = (!left.is_empty()).then(|| Evidence::of(Offence::votes(first, second), chain));
     let (mut chain, mut parent) = (chain.clone(), None);

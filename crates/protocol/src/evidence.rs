@@ -78,10 +78,17 @@ impl Offence {
         }
     }
 
-    /// Whether two quorums contradict each other, which is what stops a node.
+    /// Whether two quorums contradict each other.
     pub fn is_fork(&self, chain: &Chain) -> bool {
         matches!(self, Self::Votes { first, second }
             if first.signers.count().min(second.signers.count()) >= chain.quorum())
+    }
+
+    /// E13: whether it is a fork of that epoch, and is not spent as far as `chain` has come.
+    pub fn halts(&self, epoch: u32, chain: &Chain) -> bool {
+        let own = chain.in_epoch(epoch);
+        let own = own.as_ref().unwrap_or(chain);
+        self.is_fork(own) && !chain.is_spent(epoch, &self.culprits(own))
     }
 
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, EvidenceError> {
@@ -185,7 +192,9 @@ impl Evidence {
     }
 
     pub fn culprits(&self, chain: &Chain) -> Signers {
-        chain.members().set_of(self.charges.iter().flat_map(|charge| charge.culprits.iter().copied()))
+        self.own(chain)
+            .members()
+            .set_of(self.charges.iter().flat_map(|charge| charge.culprits.iter().copied()))
     }
 
     pub fn proves_fork(&self, chain: &Chain) -> bool {
@@ -194,33 +203,59 @@ impl Evidence {
 
     /// E13: whether it stops a node or a client that has come as far as `chain`.
     pub fn halts(&self, chain: &Chain) -> bool {
-        self.proves_fork(chain) && !chain.is_retired(self.epoch_number())
+        self.offences().any(|offence| offence.halts(self.epoch_number(), chain))
     }
 
-    /// The first offence that proves a fork. `chain` may be in a later epoch, whose quorum is another.
+    /// The first offence that halts, or else the first that proves a fork. `chain` may be in a later epoch.
     pub fn fork(&self, chain: &Chain) -> Option<&Offence> {
-        let own = chain.in_epoch(self.epoch_number());
-        let chain = own.as_ref().unwrap_or(chain);
-        self.charges.iter().map(|charge| &charge.offence).find(|offence| offence.is_fork(chain))
+        let own = self.own(chain);
+        let forks = || self.offences().filter(|offence| offence.is_fork(&own));
+        forks().find(|fork| fork.halts(self.epoch_number(), chain)).or_else(|| forks().next())
     }
 
-    /// Whether `offence`, if it is genuine, says anything that this evidence does not.
+    pub fn offences(&self) -> impl Iterator<Item = &Offence> {
+        self.charges.iter().map(|charge| &charge.offence)
+    }
+
+    fn own(&self, chain: &Chain) -> Chain {
+        chain.in_epoch(self.epoch_number()).unwrap_or_else(|| chain.clone())
+    }
+
+    /// Whether `offence`, if it is genuine, says anything that this evidence does not. `chain` may be in a later epoch.
     pub fn would_grow(&self, offence: &Offence, chain: &Chain) -> bool {
-        let known = self.culprits(chain);
-        offence.culprits(chain).iter().any(|culprit| !known.contains(culprit))
-            || (offence.is_fork(chain) && !self.proves_fork(chain))
+        self.next_charge(offence, &self.own(chain)).is_some() || self.would_halt(offence, chain)
+    }
+
+    fn would_halt(&self, offence: &Offence, chain: &Chain) -> bool {
+        offence.halts(self.epoch_number(), chain) && !self.halts(chain)
+    }
+
+    /// The culprits that it would be charged with, if it may follow the charges so far.
+    fn next_charge(&self, offence: &Offence, own: &Chain) -> Option<Vec<ValidatorId>> {
+        let known = self.culprits(own);
+        let culprits = Vec::from_iter(offence.culprits(own).iter().filter(|&it| !known.contains(it)));
+        (!culprits.is_empty() || (offence.is_fork(own) && !self.proves_fork(own))).then_some(culprits)
     }
 
     /// Adds an offence if it is news, and says whether it was.
     pub fn add(&mut self, offence: &Verified<Offence>, chain: &Chain) -> bool {
-        let grows = self.would_grow(offence, chain);
-        if grows {
-            let known = self.culprits(chain);
-            let culprits =
-                offence.culprits(chain).iter().filter(|&culprit| !known.contains(culprit)).collect();
-            self.charges.push(Charge { culprits, offence: Offence::clone(offence) });
+        let own = &self.own(chain);
+        if self.push(offence, own) {
+            return true;
         }
-        grows
+        // Only the first fork of a file may name nobody new, so one that halts goes before those that are spent.
+        let halts = self.would_halt(offence, chain);
+        if halts {
+            let others = std::mem::take(&mut self.charges);
+            self.push(offence, own);
+            others.iter().for_each(|charge| _ = self.push(&charge.offence, own));
+        }
+        halts
+    }
+
+    fn push(&mut self, offence: &Offence, own: &Chain) -> bool {
+        let culprits = self.next_charge(offence, own);
+        culprits.map(|culprits| self.charges.push(Charge { culprits, offence: offence.clone() })).is_some()
     }
 
     /// All that can be checked without a signature. A file that passes has at most one charge more than

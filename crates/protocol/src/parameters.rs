@@ -16,8 +16,10 @@ impl Rules {
     pub const V5: Self = Self(5);
     /// Validators join, leave and change their keys, and lose their seats for an offence or a long absence.
     pub const V6: Self = Self(6);
+    /// A deposit stays frozen for its count of epochs, however their length changes.
+    pub const V7: Self = Self(7);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// The version of the formats that these rules use.
     pub fn format(self) -> u32 {

@@ -346,8 +346,8 @@ fn order_rotation(world: &mut World, founder: u16) {
     world.order(founder, claim(founder)).and(world.order(founder, rotate(500 + founder))).unwrap();
 }
 
-/// Seven founders, of whom three have new keys. That retires epoch 0.
-fn with_a_retired_epoch() -> World {
+/// Seven founders, of whom three have new keys.
+fn with_three_new_keys() -> World {
     let mut world = World::new(7, 7);
     (0..3).for_each(|founder| order_rotation(&mut world, founder));
     (0..3).for_each(|_| world.close(&[]));
@@ -355,56 +355,81 @@ fn with_a_retired_epoch() -> World {
 }
 
 #[test]
-fn known_b655_two_founders_halt_a_chain_that_has_grown_to_seven() {
+fn b655_two_founders_do_not_halt_a_chain_that_has_grown_to_seven() {
     let mut world = World::new(3, 7);
     for joiner in 10..14 {
+        assert!(fork_by(&world, [&[0, 1]; 2]).halts(&world.chain));
         world.order(joiner, join(joiner)).unwrap();
         world.close(&[]);
     }
     assert_eq!(world.chain.size(), 7);
-    assert!(fork_by(&world, [&[0, 1]; 2]).halts(&world.chain), "B655 seems to be mended");
+    assert!(!fork_by(&world, [&[0, 1]; 2]).halts(&world.chain));
 }
 
 /// Validator 1 lies, and key 0 has leaked. Validators 2 and 3 have each cast one lawful vote.
-#[test]
-fn known_b656_one_liar_and_one_key_that_left_long_ago_halt_the_chain() {
+fn one_liar_and_one_leaver_halt_after(epochs: u32) -> bool {
     let mut world = World::new(4, 4);
     order_rotation(&mut world, 0);
-    (0..40).for_each(|_| world.close(&[]));
-    assert_eq!((world.members(), world.exits()), (vec![1, 2, 3, 4], vec![]));
-    assert!(fork_by(&world, [&[0, 1, 2], &[0, 1, 3]]).halts(&world.chain), "B656 seems to be mended");
+    (0..=epochs).for_each(|_| world.close(&[]));
+    assert_eq!(world.members(), [1, 2, 3, 4]);
+    fork_by(&world, [&[0, 1, 2], &[0, 1, 3]]).halts(&world.chain)
 }
 
 #[test]
-fn known_b656_an_epoch_stops_being_retired_when_the_set_shrinks() {
-    let mut world = with_a_retired_epoch();
-    assert!(world.chain.is_retired(0));
+fn b656_one_liar_and_one_key_whose_deposit_has_thawed_halt_nobody() {
+    assert_eq!([31, 39].map(one_liar_and_one_leaver_halt_after), [false; 2]);
+}
+
+#[test]
+fn known_b656_one_liar_and_one_key_whose_deposit_is_still_frozen_halt_the_chain() {
+    assert!(one_liar_and_one_leaver_halt_after(30), "B656 seems to be mended");
+}
+
+#[test]
+fn b656_a_spent_fork_stays_spent_when_the_set_shrinks() {
+    let mut world = with_three_new_keys();
+    let fork = fork_by(&world, [&[0, 1, 2, 3, 4], &[0, 1, 2, 5, 6]]);
+    assert!(!fork.halts(&world.chain));
     for heir in 0..2 {
         world.order(heir, SeatAction::Leave {}).unwrap();
         world.close(&[]);
     }
-    assert!(!world.chain.is_retired(0), "this part of B656 seems to be mended");
+    assert_eq!((world.chain.size(), fork.halts(&world.chain)), (5, false));
 }
 
 #[test]
-fn known_b814_a_fork_of_a_retired_epoch_halts_nobody_though_all_its_culprits_still_sit() {
-    let world = with_a_retired_epoch();
-    let fork = fork_by(&world, [&[0, 1, 4, 5, 6], &[2, 3, 4, 5, 6]]);
-    assert!(fork.proves_fork(&world.chain) && world.members().starts_with(&[3, 4, 5, 6]));
-    assert!(!fork.halts(&world.chain), "B814 seems to be mended");
+fn b814_a_fork_halts_for_as_long_as_its_culprits_sit_whoever_else_has_left() {
+    let mut world = with_three_new_keys();
+    (0..40).for_each(|_| world.close(&[]));
+    assert!(fork_by(&world, [&[0, 1, 4, 5, 6], &[2, 3, 4, 5, 6]]).halts(&world.chain));
+}
+
+/// Validators 3 and 4 were on one side, and 5 and 6 on the other.
+#[test]
+fn known_b814_a_fork_that_stays_hidden_until_it_is_spent_halts_nobody() {
+    let world = with_three_new_keys();
+    let fork = fork_by(&world, [&[0, 1, 2, 3, 4], &[0, 1, 2, 5, 6]]);
+    assert!(fork.proves_fork(&world.chain) && !fork.halts(&world.chain), "B814 seems to be mended");
 }
 
 #[test]
-fn known_b665_longer_epochs_free_a_deposit_after_two() {
-    let mut world = World::new(5, 5);
-    world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
-    world.close(&[]);
-    let longer = fixture::PARAMETERS.with_seats(31 * EPOCH_SLOTS, DEPOSIT, 5);
-    let approval = Approval::new(fixture::change(&world.chain, longer), Slot(EPOCH_SLOTS));
-    world.block(1, Some(fixture::approved(&world.chain, approval, &[1, 2, 3, 4]))).unwrap();
-    world.block(longer.epoch_slots, None).unwrap();
-    assert_eq!(world.chain.epoch().number, 3);
-    assert_eq!(world.order(0, SeatAction::Withdraw { amount: 1 }), Ok(()), "B665 seems to be mended");
+fn b665_a_deposit_stays_frozen_for_both_31_epochs_and_their_time() {
+    for (epoch_slots, thawing_epoch) in [(31 * EPOCH_SLOTS, 32), (EPOCH_SLOTS / 2, 64)] {
+        let (mut world, withdraw) = (World::new(5, 5), SeatAction::Withdraw { amount: 1 });
+        world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
+        world.close(&[]);
+        let to = Parameters { rules: Rules::V7, epoch_slots, ..*world.chain.parameters() };
+        let approval = Approval::new(fixture::change(&world.chain, to), Slot(EPOCH_SLOTS));
+        world.block(1, Some(fixture::approved(&world.chain, approval, &[1, 2, 3, 4]))).unwrap();
+        while world.chain.epoch().number < thawing_epoch {
+            let refusal = world.order(0, withdraw.clone());
+            assert!(matches!(refusal, Err(SeatError::Frozen(_) | SeatError::FrozenUntilEpoch(32))));
+            let slot = world.chain.epoch().slot() + 1;
+            assert!(world.registry.suspect(&world.chain, slot, 0, ValidatorId(0)).is_ok());
+            world.block(epoch_slots, None).unwrap();
+        }
+        assert_eq!((world.order(0, withdraw), world.exits()), (Ok(()), vec![]));
+    }
 }
 
 #[test]

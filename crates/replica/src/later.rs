@@ -37,7 +37,7 @@ impl LaterFork {
         Ok(self)
     }
 
-    /// The evidence, with its handovers, if the offence is a fork by keys that are not retired, and `own` is on the way there.
+    /// The evidence, with its handovers, if the offence is a fork that is not spent, and `own` is on the way there.
     pub(crate) fn proof(
         self,
         own: &Chain,

@@ -54,10 +54,10 @@ impl EvidenceFile {
                 let aside = self.0.with_extension(format!("epoch-{}", spare.epoch_number()));
                 Self(aside).save(fs, vec![spare], its_handovers.clone())?;
             } else if known != case {
-                // Culprits and quorums are those of the evidence's own epoch.
-                let chain = of_file.in_epoch(case.epoch_number()).ok_or_else(|| self.damaged())?;
+                let chain = if is_one_branch { further } else { &of_file };
+                chain.in_epoch(case.epoch_number()).ok_or_else(|| self.damaged())?;
                 for charge in &case.charges {
-                    Arc::make_mut(known).add(&Verified::from_own_disk(charge.offence.clone()), &chain);
+                    Arc::make_mut(known).add(&Verified::from_own_disk(charge.offence.clone()), chain);
                 }
             }
         }

@@ -23,8 +23,14 @@ impl SeatOptions {
         self.deposit.is_some() || self.seats.is_some()
     }
 
-    /// `usual` has the deposit and the seats for those that are left out.
+    /// A new chain with seats has the newest rules.
     pub fn founding(&self, usual: Parameters, epoch_slots: Option<u32>, slot_ms: u32) -> Result<Parameters> {
+        let asked = self.applied_to(usual, epoch_slots, slot_ms)?;
+        Ok(if asked.rules >= Rules::V6 { Parameters { rules: Rules::V7, ..asked } } else { asked })
+    }
+
+    /// `usual` has the deposit and the seats for those that are left out.
+    fn applied_to(&self, usual: Parameters, epoch_slots: Option<u32>, slot_ms: u32) -> Result<Parameters> {
         let epoch_slots = epoch_slots.unwrap_or(DAY_MS / slot_ms.max(1));
         if epoch_slots == 0 {
             ensure!(!self.are_given(), "seats change only when an epoch ends, so --epoch-slots cannot be 0");
@@ -49,7 +55,7 @@ impl SeatOptions {
             return Ok(old);
         }
         let seats = if old.seats > 0 && old.rules >= Rules::V6 { old.seats } else { validators as u16 };
-        self.founding(
+        self.applied_to(
             Parameters { seats, ..old },
             epoch_slots.or(Some(old.epoch_slots).filter(|&it| it > 0)),
             slot_ms,

@@ -162,7 +162,7 @@ async fn compare_with(node: &Handle, upstream: &Upstream) -> Result<ControlFlow<
     })
 }
 
-/// It takes all of the upstream's handovers, since those after the fork may show that its keys are retired.
+/// It takes all of the upstream's handovers, since those after the fork may show that it is spent.
 async fn follow_to_fork(node: &Handle, upstream: &Upstream, epoch: u32, offence: Offence) -> Result<()> {
     let mut way = node.way_on();
     loop {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Candidate, Departure, Exit, Pending, Registry, Tenure};
+use super::{Candidate, Departure, Exit, FROZEN_EPOCHS, Pending, Registry, Tenure};
 use crate::{Address, Chain, MAX_VALIDATORS, Parameters, Rules, Seat, Slot, Terms, ValidatorId, bls};
 
 /// A roll call takes the last quarter of its epoch, and at least so many slots.
@@ -10,8 +10,6 @@ const LEAST_CALL_SLOTS: u32 = 8;
 /// Whoever misses so many roll calls in a row, in epochs of so many slots together, is absent.
 const ABSENT_EPOCHS: u32 = 7;
 const ABSENT_SLOTS: u32 = 32;
-/// A deposit answers for a key that has left for as long as so many epochs take.
-const FROZEN_EPOCHS: u32 = 31;
 /// One in so many may leave at a handover, rounded up, and as many sit.
 const MEMBERS_PER_CHANGE: usize = 100;
 /// The smallest set that bears a fault.
@@ -37,7 +35,8 @@ impl Registry {
     /// Ends the epoch with a block of this slot. A `change` may come at any time, so it moves no seat.
     pub fn close(&mut self, chain: &Chain, slot: Slot, change: Option<Parameters>) -> Terms {
         let mut terms = chain.next_terms();
-        self.departed.retain(|it| slot < it.thaws);
+        self.departed
+            .retain(|it| it.is_frozen_in(change.map_or(chain.rules(), |to| to.rules), terms.epoch, slot));
         self.queue.retain(|it| !it.is_cancelled());
         match change {
             Some(parameters) => terms.parameters = parameters,

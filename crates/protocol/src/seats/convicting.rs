@@ -14,11 +14,12 @@ impl Registry {
     ) -> Result<bls::PublicKey, SeatError> {
         let key_in = |chain: &Chain| chain.members().get(number).map(|it| it.vote_key);
         let key = chain.in_epoch(epoch).as_ref().and_then(key_in).ok_or(SeatError::NoCulprit)?;
-        let is_convicted = match self.departed.iter().find(|it| it.vote_key == key && slot < it.thaws) {
-            Some(departure) => departure.convicted,
-            None if key_in(chain) == Some(key) => self.tenure(number).is_some_and(|it| it.convicted),
-            None => return Err(SeatError::NoCulprit),
-        };
+        let is_convicted =
+            match self.departed.iter().find(|it| it.vote_key == key && it.is_frozen(chain, slot)) {
+                Some(departure) => departure.convicted,
+                None if key_in(chain) == Some(key) => self.tenure(number).is_some_and(|it| it.convicted),
+                None => return Err(SeatError::NoCulprit),
+            };
         if is_convicted { Err(SeatError::Convicted) } else { Ok(key) }
     }
 

@@ -48,6 +48,8 @@ pub enum SeatError {
     InUse,
     #[error("the deposit answers for a key that has left, until slot {0}")]
     Frozen(Slot),
+    #[error("the deposit answers for a key that has left, until epoch {0}")]
+    FrozenUntilEpoch(u32),
     #[error("that validator is convicted already")]
     Convicted,
     #[error(

@@ -102,9 +102,12 @@ impl Registry {
             // Even a cancelled join holds its deposit for as long as it holds its place.
             SeatAction::Withdraw { .. } if seat.is_some() || queued.is_some() => Err(SeatError::InUse),
             SeatAction::Withdraw { .. } => {
-                let thaws =
-                    self.departed.iter().filter(|it| it.owner == Some(owner)).map(|it| it.thaws).max();
-                thaws.filter(|&it| slot < it).map_or(Ok(None), |it| Err(SeatError::Frozen(it)))
+                let own = self.departed.iter().filter(|it| it.owner == Some(owner));
+                let last = own.filter(|it| it.is_frozen(chain, slot)).max_by_key(|it| it.thaws);
+                last.map_or(Ok(None), |it| match slot < it.thaws {
+                    true => Err(SeatError::Frozen(it.thaws)),
+                    false => Err(SeatError::FrozenUntilEpoch(it.thawing_epoch())),
+                })
             }
         }
     }

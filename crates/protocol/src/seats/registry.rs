@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Address, Hash, Slot, Terms, ValidatorEntry, ValidatorId, bls};
+use super::FROZEN_EPOCHS;
+use crate::{Address, Chain, Hash, Rules, Slot, Terms, ValidatorEntry, ValidatorId, bls};
 
 #[derive(Debug, Default, Clone, PartialEq, Eq)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -82,7 +83,7 @@ pub struct Departure {
     pub convicted: bool,
     /// The first without it.
     pub epoch: u32,
-    /// From this slot on the deposit no longer answers for it.
+    /// The deposit answers for it until this slot. From version 7 of the rules on, it also does for 31 epochs.
     pub thaws: Slot,
 }
 
@@ -134,6 +135,21 @@ impl Registry {
 
     pub fn candidate(&self, vote_key: &bls::PublicKey) -> Option<&Candidate> {
         self.candidates().find(|it| it.validator.vote_key == *vote_key)
+    }
+}
+
+impl Departure {
+    pub fn thawing_epoch(&self) -> u32 {
+        self.epoch.saturating_add(FROZEN_EPOCHS)
+    }
+
+    /// E11: whether the key still answers for its offences in a block of this slot.
+    pub fn is_frozen(&self, chain: &Chain, slot: Slot) -> bool {
+        self.is_frozen_in(chain.rules(), chain.epoch().number, slot)
+    }
+
+    pub(super) fn is_frozen_in(&self, rules: Rules, epoch: u32, slot: Slot) -> bool {
+        slot < self.thaws || (rules >= Rules::V7 && epoch < self.thawing_epoch())
     }
 }
 

@@ -23,7 +23,7 @@ impl Blocks {
         Ok(())
     }
 
-    /// Only the very block counts. Another branch may pass its round with no halt, if it has retired that epoch's keys.
+    /// Only the very block counts. Another branch may pass its round with no halt, if the fork is spent there.
     pub(super) fn release_if_trusted(&mut self, anchored: Checkpoint) {
         self.trusted.take_if(|it| it.header.round == anchored.round && it.header.checkpoint() == anchored);
     }

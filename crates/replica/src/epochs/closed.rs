@@ -30,8 +30,8 @@ pub struct Closed {
     /// The peers that were shown it in this slot, and those that have shown a fork themselves.
     warned: BTreeSet<ValidatorId>,
     aware: BTreeSet<ValidatorId>,
-    /// E13: new forks by retired keys, each with its epoch and the peers that it has been passed to so far.
-    retired: Vec<(EpochId, Offence, BTreeSet<ValidatorId>)>,
+    /// E13: new forks that are spent, each with its epoch and the peers that it has been passed to so far.
+    spent: Vec<(EpochId, Offence, BTreeSet<ValidatorId>)>,
 }
 
 fn conflict(store: &Store, chain: &Chain, theirs: &Certificate) -> Result<Option<Offence>, StoreError> {
@@ -108,7 +108,8 @@ impl Closed {
         chain: &Chain,
         offence: Offence,
     ) {
-        if self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain)) {
+        let furthest = blocks.store().furthest(&cx.chain);
+        if self.evidence_in(blocks, chain).is_some_and(|it| it.would_grow(&offence, &furthest)) {
             match offence.verify(chain) {
                 Ok(offence) => self.add(cx, blocks, chain, &offence),
                 Err(_) => cx.distrust(from),
@@ -119,18 +120,17 @@ impl Closed {
     /// Records an offence that was verified in this epoch, if it is news. The one that halts this node goes to everyone.
     pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
         let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
-        if !Arc::make_mut(&mut evidence).add(offence, chain) {
+        let furthest = blocks.store().furthest(&cx.chain);
+        if !Arc::make_mut(&mut evidence).add(offence, &furthest) {
             return;
         }
-        // E13: a fork that retired keys could have signed by themselves is only an offence.
-        let is_retired = || blocks.store().furthest(&cx.chain).is_retired(chain.epoch().number);
-        let is_fork = offence.is_fork(chain) && !is_retired();
+        let is_fork = offence.halts(chain.epoch().number, &furthest);
         let offence = Offence::clone(offence);
         self.keep(Arc::clone(&evidence));
         if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
             cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));
         } else if offence.is_fork(chain) && !is_fork {
-            self.retired.push((chain.epoch().id(), offence.clone(), BTreeSet::new()));
+            self.spent.push((chain.epoch().id(), offence.clone(), BTreeSet::new()));
         } else if cx.chain.rules() >= Rules::V6 {
             // E11: some leader must come to hold it.
             let listeners = Recipients::Some(cx.some_peers(FANOUT_PEERS));
@@ -140,10 +140,10 @@ impl Closed {
         cx.emit(Event::Accused { culprits: offence.culprits(chain), offence, fork: is_fork });
     }
 
-    /// A peer has spoken from the present epoch. One that is behind may not know that a fork's keys are retired, and halt.
+    /// A peer has spoken from the present epoch. One that is behind may not know that a fork is spent, and halt.
     pub(super) fn on_present(&mut self, cx: &mut Context, peer: ValidatorId) {
-        self.retired.retain_mut(|(epoch, fork, told)| {
-            if cx.chain.is_retired(epoch.number) && told.insert(peer) {
+        self.spent.retain_mut(|(epoch, fork, told)| {
+            if !fork.halts(epoch.number, &cx.chain) && told.insert(peer) {
                 cx.send_in(*epoch, Recipients::One(peer), Message::Offence(fork.clone()));
             }
             told.len() < FANOUT_PEERS.min(cx.peers.others())

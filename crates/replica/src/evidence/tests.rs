@@ -11,7 +11,8 @@ const PEER: ValidatorId = ValidatorId(1);
 fn accuser() -> (Accuser, Context) {
     let mut cx = context(&fixture::chain(4));
     let evidence = Arc::new(Evidence::new(&cx.chain));
-    (Accuser::start(&mut cx, evidence, false), cx)
+    let furthest = Chain::clone(&cx.chain);
+    (Accuser::start(&mut cx, evidence, furthest), cx)
 }
 
 /// A vote of `PEER` arrives.
@@ -105,7 +106,7 @@ fn a_fork_goes_to_everyone_and_then_once_a_slot_to_each_peer_that_has_not_halted
     assert!(matches!(effects.notices[..], [Notice::Accused { is_fork: true, .. }]));
     assert!(matches!(effects.sent()[..], [(Recipients::Everyone, Message::Offence(_))]));
 
-    let mut restarted = Accuser::start(&mut cx, Arc::clone(&accuser.evidence), false);
+    let mut restarted = Accuser::start(&mut cx, Arc::clone(&accuser.evidence), accuser.furthest.clone());
     assert!(matches!(Effects::take(&mut cx).outputs[..], [Output::Evidence(_)]));
     for _slot in 0..2 {
         (0..3).for_each(|_| restarted.warn(&mut cx, PEER, &signal));

@@ -99,7 +99,7 @@ impl Seats {
         self.evidence.insert(evidence.epoch_number(), evidence);
     }
 
-    /// E11: a peer has shown that it is in the present epoch, so no retired fork can halt it. Nodes compare notes only on
+    /// E11: a peer has shown that it is in the present epoch, so no spent fork can halt it. Nodes compare notes only on
     /// that epoch, so it is shown the offences of earlier ones until a final block has convicted.
     pub fn on_status(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId) {
         let present = cx.chain.epoch().number;

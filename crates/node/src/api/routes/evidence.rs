@@ -23,7 +23,7 @@ const UNSYNCED: Rejection = Rejection::Busy("the evidence is not on its disk yet
 /// Hand this node an evidence file.
 ///
 /// It verifies each offence that is news to it, at the caller's expense, and passes it on to its peers. It
-/// halts on proof of a fork, unless keys that have left could have signed it.
+/// halts on proof of a fork, unless that is spent, since its culprits have left.
 /// If it has not reached the file's epoch, it takes only a fork, and only with the handovers that it lacks. Otherwise it says `catching_up`.
 /// The answer comes once all that is on its disk. Given in every phase.
 #[utoipa::path(post, path = "/v1/evidence", tag = "node", request_body = Evidence,
@@ -110,8 +110,9 @@ fn news(api: &Api, evidence: Evidence) -> Result<(Chain, Vec<Offence>), Rejectio
     let (evidence, held) = (Evidence { handovers: Vec::new(), ..evidence }, held_in(api, chain));
     evidence.check_form(chain)?;
     let offences = evidence.charges.into_iter().map(|charge| charge.offence);
-    let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, chain)).collect();
-    news.sort_by_key(|offence| !offence.is_fork(chain));
+    let furthest = api.node.furthest();
+    let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, &furthest)).collect();
+    news.sort_by_cached_key(|offence| !offence.halts(chain.epoch().number, &furthest));
     Ok((chain.clone(), news))
 }
 
@@ -125,13 +126,9 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
                 halted: true,
             };
         }
-        let (culprits, has_fork) = (held.culprits(chain), held.proves_fork(chain));
-        let is_held = |offence: &Offence| {
-            let named = offence.culprits(chain);
-            named.intersection(&culprits) == named && (has_fork || !offence.is_fork(chain))
-        };
-        if news.iter().all(is_held) {
-            return EvidenceStatus { culprits: culprits.count(), halted: held.halts(&api.node.furthest()) };
+        let furthest = api.node.furthest();
+        if !news.iter().any(|offence| held.would_grow(offence, &furthest)) {
+            return EvidenceStatus { culprits: held.culprits(chain).count(), halted: held.halts(&furthest) };
         }
         tokio::time::sleep(SYNC_POLL_INTERVAL).await;
     }
