@@ -1,11 +1,13 @@
-# B748. A node that takes a snapshot does not fetch the rest of its `keep_hours`
+# B748. A node that took a snapshot did not fetch the rest of its `keep_hours`
 
-**Open.** Found by a model's reading of the store.
+**Fixed.** Found by a model's reading of the store.
 
-**Seen.** A follower that is new, or was away for about nine busy minutes, says `not_found` for the transfers that it passed over. So does a validator, outside its own eras. `history_start` does not claim those blocks, and `?height=` gets them.
+**Seen.** A follower that was new, or was away for about nine busy minutes, said `not_found` for the transfers that it had passed over. So did a validator, outside its own eras.
 
-**Cause.** A node wants only the eras that it keeps for good, and the bodies that it has lost.
+**Cause.** A node wanted only the eras that it keeps for good, and the bodies that it had lost.
 
-**Left.** Adding the window to `Stock::kept` should do. It was not tried: each new node would fetch up to 23 GB, and say `busy` for unknown ids meanwhile, which needs the tests on slow links.
+**Fix.** It wants its whole window too. Until it has that, or every peer has denied the rest, it says `busy` for an id that it does not find.
 
-**Tests.** `known_b748_a_follower_does_not_fetch_the_recent_bodies_that_it_passed_over`.
+**Cost.** A new node fetches a day of bodies in the background, which is 23 GB at 3,000 transfers a second.
+
+**Test.** `b748_a_follower_fetches_the_recent_bodies_that_it_passed_over_and_is_not_sure_of_a_search_until_then`, which is `known_b748` turned round.

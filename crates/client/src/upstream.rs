@@ -58,10 +58,18 @@ impl Upstream {
     /// Carries an encoded request for catching up, and returns the encoded answer if the node has one
     /// of at most `max_bytes`. The follower's replica verifies it.
     pub async fn sync(&self, request: Vec<u8>, max_bytes: usize) -> Result<Option<Bytes>, Error> {
-        let post = self.endpoint.request(Method::POST, "/v1/sync").timeout(PATIENCE);
-        let response = post.header(CONTENT_TYPE, "application/octet-stream").body(request).send().await;
-        let answer = self.receive(response.map_err(Error::unreachable)?, max_bytes).await?;
-        Ok((!answer.bytes.is_empty()).then(|| answer.bytes.into()))
+        Ok(Some(self.post_bytes("/v1/sync", request, max_bytes).await?).filter(|answer| !answer.is_empty()))
+    }
+
+    /// Answers one of the node's own requests for old blocks, or none. Returns its next requests, encoded.
+    pub async fn offer(&self, answer: Vec<u8>, max_bytes: usize) -> Result<Bytes, Error> {
+        self.post_bytes("/v1/sync/offers", answer, max_bytes).await
+    }
+
+    async fn post_bytes(&self, path: &str, body: Vec<u8>, max_bytes: usize) -> Result<Bytes, Error> {
+        let post = self.endpoint.request(Method::POST, path).timeout(PATIENCE);
+        let response = post.header(CONTENT_TYPE, "application/octet-stream").body(body).send().await;
+        Ok(self.receive(response.map_err(Error::unreachable)?, max_bytes).await?.bytes.into())
     }
 
     /// Submits transfers. Returns for each whether the node took it or refused it for good, so that there is

@@ -14,7 +14,8 @@
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! data/store/archive    if it is there, the store is never pruned
 //! data/store/draft      keeps a release that cannot read the store from starting
-//! data/store/imported   the heights that `tessel history import` has put back, which are not pruned
+//! data/store/imported   the heights that `tessel history import` has put back, or that an earlier key kept: they are not pruned
+//! data/store/key        the public key that last ran on this store
 //! data/store/eras/owner the store that a linked folder of eras belongs to
 //! ```
 

@@ -22,6 +22,7 @@ pub mod password;
 mod ports;
 mod retirement;
 mod runtime;
+mod salvage;
 mod seat;
 pub mod secrets;
 pub mod seed;

@@ -8,15 +8,18 @@ use tessel_store::{Heights, Inventory, Store, StoreError};
 
 #[derive(Debug, Default, Clone)]
 pub struct HistoryStatus {
-    /// The heights that it keeps for good, those to come too.
+    /// The heights that it keeps, for good or while they are recent. Those to come are among them.
     pub kept: Heights,
     /// Bodies that it lacks, and that every peer has said it lacks too. It goes on asking for them.
     pub given_up: Heights,
-    /// Bodies that it lacks, and that its peers did not give when they were last asked. A validator's host may find them elsewhere.
+    /// Bodies that it or others lack, and that its peers did not give when they were last asked. The host may find them elsewhere.
     pub sought: Heights,
+    /// The same goes for the headers just below this height.
+    pub hole_end: Option<Height>,
     /// For each complete era that a validator has asked about, by its first height, how many validators have it whole and
     /// keep it for good. It asks about one more in every four slots.
     pub copies: BTreeMap<Height, u16>,
+    pub era_blocks: u32,
 }
 
 impl HistoryStatus {

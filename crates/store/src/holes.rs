@@ -18,6 +18,13 @@ impl Store {
         self.recent().holes.last().cloned()
     }
 
+    /// All such runs, and the one before a trusted checkpoint.
+    pub fn holes(&self) -> Heights {
+        let recent = self.recent();
+        let first = Some(Height(1)..recent.manifest.tips.oldest.height).filter(|it| !it.is_empty());
+        recent.holes.iter().cloned().chain(first).collect()
+    }
+
     /// A pack from the applied tip on may hold what a vote rests on.
     pub(crate) fn can_do_without(&self, pack: u64) -> bool {
         self.shared.options.heals && pack < pack_of(self.key(self.tips().applied.block.round, Kind::Header))

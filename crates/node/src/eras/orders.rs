@@ -5,10 +5,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessel_protocol::{Chain, Height};
+use tessel_protocol::{Chain, Height, bls::PublicKey};
 use tessel_replica::Era;
-use tessel_store::fs::{Fs, OsFs};
-use tessel_store::{Heights, Store};
+use tessel_store::fs::{Fs, OsFs, if_found};
+use tessel_store::{Heights, Inventory, Store};
 
 use crate::{Config, files};
 
@@ -93,6 +93,37 @@ impl Config {
         } else {
             files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs)?)
         }
+    }
+
+    /// Others may have pruned on the proofs of the key that last ran on this store. So if that has had a seat, and the
+    /// node now runs with another or with none, all that it holds stays as if it had been imported.
+    pub(crate) fn keep_after_key_change(
+        &self,
+        key: Option<PublicKey>,
+        store: &Store,
+        chain: &Chain,
+    ) -> Result<()> {
+        let (path, note) = (self.store_path().join("key"), serde_json::to_vec(&key)?);
+        let has_kept = match if_found(std::fs::read(&path))? {
+            Some(last) if last == note => return Ok(()),
+            Some(last) => match serde_json::from_slice::<Option<PublicKey>>(&last) {
+                Ok(Some(last)) => {
+                    store.follow(chain)?.epochs_back().any(|it| it.members.number_of(&last).is_some())
+                }
+                unread => unread.is_err(),
+            },
+            // Earlier releases left no note.
+            None => key.is_none() && self.record_path().try_exists()?,
+        };
+        if has_kept {
+            let Inventory { held, lost } = store.inventory();
+            self.keep_imported(&(&held | &lost))?;
+        }
+        // A disk that is full must not keep the node from the start that would prune it.
+        if let Err(error) = files::overwrite(&path, &note) {
+            tracing::warn!("cannot note which key runs on the store: {error:#}");
+        }
+        Ok(())
     }
 
     fn forgetting_path(&self) -> PathBuf {

@@ -1,98 +1,115 @@
-//! Getting from a validator's upstreams the old bodies that no other validator gives.
-//!
-//! Its replica talks only to those who have seats, and the last copies may be at nodes that have left, or at an archive.
+//! Carrying [`salvage`] to and from a node's upstreams: it asks them for what it seeks, and gives them what they seek.
 
-use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
-
-use anyhow::{Context, Result, bail};
-use futures_util::future::try_join_all;
+use anyhow::Result;
+use futures_util::future::join_all;
 use tessel_client::Upstream;
-use tessel_protocol::Height;
-use tessel_replica::{Era, Limits, Message, OldBlock, Piece, Request, Source};
-use tessel_store::Heights;
+use tessel_protocol::encode;
+use tessel_replica::{MAX_ANSWER_BYTES, Question, Request, Salvage, serve_follower};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::upstreams::exchange;
 use crate::handle::Handle;
+use crate::salvage;
 
-/// So many are fetched together, and stored before the next are asked for.
-const AT_ONCE: usize = 8;
-const LONGEST_REST_SLOTS: u32 = 32;
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const AT_ONCE: usize = 4;
+/// A talk ends at this cost, which bounds what an upstream that lies can have a node do in a slot.
+const TALK_BYTES: usize = 32_000_000;
+const CALL_BYTES: usize = 32_000;
+const IDLE_SLOTS: u32 = 4;
+const LONGEST_REST_SLOTS: u32 = 16;
 
-pub(super) async fn fetch(node: Handle, limits: Limits, upstreams: Vec<Upstream>) {
+/// What came of one question.
+#[derive(Default)]
+struct Turn {
+    next: Vec<Question>,
+    bytes: usize,
+    has_carried_any: bool,
+}
+
+/// A node that follows asks its upstreams by itself, so this is for the times when it validates.
+pub(super) async fn fetch(node: Handle, upstream: Upstream) {
     let mut rest_slots = 1;
     loop {
         sleep(rest_slots * node.chain().slot_duration()).await;
-        let before = sought(&node);
-        for upstream in &upstreams {
-            if let Err(error) = fetch_from(&node, &limits, upstream).await {
-                tracing::debug!(upstream = upstream.url(), %error, "cannot get old blocks");
-            }
+        let first = match node.status().validator {
+            Some(_) => blocking(&node, salvage::questions).await,
+            None => Ok(Vec::new()),
+        };
+        rest_slots = talk(first, rest_slots, |question| ask(&node, &upstream, question)).await;
+    }
+}
+
+pub(super) async fn offer(node: Handle, upstream: Upstream) {
+    let mut rest_slots = 1;
+    loop {
+        sleep(rest_slots * node.chain().slot_duration()).await;
+        let first = tell(&upstream, Vec::new()).await;
+        rest_slots = talk(first, rest_slots, |question| answer(&node, &upstream, question)).await;
+    }
+}
+
+/// Takes up these questions, and those that they lead to. Returns for how many slots to rest.
+async fn talk<F: Future<Output = Result<Turn>>>(
+    first: Result<Vec<Question>>,
+    last_rest_slots: u32,
+    take_up: impl Fn(Question) -> F,
+) -> u32 {
+    let (mut rest_slots, mut bytes) = (LONGEST_REST_SLOTS.min(2 * last_rest_slots), 0);
+    let Some(mut open) = logged(first) else { return rest_slots };
+    if open.is_empty() {
+        return IDLE_SLOTS;
+    }
+    while !open.is_empty() && bytes < TALK_BYTES {
+        let turns = join_all(open.drain(..open.len().min(AT_ONCE)).map(&take_up)).await;
+        let turns = Vec::from_iter(turns.into_iter().filter_map(logged));
+        if turns.is_empty() {
+            break;
         }
-        let is_in_vain = !before.is_empty() && sought(&node) == before;
-        rest_slots = if is_in_vain { LONGEST_REST_SLOTS.min(2 * rest_slots) } else { 1 };
-    }
-}
-
-/// A node that follows asks its upstreams by itself.
-fn sought(node: &Handle) -> Heights {
-    let (status, held) = (node.status(), node.store().inventory().held);
-    let sought = status.history.sought.iter().filter(|_| status.validator.is_some());
-    sought.flat_map(|run| held.gaps(run)).collect()
-}
-
-/// It ends at the first failure, so an upstream that lies or is down costs the others little.
-async fn fetch_from(node: &Handle, limits: &Limits, upstream: &Upstream) -> Result<()> {
-    let mut next = Height(1);
-    while let Some(start) = sought(node).iter().find(|run| run.end > next).map(|run| run.start.max(next)) {
-        let end = Era::of(limits, start).heights().end;
-        let offered = offered(node, upstream, start..end).await?;
-        let wanted = (&offered & &sought(node)).into_iter().flat_map(|run| run.start.0..run.end.0);
-        for heights in Vec::from_iter(wanted.map(Height)).chunks(AT_ONCE) {
-            try_join_all(heights.iter().map(|&height| fetch_one(node, upstream, height))).await?;
+        for turn in turns {
+            bytes += CALL_BYTES + turn.bytes;
+            rest_slots = if turn.has_carried_any { 1 } else { rest_slots };
+            open.splice(..0, turn.next);
         }
-        // An answer names only so many runs.
-        next = offered.last().map_or(end, |last| last.end);
     }
-    Ok(())
+    rest_slots
 }
 
-async fn offered(node: &Handle, upstream: &Upstream, Range { start, end }: Range<Height>) -> Result<Heights> {
-    match ask(node, upstream, Request::Holding { start, end }).await? {
-        Piece::Holding(holding) => Ok(&holding.heights() & &Heights::from([start..end])),
-        _ => bail!("it does not say what it holds"),
-    }
-}
-
-async fn fetch_one(node: &Handle, upstream: &Upstream, height: Height) -> Result<()> {
-    let store = node.store().clone();
-    let header =
-        spawn_blocking(move || store.final_header(height)).await??.context("the header is missing")?;
-    let source = Source::Record { height, block: header.checkpoint() };
-    let Piece::Record(page) = ask(node, upstream, Request::Pieces { source, indices: vec![0] }).await? else {
-        bail!("it sends no block");
+async fn ask(node: &Handle, upstream: &Upstream, question: Question) -> Result<Turn> {
+    let Some(answer) = upstream.sync(question.encode(), MAX_ANSWER_BYTES).await? else {
+        return Ok(Turn::default());
     };
-    let (chain, tip) = (node.chain(), node.tip());
-    let checked = spawn_blocking(move || OldBlock::check(&chain, header.into(), page.bytes, &tip.state));
-    let block = Arc::new(checked.await?.context("it sends a false block, or none")?);
-    // The core takes one only while its next write has room.
-    let store = async {
-        while sought(node).contains(&height) {
-            node.hand_in_old(block.clone());
-            sleep(POLL_INTERVAL).await;
-        }
-    };
-    Ok(timeout(LONGEST_REST_SLOTS * node.chain().slot_duration(), store).await?)
+    let message = borsh::from_slice(&answer)?;
+    let reading = blocking(node, move |node| salvage::read(node, &message)).await?;
+    Ok(Turn {
+        bytes: answer.len(),
+        has_carried_any: reading.has_brought_any(),
+        next: reading.finish(node).await,
+    })
 }
 
-async fn ask(node: &Handle, upstream: &Upstream, request: Request) -> Result<Piece> {
-    let answer = exchange(upstream, &node.chain(), &Message::Ask(request)).await?;
-    match answer.map(|answer| borsh::from_slice(&answer)).transpose()? {
-        Some(Message::Pieces(mut pieces)) => pieces.pop().context("its answer is empty"),
-        _ => bail!("it has no answer"),
+async fn answer(node: &Handle, upstream: &Upstream, question: Question) -> Result<Turn> {
+    if let Request::Holding { start, end } = question.request {
+        node.hand_in_old(Salvage::Wanted(start..end));
     }
+    let has_carried_any = matches!(question.request, Request::Pieces { .. });
+    let served = blocking(node, move |node| serve_follower(node.store(), &node.chain(), &question));
+    let Some(answer) = served.await?.map(|answer| encode(&answer)) else { return Ok(Turn::default()) };
+    Ok(Turn { bytes: answer.len(), has_carried_any, next: tell(upstream, answer).await? })
+}
+
+async fn tell(upstream: &Upstream, answer: Vec<u8>) -> Result<Vec<Question>> {
+    let questions: Vec<_> = borsh::from_slice(&upstream.offer(answer, CALL_BYTES).await?)?;
+    Ok(questions.into_iter().map(|(request, tag)| Question { request, tag }).collect())
+}
+
+async fn blocking<T: Send + 'static>(
+    node: &Handle,
+    work: impl FnOnce(&Handle) -> Result<T, tessel_store::StoreError> + Send + 'static,
+) -> Result<T> {
+    let node = node.clone();
+    Ok(spawn_blocking(move || work(&node)).await??)
+}
+
+fn logged<T>(result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(%error, "cannot exchange old blocks with an upstream")).ok()
 }

@@ -1,6 +1,7 @@
 //! Validators that come and go, as whole nodes on real sockets and disks.
 
 mod evidence;
+mod history;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};

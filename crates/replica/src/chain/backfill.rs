@@ -110,6 +110,11 @@ impl Blocks {
         self.hole.as_ref().map(|hole| hole.oldest.parent.round)
     }
 
+    /// The height of the first header after those.
+    pub fn hole_end(&self) -> Option<Height> {
+        self.hole.as_ref().map(|hole| hole.oldest.height)
+    }
+
     /// Whether this round's header would be taken now, to fill the hole.
     pub fn lacks_earlier(&self, cx: &Context, round: Round) -> bool {
         self.hole.as_ref().is_some_and(|Hole { oldest, waiting, .. }| {
@@ -119,7 +124,7 @@ impl Blocks {
     }
 
     /// Takes a justified header that [is lacking](Self::lacks_earlier), whose certificates have been accepted.
-    pub(super) fn backfill(&mut self, cx: &mut Context, header: Arc<Header>) {
+    pub fn backfill(&mut self, cx: &mut Context, header: Arc<Header>) {
         let Some(Hole { start, oldest, waiting }) = self.hole.as_mut().filter(|_| !self.is_halted) else {
             return;
         };

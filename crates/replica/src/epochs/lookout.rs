@@ -82,7 +82,7 @@ impl Lookout {
         };
         let store = &store.in_epoch(theirs.epoch().number);
         let answer = match request {
-            Request::Poll { .. } | Request::Pieces { .. } if is_shared => {
+            Request::Poll { .. } | Request::Pieces { .. } | Request::Holding { .. } if is_shared => {
                 serve_peer(store, chain, request, AtHand::Nothing)?.answer
             }
             Request::Poll { .. } | Request::Status { .. } => {

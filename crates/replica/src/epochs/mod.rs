@@ -30,7 +30,7 @@ pub use self::lookout::Lookout;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Recipients, Step};
-use crate::message::{Message, Request};
+use crate::message::{Message, Piece, Request};
 use crate::notice::Notice;
 use crate::peers::Answer;
 use crate::tag::When;
@@ -57,6 +57,11 @@ fn is_heard(cx: &Context, from: ValidatorId, when: &When) -> bool {
         when => matches!(when, When::Rival(_)),
     };
     cx.peers.me().is_none() || cx.chain.members().contains(from) || was_member()
+}
+
+/// A key that has left may have the last copy. Only what was asked of it is read, and each body is checked against its header.
+fn is_of_old_bodies(message: &Message) -> bool {
+    matches!(message, Message::Pieces(pieces) if matches!(pieces[..], [Piece::Holding(_) | Piece::Record(_)]))
 }
 
 /// Two branches may each have ejected the other's honest validators, who would then never meet and find the fork.
@@ -86,7 +91,7 @@ impl Epochs {
         message: Arc<Message>,
     ) -> Result<Option<Arc<Message>>, Fault> {
         let when = if message.is_of_an_epoch() { When::of(&cx.chain, message.tag()) } else { When::Present };
-        if !is_heard(cx, from, &when) {
+        if !is_heard(cx, from, &when) && !is_of_old_bodies(&message) {
             return Ok(None);
         }
         if matches!(when, When::Present) && !self.closed.has_forked(cx) {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::seq::IndexedRandom;
 use tessel_protocol::{Height, Time, ValidatorId};
 use tessel_store::Heights;
 
@@ -17,6 +18,9 @@ use crate::message::{Holding, MAX_HELD_RUNS, Request};
 const ASKING_SLOTS: u32 = 3;
 const FOLLOWER_ASKING_SLOTS: u32 = 8;
 const DRAWN_PEERS: usize = 32;
+const DRAWN_LEAVERS: usize = 8;
+/// Most of those are switched off, so they are not waited for as long, and their silence means nothing.
+const LEAVER_SLOTS: u32 = 2;
 /// Older answers permit no pruning.
 const FRESH_SLOTS: u32 = 8;
 /// An honest peer may find a body damaged, and an upstream may have been lied to. So a few denials in a row are forgiven.
@@ -89,6 +93,20 @@ impl Census {
         if self.age < asking_slots(cx) {
             self.asked.extend(cx.some_peers(if wants_bodies { DRAWN_PEERS } else { 0 }));
             self.ask(cx);
+            if wants_bodies {
+                self.ask_leavers(cx);
+            }
+        }
+    }
+
+    /// They prune nothing that they held, and are in reach until their numbers go to others.
+    pub fn ask_leavers(&mut self, cx: &mut Context) {
+        let leavers = cx.chain.peers().numbers().iter().copied();
+        let leavers = Vec::from_iter(leavers.filter(|&peer| has_left(cx, peer)));
+        for &leaver in Vec::from_iter(leavers.sample(&mut cx.rng, DRAWN_LEAVERS)) {
+            if self.asked.insert(leaver) {
+                self.ask_one(cx, leaver);
+            }
         }
     }
 
@@ -155,7 +173,9 @@ impl Census {
 
     /// No more answers are to be expected, from anybody.
     pub fn is_over(&self, cx: &Context) -> bool {
-        self.age > asking_slots(cx) || self.answers.len() >= cx.peers.others()
+        let members = self.answers.keys().filter(|&&peer| !has_left(cx, peer)).count();
+        let awaits_leavers = self.answers.len() < self.asked.len() && self.age < LEAVER_SLOTS;
+        self.age > asking_slots(cx) || (members >= cx.peers.others() && !awaits_leavers)
     }
 
     /// The same of those who have been asked so far.
@@ -170,12 +190,20 @@ impl Census {
 
     /// Whether everybody who was asked has said their last word.
     pub fn is_conclusive(&self, cx: &Context) -> bool {
-        self.unheard() == 0 && (cx.peers.me().is_some() || self.standing().all(|(_, answer)| !answer.is_kept))
+        self.unheard(cx) == 0
+            && (cx.peers.me().is_some() || self.standing().all(|(_, answer)| !answer.is_kept))
     }
 
     /// How many have not answered, or not given what they offered.
-    pub fn unheard(&self) -> usize {
-        self.asked.len() - self.standing().count()
+    pub fn unheard(&self, cx: &Context) -> usize {
+        let is_unheard =
+            |peer: &&ValidatorId| self.answers.get(peer).map_or(!has_left(cx, **peer), Option::is_none);
+        self.asked.iter().filter(is_unheard).count()
+    }
+
+    pub fn has_heard_most_keepers(&self) -> bool {
+        2 * self.standing().filter(|&(peer, it)| it.is_kept && self.is_keeper(peer)).count()
+            > self.keepers.len()
     }
 
     fn standing(&self) -> impl Iterator<Item = (ValidatorId, &Answer)> {
@@ -225,6 +253,10 @@ impl Census {
     pub fn is_fresh(&self, cx: &Context) -> bool {
         cx.now.distance_to(self.opened_at) <= FRESH_SLOTS * cx.chain.slot_duration()
     }
+}
+
+fn has_left(cx: &Context, peer: ValidatorId) -> bool {
+    cx.peers.me().is_some() && !cx.chain.members().contains(peer)
 }
 
 fn asking_slots(cx: &Context) -> u32 {

@@ -67,7 +67,7 @@ impl History {
                     offered.extend(census.iter().flat_map(|census| census.offered()));
                     let is_done = covers(&offered, passed) || census.is_some_and(|census| census.is_over(cx));
                     let may_get_more = heights.end > blocks.reported().height() + 1
-                        || census.is_none_or(|census| census.unheard() > 0);
+                        || census.is_none_or(|census| census.unheard(cx) > 0);
                     is_done.then(|| Found::Holding(Holding::of(&offered, heights, may_get_more)))
                 }
             };

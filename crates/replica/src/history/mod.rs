@@ -13,6 +13,7 @@ mod errands;
 mod fetch;
 mod proving;
 mod pruning;
+mod salvage;
 mod stock;
 mod suppliers;
 mod visits;
@@ -30,7 +31,8 @@ use self::errands::Pending;
 use self::fetch::{Fetch, Progress};
 use self::proving::Proving;
 use self::pruning::Audits;
-use self::stock::{Stock, without};
+use self::salvage::Seeking;
+use self::stock::{Stock, one, without};
 use self::suppliers::Suppliers;
 use self::visits::Rest;
 use self::vouching::Vouching;
@@ -41,7 +43,7 @@ use crate::era::Era;
 use crate::interface::{Fault, HistoryStatus, Settings, Step};
 use crate::message::{Holding, RecordPage};
 use crate::notice::Notice;
-use crate::work::{Inspected, Inspection, OldBlock, Origin, Task};
+use crate::work::{Inspected, Inspection, Origin, Task};
 
 /// With one request each, 360 kB of what it should hold are on their way to a validator.
 const MOST_JOBS: usize = 16;
@@ -60,6 +62,7 @@ pub struct History {
     errands: Vec<Pending>,
     vouching: Vouching,
     audits: Audits,
+    seeking: Seeking,
     proving: Proving,
     /// The slot of the last visit to the eras.
     turn: Option<Slot>,
@@ -93,6 +96,7 @@ impl History {
             vouching: Vouching::default(),
             audits: Audits::default(),
             proving: Proving::default(),
+            seeking: Seeking::default(),
             turn: None,
             rechecked: None,
             counted: None,
@@ -275,20 +279,10 @@ impl History {
         Ok(())
     }
 
-    /// The host has got a block that was [sought](HistoryStatus::sought).
-    pub fn on_found(&mut self, cx: &mut Context, block: Arc<OldBlock>) {
-        let height = block.header.height;
-        if self.stock.wants(height) && !self.jobs.contains_key(&height) && self.has_room(cx, false) {
-            self.jobs
-                .insert(height, Job { header: Arc::clone(&block.header), fetch: None, is_errand: false });
-            self.end_errands_for(cx, &block);
-            cx.notify(Notice::Recovered(block));
-        }
-    }
-
     /// A block that it recovered is synced.
     pub fn on_stored(&mut self, height: Height) {
         self.jobs.remove(&height);
+        self.seeking.adopted.remove(one(height));
         self.stock.on_stored(height);
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct Stock {
     /// The eras that it keeps for good, among those that begin before `drawn`.
     kept: Heights,
     drawn: Height,
+    /// Where the window began at the last refresh.
+    young: Height,
     key: Option<bls::PublicKey>,
     /// Its key had no seat from this height on. Found with the lots.
     unseated: Option<Height>,
@@ -105,12 +107,9 @@ impl Stock {
 
         // The bodies after a snapshot are what makes it of use.
         let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
-        let young = self
-            .window
-            .map_or(Height(1), |window| window_start(&cx.chain, end, window))
-            .min(self.drawn)
-            .max(self.floor);
-        let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
+        self.young =
+            self.window.map_or(Height(1), |window| window_start(&cx.chain, end, window)).max(self.floor);
+        let old = Height(1)..Era::of(&cx.limits, self.young.min(self.drawn).min(replayed)).start();
         self.spare = without(&within(&(&self.held | &self.lost), old), &(&self.kept | &self.imported));
         // A follower cannot audit the keepers, and others may have pruned on its word while it had a seat.
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
@@ -124,7 +123,8 @@ impl Stock {
         let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
         // What it is about to prune with no proof is not worth fetching.
         let unwanted = within(&self.spare, Height(1)..self.floor);
-        let lacking = without(&within(&(&self.kept | &self.lost), first..end), &(&self.held | &unwanted));
+        let wanted = &(&self.kept | &self.lost) | &Heights::from_iter(self.recent());
+        let lacking = without(&within(&wanted, first..end), &(&(&self.held | &unwanted) | &store.holes()));
         let new = without(&lacking, &self.lacking);
         self.lacking = lacking;
         Ok(new)
@@ -158,11 +158,15 @@ impl Stock {
         covers(&self.kept, heights)
     }
 
-    /// All that it keeps for good, or may once its lots are drawn.
+    fn recent(&self) -> Option<Range<Height>> {
+        Some(self.young..Height(u32::MAX)).filter(|recent| !recent.is_empty())
+    }
+
+    /// All that it keeps now, or may once its lots are drawn.
     pub fn kept(&self, cx: &Context) -> Heights {
         let undrawn =
             Some(self.drawn..Height(u32::MAX)).filter(|it| cx.peers.me().is_some() && !it.is_empty());
-        self.kept.iter().cloned().chain(undrawn).collect()
+        self.kept.iter().cloned().chain(undrawn).chain(self.recent()).collect()
     }
 
     pub fn floor(&self) -> Height {

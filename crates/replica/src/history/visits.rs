@@ -56,9 +56,11 @@ impl History {
 
     pub(super) fn publish(&mut self, cx: &Context) {
         let status = Arc::make_mut(&mut self.status);
+        status.era_blocks = cx.limits.era_blocks;
         status.kept = self.stock.kept(cx);
-        let told = self.rests.values().flat_map(|rest| &rest.told).flat_map(|(told, _)| told.iter().cloned());
-        status.sought = &Heights::from_iter(told) & self.stock.lacking();
+        let tried = self.rests.iter().filter(|(_, rest)| rest.told.is_some()).map(|(era, _)| era.heights());
+        status.sought = &(&Heights::from_iter(tried) & self.stock.lacking()) | &self.seeking.adopted;
+        status.hole_end = self.seeking.hole_end();
         // A validator's census says nothing of its upstreams.
         let rests = self.rests.values().filter(|_| cx.peers.me().is_none() || !self.has_upstreams);
         status.given_up = rests.flat_map(|rest| rest.denied.iter().cloned()).collect();
@@ -68,6 +70,7 @@ impl History {
         self.take_stock(cx, blocks)?;
         self.rests.values_mut().for_each(|rest| rest.waited = rest.waited.saturating_add(1));
         let present = Era::of(&cx.limits, blocks.reported().height() + 1);
+        self.seeking.enter(blocks, self.stock.held());
         self.audits.enter(cx);
         self.proving.read_bytes = 0;
         self.read_on(cx, blocks);
@@ -95,7 +98,10 @@ impl History {
         let wants_any = self.wants_any(cx, era);
         let others = self.suppliers.remembered().filter(|_| wants_any);
         let next = self.rests.get(&era).map_or(0, |rest| rest.stand_ins);
-        self.censuses.entry(era).or_insert_with(|| Census::open(cx, era, next, others));
+        let census = self.censuses.entry(era).or_insert_with(|| Census::open(cx, era, next, others));
+        if wants_any {
+            census.ask_leavers(cx);
+        }
     }
 
     /// The eras to take up next, of those that have any of these heights. The newest of the untried go first.
@@ -129,6 +135,7 @@ impl History {
             let is_whole_here = covers(self.stock.held(), era.heights()) && self.stock.keeps(era.heights());
             let copies = census.copies() + usize::from(is_whole_here);
             Arc::make_mut(&mut self.status).copies.insert(era.start(), copies as u16);
+            self.adopt_unoffered(era, &census);
         }
         let earlier = self.rests.remove(&era);
         if !lacking.is_empty() || self.stock.spare().overlaps(&era.heights()) {
@@ -144,11 +151,15 @@ impl History {
             true => (2 * rest.stand_ins).clamp(keeper_count(&cx.chain), cx.chain.size()),
             false => 0,
         };
-        let (lacking, unheard) = (self.stock.lacking_in(era), census.unheard());
+        let (lacking, unheard) =
+            (without(&self.stock.lacking_in(era), &census.offered()), census.unheard(cx));
         if census.is_conclusive(cx) && !census.has_brought_any {
-            rest.denied = without(&lacking, &census.offered());
+            rest.denied = lacking.clone();
         }
-        let is_news = rest.told.as_ref().is_none_or(|(told, before)| *told != lacking || *before > unheard);
+        let is_news = rest
+            .told
+            .as_ref()
+            .is_none_or(|(told, before)| !without(&lacking, told).is_empty() || *before > unheard);
         if is_news && !census.has_brought_any {
             for run in lacking.iter() {
                 cx.output(Output::Lacking(Lack { heights: run.start..=run.end - 1, unheard }));

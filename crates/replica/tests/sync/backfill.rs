@@ -174,7 +174,7 @@ fn it_gets_every_body_through_an_upstream_that_fetches_on_its_behalf_and_stores_
 #[test]
 fn a_client_gets_an_old_block_or_hears_that_nobody_has_it_or_that_the_node_is_busy() {
     let history = History::new(small(), 100, |_| true);
-    let (mut node, upstream) = (Follower::new(&history, 1, PRUNING), history.store_from(20));
+    let (mut node, upstream) = (Follower::new(&history, 1, Some(2)), history.store_from(20));
     let answer = |_, request: &_| history.answer(&upstream, request);
     node.run(MINUTE_MS, answer);
     for height in [0, 19, 20, 50, 100, 101] {
@@ -538,13 +538,51 @@ fn b252_it_gets_back_the_headers_certificates_and_bodies_of_a_deleted_pack() {
 }
 
 #[test]
-fn known_b748_a_follower_does_not_fetch_the_recent_bodies_that_it_passed_over() {
+fn b748_a_follower_fetches_the_recent_bodies_that_it_passed_over_and_is_not_sure_of_a_search_until_then() {
     let history = History::new(small(), 100, |_| true);
-    let (mut node, upstream) = (Follower::new(&history, 1, PRUNING), history.store());
+    let (mut node, upstream) = (Follower::new(&history, 1, Some(60)), history.store());
+    let is_sure = |it: &Follower| it.replica.status().history.is_searchable(&it.store, Height(100)).unwrap();
+    node.run(MINUTE_MS, |_, request| {
+        history.answer(&upstream, request).filter(|_| record_asked(request).is_none())
+    });
+    assert!(node.height() == 100 && node.holes().contains(&50) && !is_sure(&node));
     node.run(5 * MINUTE_MS, |_, request| history.answer(&upstream, request));
-    assert_eq!(node.height(), 100);
-    assert!(
-        node.holes().contains(&50),
-        "B748 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+    assert!(node.store.history_start().unwrap() == Height(41) && is_sure(&node));
+    assert_eq!(node.store.locate(&history.blocks[49].executed.transfers.ids()[0]).unwrap(), [Height(50)]);
+}
+
+#[test]
+fn b810_a_follower_prunes_an_era_only_once_an_upstream_offers_it() {
+    let history = History::new(small(), 100, |_| true);
+    let mut node = Follower::new(&history, 1, Some(60));
+    history.publish(&node.store, Slot(100));
+    node.restart();
+    for (first, pruned) in [(20, 25..=40), (1, 1..=40)] {
+        let upstream = history.store_from(first);
+        node.run(3 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&node, &history, pruned);
+    }
+}
+
+#[test]
+fn b834_headers_that_nobody_gives_keep_it_from_no_other_body() {
+    use tessel_store::fs::Fs;
+    let mut history = History::new(small(), 20, |_| true);
+    (4_100..4_120).chain(8_200..8_240).for_each(|slot| history.add(slot, true));
+    let (mut archive, upstream, mut batch) =
+        (Follower::new(&history, 1, ARCHIVE), history.store(), Batch::default());
+    history.publish(&archive.store, Slot(u32::MAX));
+    archive.heals = true;
+    // A start folds the log.
+    archive.restart();
+    batch.prune(Height(1)..Height(21));
+    archive.store.write(batch).unwrap();
+    archive.disk.files.remove("store/headers/000000000001".as_ref()).unwrap();
+    archive.restart();
+    tessel_store::Survey::default().step(&archive.store).unwrap();
+    let is_for_headers = |it: &Request| matches!(it, Request::Pieces { source: Source::Headers { .. }, .. });
+    archive.run(2 * MINUTE_MS, |_, request| {
+        history.answer(&upstream, request).filter(|_| !is_for_headers(request))
+    });
+    assert_eq!(archive.store.held().unwrap(), Heights::from([Height(1)..Height(21), Height(41)..Height(81)]));
 }

@@ -7,6 +7,7 @@ mod evidence;
 mod failures;
 mod handovers;
 mod node;
+mod offers;
 mod page;
 mod pipeline;
 mod screening;
@@ -112,6 +113,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(node::ready))
         .routes(routes!(node::metrics))
         .routes(routes!(sync::sync))
+        .routes(routes!(offers::offer))
         .split_for_parts();
     describe_problems(&mut description);
     let parameters = Arc::new(screening::Parameters::of(&description));

@@ -1,0 +1,125 @@
+//! Whole nodes keep the last copies of old blocks, and get them back from whoever has them.
+
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tessel_node::devnet::{self, Devnet, Plan};
+use tessel_node::{Config, Hooks, Node};
+use tessel_protocol::{Height, fixture};
+
+/// Far longer than anything takes, so that only a node that is stuck fails a test.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A lone validator. Its epochs are short, and each has a file of headers to itself.
+fn found(folder: &Path) -> Config {
+    let parameters = fixture::PARAMETERS.with_epoch_slots(8);
+    let plan = Plan {
+        seed: rand::random(),
+        validators: 1,
+        wallets: 10,
+        start: tessel_node::now(),
+        slot_ms: 200,
+        parameters,
+    };
+    Config {
+        era_blocks: NonZeroU32::new(32),
+        ..Devnet::derive(plan).unwrap().write_local(folder).unwrap().remove(0)
+    }
+}
+
+fn follower(folder: &Path, name: &str, upstream: &Node) -> Config {
+    let config = Config::follower(folder, vec![upstream.url()], devnet::free_addresses(1).unwrap()[0]);
+    Config { era_blocks: NonZeroU32::new(32), ..config }.write(&folder.join(name)).unwrap()
+}
+
+fn start(config: &Config) -> Node {
+    Node::start(config.clone(), Hooks::default()).unwrap()
+}
+
+fn until(what: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn history_start(node: &Node) -> Height {
+    node.handle().store().history_start().unwrap()
+}
+
+/// Deletes the second epoch's headers and every body before the newest snapshot, and waits until all are back.
+fn lose_and_mend(validator: Node, config: &Config) {
+    until("it has a snapshot", || !validator.handle().store().snapshot_heights().unwrap().is_empty());
+    let (store, mut batch) = (validator.handle().store(), tessel_store::Batch::default());
+    let headers = store.final_headers(Height(1)..=Height(256)).unwrap();
+    batch.prune(Height(1)..Height(257));
+    store.write(batch).unwrap();
+    drop(validator);
+    // A start folds the log.
+    let (validator, pack) = (start(config), config.store_path().join("headers/000001048576"));
+    until("it has folded", || pack.exists());
+    drop(validator);
+    std::fs::remove_file(pack).unwrap();
+
+    let validator = start(config);
+    let store = validator.handle().store();
+    until("it is whole", || (1..=256).all(|height| store.reads_back(Height(height)).unwrap()));
+    for header in headers {
+        assert!(store.justification(&header).unwrap().is_some());
+        assert_eq!(store.finality_proof(header.height).unwrap().unwrap().header, header);
+    }
+}
+
+#[test]
+fn b834_a_lone_validator_gets_lost_headers_and_bodies_from_an_upstream() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path());
+    let validator = start(&config);
+    let archive = start(&Config { archive: true, ..follower(folder.path(), "archive", &validator) });
+    until("the archive is whole", || {
+        archive.handle().tip().height > Height(256) && history_start(&archive) == Height(1)
+    });
+    // At its new address the archive does not find it.
+    let http = devnet::free_addresses(1).unwrap()[0];
+    let follower = Config::follower(folder.path(), vec![archive.url()], http).follower;
+    lose_and_mend(validator, &Config { http, follower, ..config });
+}
+
+#[test]
+fn b632_an_archive_that_no_validator_knows_of_hands_them_back_through_a_follower_that_has_pruned_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path());
+    let validator = start(&config);
+    let middle = start(&Config { keep_bodies: Some(8), ..follower(folder.path(), "middle", &validator) });
+    let archive = start(&Config { archive: true, ..follower(folder.path(), "archive", &middle) });
+    until("the archive is whole", || {
+        archive.handle().tip().height > Height(256) && history_start(&archive) == Height(1)
+    });
+    until("the follower has pruned", || history_start(&middle) > Height(128));
+    lose_and_mend(validator, &config);
+    until("the follower has pruned again", || {
+        !middle.handle().store().held().unwrap().contains(&Height(100))
+    });
+}
+
+#[test]
+fn b920_a_keeper_that_is_started_as_a_follower_prunes_none_of_what_it_held() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path());
+    let validator = start(&config);
+    until("it has two eras", || validator.handle().tip().height > Height(64));
+    let former = Config { keep_bodies: Some(8), ..follower(folder.path(), "former", &validator) };
+    drop(validator);
+    std::fs::create_dir_all(&former.data).unwrap();
+    let copy =
+        std::process::Command::new("cp").arg("-R").args([config.store_path(), former.store_path()]).status();
+    assert!(copy.unwrap().success());
+
+    let (_validator, former) = (start(&config), start(&former));
+    until("it has pruned", || {
+        history_start(&former) > Height(1) && former.handle().tip().height > Height(400)
+    });
+    assert!((1..=64).all(|height| former.handle().store().reads_back(Height(height)).unwrap()));
+}
