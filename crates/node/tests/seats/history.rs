@@ -6,7 +6,7 @@ use tessel_store::Batch;
 use crate::{FOUNDERS, Network, until};
 
 #[test]
-fn b632_validators_fetch_what_only_a_leaver_holds_though_nobody_has_an_upstream() {
+fn b632_validators_fetch_what_only_a_leaver_holds_though_no_upstream_is_up() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut network = Network::found();
     runtime.block_on(async {
@@ -21,7 +21,8 @@ fn b632_validators_fetch_what_only_a_leaver_holds_though_nobody_has_an_upstream(
     network.nodes.clear();
     for node in 0..=FOUNDERS {
         let (config, chain) = (&mut network.configs[usize::from(node)], &network.devnet.chain);
-        config.follower = None;
+        // Only the last is left, which stays switched off.
+        config.follower.iter_mut().for_each(|it| it.upstreams = Vec::from_iter(it.upstreams.pop()));
         let (store, mut saving) = (config.open_store(chain).unwrap(), Batch::default());
         saving.snapshot(store.applied().unwrap().unwrap().height, config.load_state(chain, &store).unwrap());
         // Closing it waits for the snapshot.
