@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has finalized nothing for {{ $value }} slots. It is cut off, or the chain has stalled."
 
+      - alert: TesselWaitsForWitnesses
+        expr: tessel_awaited_validators > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot rule out old disks, and waits for {{ $value }} validators. Start them, or vouch for its disk if that was not restored."
+
       - alert: TesselNotVoting
         expr: >-
           increase(tessel_votes_signed_total[2m]) == 0 and on (instance) tessel_is_validator == 1

@@ -18,9 +18,18 @@ They finalized other blocks. Payments with receipts were gone, and every node ha
 **Cost.** One write to memory for each signature, and version 5 of the record. A third that is restored into new files after a reboot stalls the chain until operators act.
 With no reboot, a lock whose certificate is on no disk any more bars its validator until the others justify a later block.
 
-**What is left** is a third of exact images after a reboot, while everyone who knows better is out of reach. This page once said that nothing could be done even while they are in reach, and [that was wrong](86-listening-after-a-reboot.md). Two quorums can share just those validators. One finalizes a block, and the shared ones go back.
-All that the other quorum then has and hears is as after a power cut before that block, from which it must go on. It finalizes another, and receipts are lost.
-`known_b01_a_third_of_exact_images_fork_the_chain_if_nobody_who_knows_better_is_heard_in_time` shows it. A file that is overwritten in place is such an image.
+**Exact images** still forked the chain after that, while everyone who knew better was out of reach. Validators now [wait for witnesses](330-waiting-for-witnesses.md), with no timeout. That also closes the easier ways in, since each leaves a validator unsure: a liar or a slow link that cut the listening short, images from before the genesis under an early clock, a file system that cannot tell a copy, a slow copy of a record of version 4, an old exported history, and a restore after a run in another container. Followers need not be asked.
+The tests are the `b01_` ones in the lab's `witnesses` and `old_disks` and in the signer's `old_disks`, and the stories in `blackbox/stories/witnesses.py`.
+
+**What is left, and why no rule closes it.**
+
+| Case | Why |
+|---|---|
+| A quorum is restored at once, or lies, and everyone answers | No honest validator need have any trace of the block. All is as after a power cut before it, from which a chain must go on. `known_b01_a_quorum_of_images_loses_what_nobody_else_saw` shows it |
+| More than ⌊n/12⌋ validators lie, and with the images they make a third | Their answers are those of witnesses who were away. Allowing for all of a third would make one reboot stop any bare quorum, so this is a choice of slack, and not a proof |
+| A machine is rolled back with its memory, or its disk alone bit for bit after a run that could not reach the seal | Disk and memory are as after a pause or a kill |
+| An operator vouches falsely, or runs `init` on an emptied disk under a clock from before the genesis | The machine has only that word |
+| Peers still run bf61214a | They count as sure after any new block |
 
 **What was not done.** The inode's generation is not read, since that takes unsafe code. A container has a mirror that outlasts it only if the host mounts one.
 A mirror for each data folder was not enough: a restore into a folder that was used earlier would find a stale one. So a record is raised to all of the key's mirrors.
@@ -63,7 +72,7 @@ Any user of the machine can take the floor away, and have a restored copy count 
 | By any program that writes files | Has no floor, as an exact image after a reboot. A copy is raised, and not given up | It looks like any restore with no reboot. Giving all those up would stall the chain on each wide one |
 | As a snapshot of the device, from just the mirror's last write | Has its floor | Disk and memory are bit for bit as after a kill |
 
-`known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_seal` shows the first. Two runs of one key at once are not told apart either.
+In the first the validator is unsure, as `b01_a_copy_is_unsure_after_a_run_that_could_not_reach_the_seal` shows. Two runs of one key at once are not told apart either.
 `Mirror.tla` has one mirror, and no seals.
 
 **Found by** the check of the promises and the audit of old disks, at 1f00fe2.

@@ -85,6 +85,8 @@ Rejoin(floor) ==
     /\ record' = [record EXCEPT !.exists = TRUE, !.marks = marks']
     /\ UNCHANGED <<unrecorded, sent>>
 
+RaiseRecord(floor) == record' = [record EXCEPT !.marks = Higher(@, floor)] /\ UNCHANGED <<phase, marks, unrecorded, sent>>
+
 (* E6. In another epoch the marks are blank, and a record counts only if it *)
 (* is carried there. signed is what earlier lives sent in that epoch (E1).  *)
 MoveRecord(isCarried, signed) ==

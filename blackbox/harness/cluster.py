@@ -210,6 +210,7 @@ class Cluster:
             # Nothing is left of its own `init`, which on a young chain marks it as a late founder.
             machine.reboot(node.home)
             machine.copy_memory(original.home, node.home)
+            self.tessel("signer", "vouch", "--home", node.home, "--accept-risk")
         self.note("key_copied", node=copy, of=name)
         return copy
 
@@ -348,6 +349,10 @@ class Cluster:
     def reboot(self, *names: str) -> None:
         for name in names:
             machine.reboot(self.nodes[name].home)
+
+    def vouch(self, *names: str) -> None:
+        for name in names:
+            self.tessel("signer", "vouch", "--home", self.nodes[name].home)
 
     def scramble_record(self, *names):
         for node in self.each("scramble_record", names):

@@ -132,7 +132,7 @@ async def slow_and_needed(s, rate=30, extras=0, least=15, blocks=1):
 
 
 @story(cores=0.5)
-async def slow_restarts(s, reboots=False):
+async def slow_restarts(s, reboots=False, vouches=False):
     """Links of 1.9 s with a third down. One, three or all of the rest restart, just as one has proposed or voted."""
     needed = sorted(await slow_and_needed(s, rate=50, extras=0.5, least=25, blocks=3))
     for _ in range(14):
@@ -149,6 +149,7 @@ async def slow_restarts(s, reboots=False):
         s.net.kill(*names)
         await sleep(away)
         s.net.reboot(*names * reboots)
+        s.net.vouch(*names * vouches)
         s.net.start(*names)
         if not await s.recover(f"{names} restart {late:.1f} s after {node} has {moment}, for {away:.1f} s", blocks=1):
             break
@@ -159,8 +160,14 @@ async def slow_restarts(s, reboots=False):
 
 @story(cores=0.5)
 async def slow_restarts_rebooted(s):
-    """As `slow_restarts`, but each comes back with no mirror, and so sits rounds out."""
+    """As `slow_restarts`, but each comes back with no mirror. Once too few are witnesses, the chain waits (B850)."""
     await slow_restarts(s, reboots=True)
+
+
+@story(cores=0.5)
+async def slow_restarts_vouched(s):
+    """As `slow_restarts_rebooted`, with operators who vouch for those disks."""
+    await slow_restarts(s, reboots=True, vouches=True)
 
 
 @story(cores=1)

@@ -26,13 +26,13 @@ Init ==
 
 Answer(from, knows, standing) ==
     LET told == IF knows THEN Give(rules, <<"Certified", JustifyVote(Genesis, Block)>>) ELSE rules
-    IN  rules' = Give(told, <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0]>>)
+    IN  rules' = Give(told, <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0, run |-> 0, turn |-> rules.turn]>>)
 
 Record == IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote(Block)) ELSE NoMarks
 
 Polled ==
     \E mirrored \in {None, Record} : rules' = Give(rules, <<"Poll",
-        [marks |-> Record, mirrored |-> mirrored, is_late_founder |-> FALSE, voted |-> <<>>, kept |-> 0,
+        [marks |-> Record, mirrored |-> mirrored, is_sure |-> mirrored # None, takes_risk |-> FALSE, is_late_founder |-> FALSE, voted |-> <<>>, kept |-> 0,
          skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0, drafted |-> None,
          head |-> [checkpoint |-> Genesis, beat |-> 0, bytes |-> 0, is_kept |-> TRUE]]>>)
 
@@ -44,7 +44,7 @@ Next ==
        \/ \E from \in Peers \ empty : Answer(from, from \in voters, <<"Stalled", IF from \in voters THEN 1 ELSE 0>>)
        \/ UNCHANGED rules
 
-View == <<MaySign(rules), rules.last_signed # None, rules.answers, rules.justified, rules.bar, voters, empty, disk>>
+View == <<MaySign(rules), rules.last_signed # None, rules.answers, DOMAIN rules.again, rules.justified, rules.bar, voters, empty, disk>>
 
 NeverFromThePast == rules.bar # None => rules.bar >= 1
 

@@ -43,7 +43,7 @@ Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 Given(input) == Line("handled", [input |-> input, actions |-> <<>>])
 Polled(view) ==
     Given(<<"Poll", view @@ [marks |-> NoMarks, synced_round |-> 1, head |-> [checkpoint |-> Genesis, is_kept |-> TRUE],
-                             justified |-> <<>>, proposed |-> None, kept |-> 0, skipped |-> 0, voted |-> <<>>, mirrored |-> None,
+                             justified |-> <<>>, proposed |-> None, kept |-> 0, skipped |-> 0, voted |-> <<>>, mirrored |-> None, is_sure |-> FALSE, takes_risk |-> FALSE,
                              is_late_founder |-> FALSE]>>)
 Heard(from, signal) == Given(<<"Signal", [from |-> from, signal |-> signal]>>)
 KeepOf(block)       == <<"Keep", [round |-> block.round, again |-> FALSE]>>
@@ -143,6 +143,9 @@ Cases == <<
          Signing \o Valid(A) \o Signed(LinkTo(A)) \o Restarted([marks |-> MarksOf(LinkTo(A))]) \o Polled([marks |-> MarksOf(LinkTo(A))])),
     Case("L12 a mirror covers every earlier life",
          Signing \o Valid(A) \o Signed(LinkTo(A)) \o Replaced \o Starting \o Polled([mirrored |-> NoMarks])),
+    Case("L12 a sure record covers every earlier life",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Replaced \o Starting \o Polled([is_sure |-> TRUE])),
+    Case("L12 it becomes sure only at a held head above its floor", Signing \o Line("sure", [floor |-> Marks(0, 0, 9)])),
     Case("the view's head is the highest valid block that is justified", Starting \o Reached(A) \o Polled(<<>>)),
     Case("S3, S7 the view says whether the round's block is valid",
          Starting \o Polled([proposed |-> [checkpoint |-> A, parent |-> Genesis, is_valid |-> TRUE]]))

@@ -10,6 +10,8 @@
 (*    run after its highest certificate. It may be shown any certificate.   *)
 (*  - A bare quorum keeps what is held (S9), and nobody keeps more. A bare  *)
 (*    quorum has entered the round of a justify vote (S10).                 *)
+(*  - It waits for no witnesses. That only adds a condition, which          *)
+(*    Witnesses.tla checks.                                                 *)
 (*  - A peer may say at any time that it is stalled, or has no record.      *)
 (* An offence takes two signatures, so only one is remembered. Leaving out  *)
 (* the others only lowers the marks, which permits more. So do lower        *)
@@ -77,7 +79,7 @@ Nothing == [head |-> 0, round |-> 0]
 (* the highest justify certificate, and the highest skip certificate.       *)
 Answer(from, known, standing) ==
     LET shown == Give(rules, <<"Certified", JustifyVote(Genesis, Checkpoint(known.head, 0))>>)
-    IN  rules' = Give(Give(shown, <<"Skipped", known.round>>), <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0]>>)
+    IN  rules' = Give(Give(shown, <<"Skipped", known.round>>), <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0, run |-> 0, turn |-> rules.turn]>>)
 
 Answers ==
     \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, Nothing, <<"Stalled", 0>>)
@@ -91,7 +93,7 @@ Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirr
 GoOnAt(head) ==
     \E held \in {0, head} :
     \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
-                    [marks |-> record, mirrored |-> Mirrored, is_late_founder |-> disk = "founded",
+                    [marks |-> record, mirrored |-> Mirrored, is_sure |-> FALSE, takes_risk |-> TRUE, is_late_founder |-> disk = "founded",
                      voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
                      is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>
@@ -114,7 +116,7 @@ Next ==
 (* matters only how far they fall short of what was signed.                 *)
 View ==
     LET Of(peer) == <<IF peer \in Peers THEN synced[peer] ELSE None,
-                      IF MaySign(rules) \/ peer \notin DOMAIN rules.answers THEN None ELSE rules.answers[peer]>>
+                      IF MaySign(rules) \/ peer \notin DOMAIN rules.answers THEN None ELSE <<rules.answers[peer], peer \in UncountedBy(rules, AnyHead)>>>>
         Capped(marks) == IF marks = None THEN None ELSE [field \in DOMAIN marks |-> Min(marks[field], MarksOf(signed)[field])]
     IN  <<Capped(record), Capped(mirror), signed, disk,
           IF MaySign(rules) THEN rules.floor ELSE <<rules.round, rules.justified, rules.last_signed, IF record = None THEN rules.bar ELSE None>>,

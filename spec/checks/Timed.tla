@@ -15,7 +15,7 @@ CONSTANTS Honest,
           Begins,   \* When the fault may begin, and
           Lengths,  \* how long it may last.
           Faults,   \* What befalls one validator: it is "deaf" or "mute", or down and then "restarted", or "rebooted" with no mirror.
-                    \* In a "blackout" all are rebooted.
+                    \* In a "blackout" all are rebooted, and in a "vouched" one their operators vouch for their disks.
           Slow,     \* The delay of a slow link.
           SlowLinks \* How many links may be slow. Each way counts by itself.
 
@@ -27,12 +27,13 @@ VARIABLES plan, now,
           old       \* The highest round that had a block when the fault ended.
 
 Quick == 100
+Blackouts == {"blackout", "vouched"}
 Links == {link \in Honest \X Honest : link[1] # link[2]}
 Plans == {it \in [draw : Draws, begin : Begins, length : Lengths, fault : Faults, victim : Honest,
-                  slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}] : it.fault = "blackout" => it.victim = 0}
-Victims  == IF plan.fault = "blackout" THEN Honest ELSE {plan.victim}
+                  slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}] : it.fault \in Blackouts => it.victim = 0}
+Victims  == IF plan.fault \in Blackouts THEN Honest ELSE {plan.victim}
 Healed   == plan.begin + plan.length
-Restarts == plan.fault \in {"restarted", "rebooted", "blackout"}
+Restarts == plan.fault \in {"restarted", "rebooted"} \cup Blackouts
 
 Drawn(round) == LET digits == CHOOSE n \in 1 .. 9 : plan.draw < 10 ^ n /\ plan.draw >= 10 ^ (n - 1)
                 IN  (plan.draw \div 10 ^ (digits - 1 - (round % digits))) % 10
@@ -66,6 +67,7 @@ LastOf(rounds, count) ==
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
     IN  [marks |-> node.marks, mirrored |-> IF node.floor = None THEN None ELSE Higher(node.marks, node.floor),
+         is_sure |-> node.floor # None /\ node.floor.proposal <= Min(head, node.rules.held), takes_risk |-> FALSE,
          is_late_founder |-> FALSE, voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0, drafted |-> None,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
@@ -75,7 +77,7 @@ ViewOf(node) ==
 
 (* A message has inputs for the rules, and may have the sender's highest    *)
 (* certificates and some blocks.                                            *)
-Blank == [inputs |-> <<>>, highest |-> [justified |-> 0, finalized |-> 0, skipped |-> 0], blocks |-> {}, asks |-> None]
+Blank == [inputs |-> <<>>, highest |-> [justified |-> 0, finalized |-> 0, skipped |-> 0], blocks |-> {}, asks |-> None, turn |-> 0]
 With(node, message) == [highest |-> Highest(node)] @@ message
 
 Signal(v, signal) ==
@@ -92,7 +94,8 @@ Letters(from, to, message) ==
 Offer(round, parent) == [highest |-> [Blank.highest EXCEPT !.justified = parent], blocks |-> {round} \cup (IF parent + 1 < round THEN {parent} \ {0} ELSE {})] @@ Blank
 Shown(head)          == [highest |-> [Blank.highest EXCEPT !.justified = head], blocks |-> {head} \ {0}] @@ Blank
 
-Status(v, node, took) == With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules), took_ms |-> took]>>>>] @@ Blank)
+Status(v, node, took, turn) ==
+    With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules), took_ms |-> took, run |-> IF old = None THEN 0 ELSE 1, turn |-> turn]>>>>] @@ Blank)
 Misinformed(node) == IF SeesNoProgress(Standing(node.rules)) THEN node.askers ELSE {}
 
 Sent(v, name, it) ==
@@ -105,7 +108,7 @@ Sent(v, name, it) ==
       [] name = "Answer"   -> Letters(v, {it[1]} \ {v}, Signal(v, it[2]))
       [] name = "Propose"  -> Letters(v, Honest, Offer(it.round, it.parent.round))
       [] name = "Remind"   -> Letters(v, Honest \ {v}, Offer(it, blocks'[it].parent))
-      [] name = "Ask"      -> Letters(v, it, [asks |-> "status"] @@ Blank)
+      [] name = "Ask"      -> Letters(v, it, [asks |-> "status", turn |-> nodes[v].rules.turn] @@ Blank)
       [] name = "Certify"  -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT ![IF it.vote.kind = "justify" THEN "justified" ELSE "finalized"] = it.vote.target.round]] @@ Blank)
       [] name = "CertifySkip" -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT !.skipped = it.round]] @@ Blank)
       [] OTHER             -> <<>>
@@ -139,7 +142,7 @@ Feed(v, input) ==
         /\ nodes' = [nodes EXCEPT ![v] = [Noting(@, s.actions) EXCEPT !.rules = [s EXCEPT !.actions = <<>>], !.askers = @ \ told]]
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
-        /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v], 0))
+        /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v], 0, 0))
         /\ inputs' = Tail(inputs) /\ UNCHANGED <<plan, now, old>>
 
 (* Whoever is shown a certificate for a block that it lacks asks for that.  *)
@@ -155,7 +158,7 @@ Receive(place) ==
                 \o Only(highest.skipped >= node.rules.round, <<"Skipped", highest.skipped>>)
                 \o message.inputs
         answer == IF message.asks = "status"
-                  THEN Status(v, node, Delay(from, v) + Delay(v, from))
+                  THEN Status(v, node, Delay(from, v) + Delay(v, from), message.turn)
                   ELSE IF message.asks = "blocks" THEN With(node, [blocks |-> Ancestry(Top(Kept(node)))] @@ Blank)
                   ELSE IF ~(Ancestry(highest.justified) \subseteq next.held) THEN [asks |-> "blocks"] @@ Blank ELSE None
     IN  /\ nodes' = [nodes EXCEPT ![v] = [next EXCEPT !.askers = IF message.asks = "status" /\ Standing(node.rules) = <<"Moving">> THEN @ \cup {from} ELSE @,
@@ -174,7 +177,7 @@ Wake(v) ==
 Heal ==
     /\ old' = Top(DOMAIN blocks)
     /\ nodes' = [v \in Honest |-> IF ~Restarts \/ v \notin Victims THEN nodes[v]
-                                  ELSE Started(v, [nodes[v] EXCEPT !.floor = IF plan.fault = "restarted" THEN @ ELSE None])]
+                                  ELSE Started(v, [nodes[v] EXCEPT !.floor = IF plan.fault = "restarted" THEN @ ELSE IF plan.fault = "vouched" THEN NoMarks ELSE None])]
     /\ UNCHANGED <<plan, now, network, inputs, blocks>>
 
 Wait ==

@@ -28,6 +28,8 @@ ShowsKept(block) ==
     ELSE /\ block.checkpoint # disk.reported
          /\ block.checkpoint \in written /\ block.checkpoint.round > memory.anchor.round => ~IsKept(block.checkpoint)
 
+IsSureOf(covered) == Must("L12 a sure record covers every earlier life", \A old \in sent : Higher(covered, MarksOf(old)) = covered)
+
 (* Only a start goes by these. A kill may have cut the last vote from the   *)
 (* trace, so the record may have more than the trace.                       *)
 ShowsEarlierLives(view) ==
@@ -36,6 +38,7 @@ ShowsEarlierLives(view) ==
                 record.exists /\ old.kind # "proposal" /\ TargetNumber(old) = record.marks.target => old \in Range(view.voted))
     /\ Must("L12 a mirror covers every earlier life",
             view.mirrored # None => \A old \in sent : Higher(view.mirrored, MarksOf(old)) = view.mirrored)
+    /\ view.is_sure => IsSureOf(view.marks)
 
 (* For two beats after its clock was set ahead, a node holds back a block   *)
 (* from its future (B104).                                                  *)
@@ -163,6 +166,12 @@ Resumed(line) ==
     /\ GoOnAt(line.head, IF line.from_record THEN Resume(rules.floor) ELSE Rejoin(Higher(rules.floor, line.marks)))
     /\ Must("a start raises the marks to the floor", marks' = line.marks /\ line.head.round = rules.head)
 
+(* The record is raised to the floor of the first start since the boot.     *)
+BecameSure(line) ==
+    /\ Must("L12 it becomes sure only at a held head above its floor",
+            line.floor.proposal <= rules.held /\ \E block \in DOMAIN parent \cup {disk.reported} : block.round >= line.floor.proposal /\ IsKept(block))
+    /\ SignerOnly(RaiseRecord(line.floor)) /\ IsSureOf(record'.marks)
+
 ProposalOf(line) == Proposal(line.parent, line.checkpoint)
 
 Proposed(line) ==
@@ -212,6 +221,7 @@ Happen(line) ==
       [] line.event = "recorded_proposal" -> SignerOnly(Record(ProposalOf(line)))
       [] line.event = "sent_proposal" -> IF ProposalOf(line) \in sent THEN UNCHANGED node ELSE SendOnce(ProposalOf(line))
       [] line.event = "resumed"       -> IF owed # <<>> /\ owed[1] = Crossed THEN SignerOnly(Rejoin(NoMarks)) ELSE Resumed(line)
+      [] line.event = "sure"          -> BecameSure(line)
       [] line.event = "record_lost"   -> SignerOnly(LoseRecord(line.vote))
       [] line.event = "started"       -> IF line.step = 1 THEN Stop ELSE Open(line)
       [] line.event = "begun"         -> SignerOnly(TakeSeat(line.marks))

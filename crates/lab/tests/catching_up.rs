@@ -1,5 +1,7 @@
 //! Validators that are far behind catch up in few round trips, and keep no client waiting meanwhile.
 
+mod waiting;
+
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -10,6 +12,7 @@ use tessel_lab::report::Report;
 use tessel_lab::scenario::{Action, Fault, Scenario};
 use tessel_lab::sim::{self, Funds};
 use tessel_protocol::Height;
+use waiting::{expect_only_the_wait, vouched};
 
 /// Simulates a scenario in which every promise must hold, and every one of these branches be reached.
 /// Also says whether a peer was distrusted.
@@ -200,9 +203,18 @@ fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapsh
     [("bare", "final through a descendant"), ("no-snapshot", "crash that loses a snapshot")]
         .par_iter()
         .for_each(|(name, branch)| {
-            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages").join(name);
-            simulate(&aim_at_a_snapshot(Scenario::read(&folder).unwrap(), 1), 1, &[branch]);
+            simulate(&vouched(outage(name)), 1, &[branch]);
         });
+}
+
+#[test]
+fn known_b850_after_a_lost_snapshot_a_bare_quorum_waits() {
+    expect_only_the_wait(["bare", "no-snapshot"].map(|name| (outage(name), 1)));
+}
+
+fn outage(name: &str) -> Scenario {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages").join(name);
+    aim_at_a_snapshot(Scenario::read(&folder).unwrap(), 1)
 }
 
 /// Moves the power cuts to just after the three that are up have reported block 128, which has a snapshot.
@@ -225,6 +237,16 @@ fn aim_at_a_snapshot(mut scenario: Scenario, seed: u64) -> Scenario {
 /// an earlier one once waited for it as long as the chain waited for that node.
 #[test]
 fn a_snapshot_that_every_peer_passed_over_is_given_up() {
+    let scenario = vouched(pass_over_a_snapshot());
+    (0..60).into_par_iter().for_each(|seed| drop(simulate(&scenario, seed, &[])));
+}
+
+#[test]
+fn known_b850_peers_that_passed_over_a_snapshot_wait() {
+    expect_only_the_wait((0..60).map(|seed| (pass_over_a_snapshot(), seed)));
+}
+
+fn pass_over_a_snapshot() -> Scenario {
     let scenario = r#"{"validators": 4, "duration_s": 70, "drain_s": 64, "network": "world", "keep_bodies": 4,
         "limits": {"segment_headers": 3, "snapshot_interval_blocks": 3, "snapshot_gap_blocks": 1},
         "load": {"per_second": 1, "wallets": 12, "traffic": "scattered"}, "faults": [{"at_s": 0, "do": "kill", "validators": [0]},
@@ -233,8 +255,7 @@ fn a_snapshot_that_every_peer_passed_over_is_given_up() {
             {"at_s": 69, "do": "power_loss", "validators": [1, 2, 3]},
             {"at_s": 70, "do": "restart", "validators": [1, 2, 3]}, {"at_s": 70, "do": "restart", "validators": [0]},
             {"at_s": 70, "do": "kill", "validators": [3]}]}"#;
-    let scenario = serde_json::from_str(scenario).unwrap();
-    (0..60).into_par_iter().for_each(|seed| drop(simulate(&scenario, seed, &[])));
+    serde_json::from_str(scenario).unwrap()
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The promises across handovers (E1 to E8).
 
+mod waiting;
+
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use tessel_lab::explore::{self, Findings, examine};
@@ -7,6 +9,7 @@ use tessel_lab::record::Fact;
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
+use waiting::{expect_only_the_wait, vouched};
 
 const WALLETS: u32 = 40;
 
@@ -217,13 +220,24 @@ fn a_change_waits_for_five_sixths_or_else_for_its_deadline() {
     });
 }
 
+fn start_across_a_handover(story: Story) -> Scenario {
+    let faults = json!([{"at_s": 5, "do": "power_loss", "validators": ["0-6"]},
+        {"at_s": 25, "do": "restart", "validators": ["0-4"]}]);
+    serde_json::from_value(story(7, 60.0, faults)).unwrap()
+}
+
+#[test]
+fn known_b850_a_bare_quorum_that_starts_across_a_handover_waits() {
+    for story in [story, upgrade] {
+        expect_only_the_wait((0..8).map(|seed| (start_across_a_handover(story), seed)));
+    }
+}
+
 /// The first block after the cut closes the epoch, and so must meet everyone's challenge.
 #[test]
 fn b243_a_start_across_a_handover_listens_once() {
-    let faults = json!([{"at_s": 5, "do": "power_loss", "validators": ["0-6"]},
-        {"at_s": 25, "do": "restart", "validators": ["0-4"]}]);
     each_story(0..8, |story, seed| {
-        let report = play(&story(7, 60.0, faults.clone()), seed, &[]);
+        let report = play(&json!(vouched(start_across_a_handover(story))), seed, &[]);
         let back_s = report.epochs.iter().map(|epoch| epoch.from_s).find(|&from_s| from_s > 25.0).unwrap();
         assert!(
             report.whole.missed_at_s.iter().all(|&at_s| at_s <= back_s),

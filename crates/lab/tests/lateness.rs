@@ -2,6 +2,8 @@
 //!
 //! Any change of timing shifts every run. So a test insists on its bug only if nearly every seed shows it.
 
+mod waiting;
+
 use std::cell::{Cell, RefCell};
 use std::path::Path;
 
@@ -18,6 +20,7 @@ use tessel_lab::scenario::{Behaviour, Load, Scenario, Traffic};
 use tessel_lab::sim::{self, Funds, Simulation};
 use tessel_protocol::{Time, ValidatorId, Vote};
 use tessel_replica::{Message, Output, Recipients, Request};
+use waiting::{expect_only_the_wait, vouched};
 
 const FIVE_SLOTS_MS: u64 = 20_000;
 const MENDED: &str = "is mended: make this an ordinary test, and take it out of docs/known-issues.md";
@@ -196,10 +199,8 @@ fn outages(
     )
 }
 
-/// They once disagreed on how many rounds to skip for those who had rebooted, and waited each out (B83).
-#[test]
-fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
-    let scenario = outages(
+fn five_outages() -> Scenario {
+    outages(
         10,
         &[5, 6, 7],
         600,
@@ -210,15 +211,18 @@ fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
             ("power_loss", 39.687, 39.739, &[0]),
             ("kill", 42.482, 42.534, &[8]),
         ],
-    );
-    let took = last_recovery_ms(&scenario, 290);
+    )
+}
+
+/// They once disagreed on how many rounds to skip for those who had rebooted, and waited each out (B83).
+#[test]
+fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
+    let took = last_recovery_ms(&vouched(five_outages()), 290);
     assert!(took <= FIVE_SLOTS_MS, "{took} ms");
 }
 
-/// Two rounds were once waited out, in which the one who had just lost power could not vote (B83).
-#[test]
-fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
-    let scenario = outages(
+fn three_power_cuts() -> Scenario {
+    outages(
         4,
         &[2],
         1_900,
@@ -227,25 +231,37 @@ fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
             ("power_loss", 41.4, 47.7, &[0, 3]),
             ("power_loss", 50.8, 50.9, &[0]),
         ],
-    );
+    )
+}
+
+/// Two rounds were once waited out, in which the one who had just lost power could not vote (B83).
+#[test]
+fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
+    let scenario = vouched(three_power_cuts());
     let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
     assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
-/// No honest validator leads the next nine rounds. The colluders' among them were once waited out, at about 2 s each (B103).
+fn a_power_cut_beside_colluders() -> Scenario {
+    parse(json!({"validators": 16, "duration_s": 20, "network": "world", "wallets": 2,
+        "byzantine": [{"validators": ["11-15"], "behaviour": "stall"}],
+        "faults": [{"at_s": 5, "do": "power_loss", "validators": ["0-10"]}, {"at_s": 16, "do": "restart", "validators": ["0-10"]}]}))
+}
+
+#[test]
+fn known_b850_power_cuts_beside_the_dead_or_the_silent_end_in_a_wait() {
+    expect_only_the_wait([(five_outages(), 290)]);
+    expect_only_the_wait((330..342).map(|seed| (three_power_cuts(), seed)));
+    expect_only_the_wait((0..15).map(|seed| (a_power_cut_beside_colluders(), seed)));
+}
+
+/// The colluders' rounds were once waited out, at about 2 s each (B103).
 #[test]
 fn after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out() {
-    let scenario = parse(json!({"validators": 16, "duration_s": 20, "network": "world", "wallets": 2,
-        "byzantine": [{"validators": ["11-15"], "behaviour": "stall"}],
-        "faults": [{"at_s": 5, "do": "power_loss", "validators": ["0-10"]}, {"at_s": 16, "do": "restart", "validators": ["0-10"]}]}));
+    let scenario = vouched(a_power_cut_beside_colluders());
     let mut took: Vec<_> = (0..15).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
     took.sort();
-    // The colluders answer no starter, so the others first listen for 11 s less three round trips of `world`.
-    let listened_ms = 11_000 - 3 * 400;
-    assert!(
-        took[took.len() / 2] <= listened_ms + 4_000 && took[took.len() - 1] <= FIVE_SLOTS_MS,
-        "{took:?} ms"
-    );
+    assert!(took[took.len() / 2] <= 4_000 && took[took.len() - 1] <= FIVE_SLOTS_MS, "{took:?} ms");
 }
 
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.

@@ -1,5 +1,7 @@
 //! The promises while validators join, leave, change their keys and are ejected (E9 to E13).
 
+mod waiting;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -12,6 +14,7 @@ use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds, Run, Simulation};
 use tessel_replica::{Message, Output};
+use waiting::{expect_only_the_wait, vouched};
 
 fn show(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/seats").join(name);
@@ -137,22 +140,30 @@ fn an_absent_validator_is_ejected_with_its_deposit_and_joins_again_in_its_old_se
 /// Validator 3 is down, so both the old key and the new are needed in their epochs.
 #[test]
 fn a_bare_quorum_changes_a_key_through_faults_at_the_closing_block() {
+    faults_at_a_rotation().into_par_iter().for_each(|(scenario, seed)| drop(play(&vouched(scenario), seed)));
+}
+
+#[test]
+fn known_b850_a_bare_quorum_that_loses_power_as_it_changes_a_key_waits() {
+    expect_only_the_wait(faults_at_a_rotation());
+}
+
+fn faults_at_a_rotation() -> Vec<(Scenario, u64)> {
     let rotation = |faults: Value| {
         let mut all = json!([{"at_s": 0, "do": "rotate", "validators": [0]}, {"at_s": 0, "do": "kill", "validators": [3]}]);
         all.as_array_mut().unwrap().extend(faults.as_array().unwrap().clone());
         story(4, 14.0, json!({"faults": all, "expect": {"members_at_end": ["0-3"]}}))
     };
-    (0..8).into_par_iter().for_each(|seed| {
+    let stories = |seed| {
         let reseats = |entry: &Entry| matches!(&entry.fact, Fact::Closed(it) if !it.terms.left.is_empty());
         let closed_ms = first_ms(&rotation(json!([])), seed, reseats);
         let at_s = (closed_ms - 30 + seed * 6) as f64 / 1_000.0;
-        for faults in [
+        [
             json!([{"at_s": at_s, "do": "power_loss", "validators": ["0-2"]}, {"at_s": at_s + 1.0, "do": "restart", "validators": ["0-2"]}]),
             json!([{"at_s": at_s, "do": "partition", "sides": [[0], [1], [2]]}, {"at_s": at_s + 3.0, "do": "heal"}]),
-        ] {
-            play(&rotation(faults), seed);
-        }
-    });
+        ].map(|faults| (rotation(faults), seed))
+    };
+    (0..8).into_par_iter().flat_map(stories).collect()
 }
 
 /// Of the three whom validator 3 knows, two have changed their keys and the third goes down as it returns.

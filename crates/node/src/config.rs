@@ -35,7 +35,7 @@ use tessel_store::fs::{Fs, OsFs};
 use tessel_store::{Batch, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
-use crate::{ApprovalFile, Keys, Retirement, api, files};
+use crate::{ApprovalFile, Keys, Retirement, Vouching, api, files};
 
 mod looking;
 mod syntax;
@@ -141,6 +141,12 @@ pub struct ValidatorConfig {
     /// The pace at which history is fetched. Keep it under half of what the downlink can take.
     #[serde(default = "default_pace")]
     pub fetch_mbit_s: u32,
+    /// The operator's standing word that this disk is never put back to an earlier state.
+    // With it a validator is a witness from its start, so a wide power cut needs no operator though someone stays away.
+    // Off, since a third of restored disks that have it can fork the chain. Turn it on only where no snapshot or backup
+    // of `data` is ever restored. See journal/330.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_restored: bool,
 }
 
 fn default_pace() -> u32 {
@@ -163,6 +169,7 @@ impl Config {
             peers,
             udp,
             address: None,
+            never_restored: false,
             pace_mbit_s: default_pace(),
             fetch_mbit_s: default_pace(),
         };
@@ -301,7 +308,7 @@ impl Config {
 
     /// Reads the genesis, and checks its keys unless this node has before. With 1,200 of them that is most of what a
     /// start costs, and a stalled chain may be waiting for this start.
-    pub(crate) fn read_chain(&self) -> Result<Chain> {
+    pub fn read_chain(&self) -> Result<Chain> {
         founding::read_chain_by(&self.genesis, |genesis| match self.checked_genesis() {
             Some(checked) => Chain::reopen(genesis, checked),
             None => Chain::new(genesis),
@@ -407,6 +414,10 @@ impl Config {
 
     pub fn approval(&self) -> ApprovalFile {
         ApprovalFile(self.data.join("approval.json"))
+    }
+
+    pub fn vouching(&self) -> Vouching {
+        Vouching::in_folder(&self.data)
     }
 
     pub fn retirement(&self) -> Retirement {

@@ -104,7 +104,9 @@ impl Devnet {
         self.plan.keys(validator).write(key_file)?;
         // The key file did not exist, so nothing has been signed from this home.
         if self.chain.members().contains(validator) {
-            config.open_signer(&self.chain)?.raise(Marks::default())?;
+            let mut signer = config.open_signer(&self.chain)?;
+            signer.raise(Marks::default())?;
+            signer.assure(tessel_signer::Assurance::Sure)?;
         }
         Ok(config)
     }

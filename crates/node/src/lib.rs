@@ -26,6 +26,7 @@ mod salvage;
 mod seat;
 pub mod secrets;
 pub mod seed;
+mod vouching;
 
 pub use allocator::Allocator;
 pub use approval::ApprovalFile;
@@ -33,3 +34,4 @@ pub use config::Config;
 pub use keys::{Keys, PASSWORD_FILE_VARIABLE};
 pub use retirement::Retirement;
 pub use runtime::{Clock, Hooks, Node, Trace, Vitals, WrapJob, WrapMachine, WrapWire, now, run};
+pub use vouching::Vouching;

@@ -327,7 +327,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
                                 let head = &blocks[published - 1].header;
                                 let best = Best { justified: Some(quorum(&chain, head.link())), ..Best::clone(&status.best) };
                                 let standing = if published == blocks.len() { Standing::Stalled(head.round) } else { Standing::Moving };
-                                answer = Some(Message::Status(PeerStatus { best: best.into(), standing, ..status.clone() }));
+                                answer = Some(Message::Status(PeerStatus { run: 0, best: best.into(), standing, ..status.clone() }));
                             }
                             if let Request::Challenges(asked) = request {
                                 answer = Some(Message::Trail(Trail { challenge: asked[0], legs: Vec::new() }));

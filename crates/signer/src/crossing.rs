@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tessel_protocol::{Chain, Checkpoint, Marks};
 
 use crate::history::History;
-use crate::{Signer, SignerError};
+use crate::{Assurance, Signer, SignerError};
 
 impl Signer {
     /// Goes on to this epoch, whose handover is synced, and never signs in an earlier one again. A record of an earlier
@@ -49,7 +49,7 @@ impl Signer {
     pub fn cross(&mut self, met: Checkpoint) -> Result<(), SignerError> {
         let witness = self.history().ok().and(self.witness()).unwrap_or(met);
         self.raise_with(self.blank(), Some(witness))?;
-        self.mirror_floor(Marks::default())
+        self.vouch(Assurance::Sure)
     }
 
     pub fn witness(&self) -> Option<Checkpoint> {

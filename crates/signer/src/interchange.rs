@@ -205,6 +205,8 @@ impl Signer {
         let raised = own.without_repeats_under(marks).vouched_for(marks).raised_to(history);
         // An exported record's witness says nothing of what the key has done elsewhere since.
         let own_witness = self.record.history().ok().and(self.witness());
+        // The key has run elsewhere, and this need not be its last history.
+        self.record.mirror.doubt();
         self.record.save_with(raised, witness.or(own_witness))?;
         Ok(self.record_marks().ok_or(SignerError::NoRecord)?)
     }

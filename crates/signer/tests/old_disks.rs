@@ -1,17 +1,17 @@
 //! Records in real files that come back old, with mirrors in real memory.
 
-use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
 
 use tempfile::TempDir;
 use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, genesis, justify};
 use tessel_protocol::{
     Certificate, Chain, Genesis, Hash, Marks, Round, Signature, Time, ValidatorId, Vote, encode,
 };
-use tessel_signer::{FileMedium, Loss, MemoryMedium, Seals, SharedMemory, Signer};
+use tessel_signer::{Assurance, FileId, FileMedium, Loss, Medium, MemoryMedium, Seals, SharedMemory, Signer};
 
 const ME: ValidatorId = ValidatorId(0);
 const HERE: &str = "data/record";
@@ -318,17 +318,94 @@ fn a_record_that_anything_else_has_written_to_has_no_floor_though_the_seal_is_wh
 }
 
 #[test]
-fn known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_seal() {
+fn b01_a_copy_is_unsure_after_a_run_that_could_not_reach_the_seal() {
     let (machine, backup) = with_floor();
     machine.open_apart(HERE).raise(after(3).unwrap()).unwrap();
     machine.restore(HERE, &backup);
     let signer = machine.open(HERE);
-    assert_eq!(signer.mirrored(), None);
-    assert_eq!(
-        signer.marks(),
-        after(2),
-        "this part of B1 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+    assert_eq!((signer.mirrored(), signer.assurance()), (None, Assurance::Unsure));
+}
+
+#[test]
+fn a_founder_is_sure_until_a_reboot_a_restore_a_loss_or_an_import() {
+    let ends: [fn(&Machine, &[u8]); 5] = [
+        |machine, _| machine.reboot(),
+        |machine, backup| machine.restore(HERE, backup),
+        |machine, backup| fs::write(machine.path(HERE), backup).unwrap(),
+        |machine, _| {
+            let mut signer = machine.open(HERE);
+            signer.give_up_record(&finalize(3, 0)).and_then(|()| signer.raise(after(3).unwrap())).unwrap()
+        },
+        |machine, _| {
+            let mut signer = machine.open(HERE);
+            signer.import(&signer.export().unwrap()).unwrap();
+        },
+    ];
+    for (number, end) in ends.into_iter().enumerate() {
+        let (machine, backup) = Machine::with_backup();
+        assert_eq!(machine.open(HERE).assurance(), Assurance::Sure);
+        std::thread::sleep(TICK);
+        end(&machine, &backup);
+        machine.open(HERE).found().unwrap();
+        assert_eq!(machine.open(HERE).assurance(), Assurance::Unsure, "case {number}");
+        machine.open(HERE).vouch(Assurance::Sure).unwrap();
+        assert_eq!(machine.open(HERE).assurance(), Assurance::Sure, "case {number}");
+    }
+}
+
+/// Its process ends once an entry has reached the file, and before the mirror has noted that.
+struct KilledInWrite(FileMedium, bool);
+
+impl Medium for KilledInWrite {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        self.0.read()
+    }
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1 = true;
+        self.0.write_at(offset, bytes)
+    }
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+    fn id(&self) -> io::Result<FileId> {
+        self.0.id()
+    }
+    fn changed(&self) -> io::Result<(i64, i64)> {
+        if self.1 { Err(io::ErrorKind::Interrupted.into()) } else { self.0.changed() }
+    }
+}
+
+#[test]
+fn a_kill_in_the_middle_of_a_write_leaves_it_sure() {
+    let (machine, _) = Machine::with_backup();
+    for _ in 0..2 {
+        std::thread::sleep(TICK);
+        let (path, owner) = (machine.path(HERE), (machine.chain.id(), ME));
+        let medium = Box::new(KilledInWrite(FileMedium::open(&path).unwrap(), false));
+        let seals = Seals::new(Some(&machine.path("")), owner);
+        let memory =
+            Box::new(SharedMemory::open(Some(&machine.path("memory")), owner, &path, seals).unwrap());
+        assert!(
+            Signer::open_mirrored(Arc::clone(&machine.chain), ME, Box::new(Credulous), medium, Some(memory))
+                .is_err()
+        );
+    }
+    assert_eq!(machine.open(HERE).assurance(), Assurance::Sure);
+}
+
+#[test]
+fn a_resumer_becomes_sure_at_its_floors_round_and_its_record_then_covers_that_floor() {
+    let (machine, _) = Machine::with_backup();
+    let floor = Marks { proposal: Round(14), ..after(5).unwrap() };
+    machine.reboot();
+    assert_eq!(machine.open(HERE).note_held(Round(99)).unwrap(), None, "it has not resumed");
+    machine.open(HERE).mirror_floor(floor).unwrap();
+    assert_eq!(machine.open(HERE).note_held(Round(13)).unwrap(), None);
+    assert_eq!(machine.open(HERE).note_held(Round(14)).unwrap(), Some(floor));
+    assert_eq!(machine.open(HERE).assurance(), Assurance::Sure);
+    machine.reboot();
+    let signer = machine.open(HERE);
+    assert_eq!((signer.marks(), signer.kept()), (Some(floor), Round(14)));
 }
 
 /// Its last vote finalized round 7.

@@ -24,4 +24,5 @@ mod secrets;
 mod shares;
 mod shell;
 mod upgrades;
+mod vouching;
 mod wallets;

@@ -110,6 +110,11 @@ pub struct NodeStatus {
     pub convicted: Vec<ValidatorId>,
     /// What to do, if this node's own validator is convicted, or a copy of its key has its seat.
     pub seat_trouble: Option<String>,
+    /// Whether its validator knows that its disk is no old image, and so is a witness for those who start. A follower has none.
+    pub sure: Option<bool>,
+    /// While it has too few witnesses to start: the validators whose answers would end that wait.
+    #[serde(default)]
+    pub awaited: Vec<ValidatorId>,
 }
 
 impl NodeStatus {

@@ -67,6 +67,8 @@ impl Driver {
         let view = View {
             marks: Some(Marks::default()),
             mirrored: None,
+            is_sure: false,
+            takes_risk: false,
             is_late_founder: false,
             voted: Vec::new(),
             skipped: Round(0),
@@ -121,7 +123,7 @@ impl Driver {
         self.give(Input::StartOver);
         let me = self.me;
         for from in self.chain.validators().filter(|&from| from != me) {
-            self.give(Input::Answer { from, standing: Standing::Moving, took_ms: 0 });
+            self.give(Input::Answer { from, standing: Standing::Moving, took_ms: 0, run: 0, turn: 0 });
         }
         self.sync();
         self.poll();
@@ -240,6 +242,7 @@ impl Driver {
         self.view.is_late_founder = self.view.marks.is_none() && self.chance(50);
         let sitting_out = Marks::floor(Round(0), self.rules.round() + self.pick(&[0, 1, 8]));
         self.view.mirrored = self.pick(&[None, self.view.marks, self.view.marks, Some(sitting_out)]);
+        (self.view.is_sure, self.view.takes_risk) = (self.chance(50), self.chance(10));
         self.begin();
     }
 

@@ -173,7 +173,7 @@ impl Driver {
             self.sync();
             let (standing, me) = (Standing::Stalled(self.view.head.checkpoint.round), self.me);
             for from in self.chain.validators().filter(|&from| from != me) {
-                self.give(Input::Answer { from, standing, took_ms: 0 });
+                self.give(Input::Answer { from, standing, took_ms: 0, run: 0, turn: 0 });
             }
             self.wait();
         }
@@ -186,8 +186,20 @@ impl Driver {
                 self.pick(&[1, self.chain.quorum().saturating_sub(1), self.chain.quorum(), self.chain.size()])
             }
         };
-        let (head, me) = (self.view.head.checkpoint.round, self.me);
-        let usual = self.pick(&[Standing::Moving, Standing::Stalled(head), Standing::Rebooted(head)]);
+        let head = self.view.head.checkpoint.round;
+        let usual = self.pick(&[
+            Standing::Moving,
+            Standing::Stalled(head),
+            Standing::Unsure(head),
+            Standing::Unsure(head),
+        ]);
+        for _ in 0..self.pick(&[1, 1, 2, 3]) {
+            self.answer_once(count, usual);
+        }
+    }
+
+    fn answer_once(&mut self, count: usize, usual: Standing) {
+        let (head, me, turn) = (self.view.head.checkpoint.round, self.me, self.rules.turn());
         let slowest_ms = self.pick(&[50, 2_000, 5_000]);
         for from in self.everyone().into_iter().filter(|&from| from != me).take(count) {
             let stalled = [head - 1, head + 1].map(Standing::Stalled);
@@ -197,10 +209,12 @@ impl Driver {
                 Standing::Moving,
                 stalled[0],
                 stalled[1],
+                Standing::Unsure(head + 1),
             ]);
             let standing = if self.chance(75) { usual } else { odd };
             let took_ms = self.rng.random_range(0..=self.chain.scaled(slowest_ms));
-            self.give(Input::Answer { from, standing, took_ms });
+            let (run, turn) = (self.chance(2).into(), if self.chance(5) { 0 } else { turn });
+            self.give(Input::Answer { from, standing, took_ms, run, turn });
             if self.chance(30) {
                 self.poll();
             }

@@ -12,6 +12,8 @@ pub const FIRST: Round = Round(10);
 pub struct Node {
     pub marks: Option<Marks>,
     pub has_mirror: bool,
+    pub is_sure: bool,
+    pub takes_risk: bool,
     pub is_late_founder: bool,
     pub voted: Vec<Vote>,
     pub kept: Round,
@@ -34,6 +36,8 @@ impl Node {
         Self {
             marks: Some(Marks::default().after(&Vote::Finalize { target: checkpoint })),
             has_mirror: true,
+            is_sure: true,
+            takes_risk: false,
             is_late_founder: false,
             voted: Vec::new(),
             kept: Round(0),
@@ -77,6 +81,8 @@ impl Node {
             proposed: proposed
                 .map(|&it| Proposed { is_valid: it.is_valid && is_kept(it.parent.round), ..it }),
             mirrored: self.marks.filter(|_| self.has_mirror),
+            is_sure: self.is_sure && self.marks.is_some(),
+            takes_risk: self.takes_risk,
             is_late_founder: self.is_late_founder,
             voted: self.voted.clone(),
             skipped: Round(0),

@@ -63,7 +63,9 @@ impl Stage {
             ["it", "helps", "in", "this", "beat"] => {
                 self.me = self.roster.helpers(self.chain.beat_at(self.now))[0]
             }
-            ["it", "has", "no", "mirror"] => self.node.has_mirror = false,
+            ["it", "has", "no", "mirror"] => (self.node.has_mirror, self.node.is_sure) = (false, false),
+            ["it", "is", how @ ("sure" | "unsure")] => self.node.is_sure = how == "sure",
+            ["it", "takes", "the", "risk"] => self.node.takes_risk = true,
             ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
             ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),
             ["its", "store", "goes", "back"] => self.node.blocks.retain(|&round, _| round <= FIRST),
@@ -218,15 +220,20 @@ impl Stage {
                     [words @ .., "after", seconds] => (words, ms(seconds)),
                     words => (words, 0),
                 };
+                let (words, run, turn) = match words {
+                    [words @ .., "from", "a", "new", "run"] => (words, 1, self.rules.turn()),
+                    [words @ .., "to", "the", "first", "question"] => (words, 0, 0),
+                    words => (words, 0, self.rules.turn()),
+                };
                 let standing = match *words {
-                    ["rebooted", "at", head] => Standing::Rebooted(Round(number(head))),
+                    ["unsure", "at", head] => Standing::Unsure(Round(number(head))),
                     ["founding"] => Standing::Founding,
                     ["moving"] => Standing::Moving,
                     ["no", "record"] => Standing::NoRecord,
                     ["stalled", "at", head] => Standing::Stalled(Round(number(head))),
                     _ => return false,
                 };
-                self.answer(number(first), number(last), standing, took_ms);
+                self.answer(number(first), number(last), standing, took_ms, (run, turn));
             }
             ["validators", first, "to", last, how @ ("vote" | "repeat"), ref words @ ..] => {
                 let (share, again) = (SHARE, how == "repeat");
@@ -255,7 +262,7 @@ impl Stage {
             (self.node.finalized, std::mem::replace(&mut self.node.is_disk_slow, true));
         self.node.blocks.values_mut().for_each(|block| block.is_kept = false);
         self.start_after(last - (LONGEST_RUN + 1));
-        self.answer(1, 800, Standing::Moving, 0);
+        self.answer(1, 800, Standing::Moving, 0, (0, 0));
         self.poll();
         self.certify(finalize(last.0, 0));
         self.poll();
@@ -263,9 +270,9 @@ impl Stage {
         self.node.is_disk_slow = is_disk_slow;
     }
 
-    fn answer(&mut self, first: u32, last: u32, standing: Standing, took_ms: u64) {
+    fn answer(&mut self, first: u32, last: u32, standing: Standing, took_ms: u64, (run, turn): (u32, u32)) {
         for from in (first..=last).map(|it| ValidatorId(it as u16)) {
-            self.give(Input::Answer { from, standing, took_ms });
+            self.give(Input::Answer { from, standing, took_ms, run, turn });
         }
     }
 
@@ -279,6 +286,10 @@ impl Stage {
                 let turn = turns.find(|&turn| self.rules.may_propose(round, self.roster.leader(turn)));
                 turn.map_or("nobody's yet".into(), |turn| format!("that of the leader of {turn}"))
             }
+            ["whom", "does", "it", "await?"] => match self.rules.lacks_witnesses() {
+                Some((sure, unheard)) => format!("{} validators, with {sure} witnesses", unheard.len()),
+                None => "nobody".into(),
+            },
             ["its", "bar?"] => format!("{:?}", self.rules.bar()),
             ["its", "standing?"] => format!("{:?}", self.rules.standing()),
             ["who", "leads", first, "to", last] => {

@@ -42,10 +42,16 @@ pub(super) fn check(run: &Run, chain: &Chain, wallets: &Wallets, findings: &mut 
         members.iter().all(|&node| run.scenario.number_of(node) != who)
             && run.scenario.wishes().any(|(_, number, wish)| number == who && wish == Wish::NoSeat)
     };
-    for who in expect.voting_at_end.iter().filter(|&who| !has_resigned(who) && !voting.contains(&who)) {
+    // Nothing is expected of the end of a run that is then waiting for witnesses. That wait is reported by itself.
+    let epochs = super::quorums::epochs(run);
+    let waits =
+        epochs.iter().filter(|it| it.to + run.slots_ms(LAST_SLOTS) >= run.record.end).all(|it| it.must_wait);
+    for who in
+        expect.voting_at_end.iter().filter(|&who| !waits && !has_resigned(who) && !voting.contains(&who))
+    {
         miss(format!("validator {who} did not vote in the last {LAST_SLOTS} slots"));
     }
-    if let Some(wanted) = &expect.members_at_end {
+    if let Some(wanted) = expect.members_at_end.as_ref().filter(|_| !waits) {
         let holder =
             |number| run.scenario.ids().filter(|&node| run.scenario.number_of(node) == number).last();
         if members != wanted.iter().filter_map(holder).collect() {

@@ -10,7 +10,7 @@ use super::{Findings, History, Promise, Run};
 use crate::record::{Fact, Record};
 use crate::scenario::Scenario;
 
-const PROMISED_SLOTS: u64 = 5;
+pub(super) const PROMISED_SLOTS: u64 = 5;
 /// How long a validator that rejoins a live chain may take to catch up.
 const CATCH_UP_SLOTS: u64 = 15;
 
@@ -30,6 +30,7 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) -> Ve
         return Vec::new();
     }
     let epochs = epochs(run);
+    super::witnesses::check(run, history, &epochs, findings);
     let mut recoveries = Vec::new();
     for stretch in epochs.chunk_by(|a, b| !b.quorum.is_empty() && !revives(run, history, a, b)) {
         let from = stretch[0].from;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Time, ValidatorId};
 
-use super::{Run, old_records, sets::Set};
+use super::{Run, old_records, sets::Set, witnesses::Stages};
 use crate::conditions::Conditions;
 use crate::record::Fact;
 use crate::scenario::{Action, Group, Network, REGIONS, Scenario};
@@ -26,6 +26,8 @@ pub(super) struct Epoch {
     pub timely: bool,
     /// Whether it is timely, and its links are no slower than `world`'s are with slots of 4 s.
     pub fast: bool,
+    /// Whether there is no quorum only because it must wait for witnesses.
+    pub must_wait: bool,
 }
 
 impl Epoch {
@@ -62,6 +64,8 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
     times.extend(reseatings.iter().map(|&(at, ..)| at));
     let mut reseatings = reseatings.into_iter().peekable();
     let mut reached = vec![(0, &run.sets.all()[0]); run.scenario.nodes()];
+    let stages = Stages::of(run);
+    times.extend(stages.times().filter(|&time| time > start));
     times.retain(|&time| time < end);
     times.extend([start, end]);
     times.sort();
@@ -99,17 +103,23 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
                 side.retain(|who| voteless_until.get(who).is_none_or(|&until| until <= from));
                 side.retain(|who| !away.contains(who));
                 let (_, set) = side.iter().map(|who| reached[who.index()]).max_by_key(|&(epoch, _)| epoch)?;
-                Some((&side & &set.nodes(), set.quorum()))
+                Some((&side & &set.nodes(), set))
             });
-            voters.flatten().filter(|(side, needed)| side.len() >= *needed).max_by_key(|(side, _)| side.len())
+            voters
+                .flatten()
+                .filter(|(side, set)| side.len() >= set.quorum())
+                .max_by_key(|(side, _)| side.len())
         };
-        match quorum(true) {
-            Some((quorum, needed)) => {
-                Epoch { from, to, fast: is_fast(run, &conditions, &quorum), quorum, needed, timely: true }
+        let (found, timely) =
+            quorum(true).map_or_else(|| (quorum(false), false), |found| (Some(found), true));
+        let must_wait = found.as_ref().is_some_and(|(quorum, set)| stages.must_wait(from, quorum, set));
+        match found.filter(|_| !must_wait) {
+            Some((quorum, set)) => {
+                let fast = timely && is_fast(run, &conditions, &quorum);
+                Epoch { from, to, fast, quorum, needed: set.quorum(), timely, must_wait }
             }
             None => {
-                let (quorum, needed) = quorum(false).unwrap_or_default();
-                Epoch { from, to, quorum, needed, timely: false, fast: false }
+                Epoch { from, to, quorum: BTreeSet::new(), needed: 0, timely: false, fast: false, must_wait }
             }
         }
     };

@@ -51,6 +51,7 @@ pub struct Opened<'a> {
     pub from: ValidatorId,
     /// The key that held that number.
     pub key: NetworkKey,
+    pub run: u64,
     pub sequence: u64,
     pub version: u8,
     pub frame: &'a [u8],
@@ -156,7 +157,8 @@ impl Seals {
         cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
         let mut sequence: [u8; 8] = *header.last_chunk()?;
         let version = std::mem::take(&mut sequence[7]);
-        Some(Opened { from, key, sequence: u64::from_le_bytes(sequence), version, frame: body })
+        let run = u64::from_le_bytes(*header[size_of::<u16>()..].first_chunk()?);
+        Some(Opened { from, key, run, sequence: u64::from_le_bytes(sequence), version, frame: body })
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.

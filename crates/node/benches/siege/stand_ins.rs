@@ -101,6 +101,7 @@ fn answer(message: &Message) -> Option<Message> {
             Some(signal(Signal::Pong { sent, leads_from: Some(Round(0)) }))
         }
         Message::Ask(Request::Status { nonce }) => Some(Message::Status(PeerStatus {
+            run: 0,
             nonce,
             best: Arc::default(),
             standing: Standing::Stalled(Round(0)),

@@ -134,6 +134,16 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
             "1 if this validator is convicted, or a copy of its key has its seat",
             status.seat_trouble.is_some().into(),
         ),
+        (
+            "sure",
+            "1 if this validator knows that its disk is no old image",
+            (status.sure == Some(true)).into(),
+        ),
+        (
+            "awaited_validators",
+            "Validators that it waits for, for want of witnesses",
+            status.awaited.len() as u64,
+        ),
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
         ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
         ("pending_transfers", "Transfers in the pool from this node's clients", status.pending as u64),

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use std::{ops::ControlFlow, path::PathBuf, thread};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tessel_client::Validators;
@@ -20,7 +19,7 @@ use tessel_replica::{Message, Recipients};
 use super::CoreInbox;
 use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
-use super::inbox::Senders;
+use super::inbox::{Letter, Senders};
 use super::names::keep_resolving;
 use super::porter::Porter;
 use crate::Keys;
@@ -190,8 +189,8 @@ impl Peers {
     }
 }
 
-fn mail(Delivery { from, message, .. }: Delivery) -> (ValidatorId, Bytes) {
-    (from, message)
+fn mail(Delivery { from, run, message, .. }: Delivery) -> (ValidatorId, Letter) {
+    (from, Letter { encoded: message, run })
 }
 
 /// The address in the form that a socket bound to `local` can send to, if it has one.

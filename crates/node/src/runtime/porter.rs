@@ -10,7 +10,7 @@ use tessel_protocol::{ValidatorId, encode};
 use tessel_replica::Lookout;
 use tessel_replica::inbox::Next;
 
-use super::CoreInbox;
+use super::inbox::{CoreInbox, Letter};
 use crate::handle::Handle;
 
 /// It rests for this multiple of the time that it works, so validators can have only a share of one core.
@@ -29,7 +29,7 @@ impl Porter {
         let thread = thread::Builder::new().name("porter".into()).spawn(move || {
             while let Ok(next) = mail.next(IDLE_TIME) {
                 let (Some(Next::Mail(letter)), began) = (next, Instant::now()) else { continue };
-                let read = |from, encoded: &[u8]| (Some(from), answer(&node, &transport, from, encoded));
+                let read = |from, letter: &Letter| (Some(from), answer(&node, &transport, from, letter));
                 if let Err(error) = mail.read(letter, read) {
                     tracing::debug!(%error, "cannot answer a validator");
                 }
@@ -47,8 +47,8 @@ impl Drop for Porter {
     }
 }
 
-fn answer(node: &Handle, transport: &Transport, from: ValidatorId, encoded: &[u8]) -> Result<()> {
-    for step in Lookout::as_leaver(node.store(), &node.chain(), &borsh::from_slice(encoded)?)? {
+fn answer(node: &Handle, transport: &Transport, from: ValidatorId, letter: &Letter) -> Result<()> {
+    for step in Lookout::as_leaver(node.store(), &node.chain(), &letter.open()?)? {
         match step {
             Lookout::Call(it) => {
                 transport.send(vec![from], it.priority(), Purpose::Answer, encode(&*it).into())

@@ -15,6 +15,8 @@ pub fn at_genesis(chain: &Arc<Chain>) -> Status {
         phase: Phase::Running,
         doubt: None,
         wait: None,
+        few_witnesses: None,
+        assurance: None,
         validator: Some(ValidatorId(0)),
         slot: Slot(0),
         round: Round(1),

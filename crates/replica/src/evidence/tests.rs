@@ -191,6 +191,7 @@ fn a_peer_that_keeps_claiming_more_evidence_is_asked_once_in_a_slot() {
     let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
     let (standing, best) = (Standing::NoRecord, Arc::default());
     let mut status = PeerStatus {
+        run: 0,
         nonce: 0,
         standing,
         best,

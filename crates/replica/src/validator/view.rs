@@ -1,7 +1,7 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_signer::{Loss, Signer};
+use tessel_signer::{Assurance, Loss, Signer};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
@@ -43,6 +43,8 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
     View {
         marks: signer.marks(),
         mirrored: signer.mirrored(),
+        is_sure: signer.marks().is_some() && signer.assurance() == Assurance::Sure,
+        takes_risk: signer.assurance() == Assurance::Risked,
         is_late_founder: signer.loss() == Some(Loss::FoundedLate),
         voted: signer.last_votes(),
         skipped: signer.skipped(),

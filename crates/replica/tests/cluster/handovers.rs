@@ -87,8 +87,7 @@ fn b671_a_record_that_has_been_through_a_handover_counts_before_any_old_header_h
 }
 
 /// The closing block is from before the reboot, so it has met nobody's challenge (E5).
-#[test]
-fn known_b825_a_power_cut_as_an_epoch_closes_costs_two_starts() {
+fn cut_power_as_an_epoch_closes() -> Cluster {
     let mut cluster = Cluster::with_epochs(4);
     cluster.cut_power(3);
     let closes = cluster.chain.start_of(cluster.chain.closing_slot().unwrap());
@@ -101,11 +100,21 @@ fn known_b825_a_power_cut_as_an_epoch_closes_costs_two_starts() {
     (0..3).for_each(|me| cluster.reboot(me));
     cluster.link = Box::new(|_, _, _| true);
     (0..3).for_each(|me| cluster.start(me));
+    cluster
+}
+
+#[test]
+fn known_b850_a_power_cut_as_an_epoch_closes_ends_in_a_wait() {
+    cut_power_as_an_epoch_closes().expect_a_wait(&[0, 1, 2]);
+}
+
+#[test]
+fn b825_a_power_cut_as_an_epoch_closes_costs_under_five_slots() {
+    let mut cluster = cut_power_as_an_epoch_closes();
+    (0..3).for_each(|me| cluster.vouch(me));
     let goes_on =
         |it: &Cluster| epoch(it) > 0 && it.status(0).finalized.round > it.status(0).chain.origin().round;
-    assert!(!cluster.run_until(5 * SLOT_MS, goes_on), "B825 seems to be mended");
-    assert_eq!(epoch(&cluster), 1, "the first start is over");
-    assert!(cluster.run_until(MINUTE_MS, goes_on));
+    assert!(cluster.run_until(5 * SLOT_MS, goes_on));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tessel_replica::{
     Certificates, Event, Input, Machine, Message, Observed, Output, Phase, Piece, Recipients, Replica, Role,
     Setup, Wait,
 };
-use tessel_signer::{MemoryMedium, Signer};
+use tessel_signer::{Assurance, MemoryMedium, Signer};
 use tessel_store::{Batch, MemoryFs, Store};
 
 const SLOT_MS: u64 = 4_000;
@@ -33,10 +33,21 @@ fn author(validators: u16, seed: u64) -> Author {
 
 /// Validator `me`, started from `store` and with this signing record.
 fn start(author: &mut Author, me: u16, store: &Store, record: Option<Marks>, now: Time) -> Replica {
+    start_with(Assurance::Unsure, author, me, store, record, now)
+}
+
+fn start_with(
+    word: Assurance,
+    author: &mut Author,
+    me: u16,
+    store: &Store,
+    record: Option<Marks>,
+    now: Time,
+) -> Replica {
     let chain = author.chain.clone();
     let (key, medium) = (Box::new(Credulous), Box::new(MemoryMedium::default()));
     let mut signer = Signer::open(chain.clone(), ValidatorId(me), key, medium).unwrap();
-    record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
+    record.into_iter().for_each(|marks| signer.raise(marks).and_then(|()| signer.vouch(word)).unwrap());
     let state = store.load_state(&chain, || Ok(author.state.clone())).unwrap();
     let (role, seed) = (Role::Validator(signer), author.rng.random());
     Replica::new(Setup { chain, role, store: store.clone(), state, seed, settings: Default::default() }, now)
@@ -125,6 +136,18 @@ fn length() -> impl Strategy<Value = usize> {
 /// final block would surround it. No certificate names the validator, so it cannot find that out.
 #[test]
 fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_justified_block() {
+    let (resumed, lock) = catch_up_slowly([Assurance::Risked, Assurance::Sure]);
+    assert_eq!(resumed, Some(lock));
+}
+
+/// Of three, only the absent one may know what the old disk has forgotten.
+#[test]
+fn known_b850_an_old_disk_of_three_waits_for_the_third() {
+    assert_eq!(catch_up_slowly([Assurance::Unsure; 2]).0, None);
+}
+
+/// Returns the source mark that it resumes with, and the one that it must have.
+fn catch_up_slowly(words: [Assurance; 2]) -> (Option<u64>, u64) {
     let (mut author, mut branch) = (author(3, 0), Branch::default());
     author.unheard = Some(ValidatorId(0));
     let old = author.disk(&branch);
@@ -137,8 +160,16 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
     stores[1].write(batch).unwrap();
 
     let now = author.chain.start_of(branch.slot() + 10);
-    let mut replicas =
-        [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
+    let mut replicas = [0, 1].map(|me| {
+        start_with(
+            words[usize::from(me)],
+            &mut author,
+            me,
+            &stores[usize::from(me)],
+            record_of(me, &branch),
+            now,
+        )
+    });
     let mut events = run(&mut replicas, &stores, now, 5, Vec::clear);
     let only_final = |pieces: &mut Vec<Piece>| {
         pieces.retain(|piece| !matches!(piece, Piece::Block(block) if block.header.round >= branch.round));
@@ -149,7 +180,7 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
         Event::Resumed { marks, .. } => Some(marks.source),
         _ => None,
     });
-    assert_eq!(resumed, Some(2 * u64::from(branch.round.0)));
+    (resumed, 2 * u64::from(branch.round.0))
 }
 
 /// Only the oldest certificates name it, so it learns of them by catching up, or else from its own store.

@@ -71,7 +71,7 @@ impl Forwarder {
             .iter()
             .filter(|batch| taken.split_off(..batch.length).is_some_and(|its_own| !its_own.contains(&false)));
         let received = whole.map(|batch| encode(&Message::Received { batch: batch.number }));
-        self.inbox.post(Senders::Upstreams, received.map(|message| (self.to, message.into())));
+        self.inbox.post(Senders::Upstreams, received.map(|message| (self.to, bytes::Bytes::from(message))));
     }
 }
 

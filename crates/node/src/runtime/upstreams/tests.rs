@@ -76,7 +76,7 @@ impl Bench {
             batches.into_iter().map(|batch| encode(&Message::Received { batch })).collect();
         for _ in 0..3_000 {
             while let Ok(Some(Next::Mail(mail))) = self.upstreams.inbox.next(Duration::ZERO) {
-                assert!(owed.remove(&mail.content[..]), "{:?}", mail.content);
+                assert!(owed.remove(&mail.content.encoded[..]), "{:?}", mail.content.encoded);
             }
             if owed.is_empty() {
                 return;

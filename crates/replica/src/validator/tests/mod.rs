@@ -28,6 +28,7 @@ const SLOT_MS: u64 = 4_000;
 
 fn status(nonce: u64, standing: Standing) -> PeerStatus {
     PeerStatus {
+        run: 0,
         nonce,
         standing,
         best: Arc::default(),
@@ -98,6 +99,7 @@ impl Starter {
 
     fn advance(&mut self) {
         self.route();
+        self.validator.review_assurance(&mut self.bench.cx, &self.bench.blocks).unwrap();
         self.validator.poll(&mut self.bench.cx, &self.bench.blocks, &self.pool);
         self.route();
         self.validator.check().unwrap();

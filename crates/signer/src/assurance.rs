@@ -1,0 +1,75 @@
+//! L12: whether the record is known to be no old image.
+//!
+//! That is kept in the mirror and never on the disk, where an image would bring it back. So a reboot ends it, and a
+//! handover does not.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tessel_protocol::{Marks, Round};
+
+use crate::{Signer, SignerError};
+
+#[derive(
+    Debug,
+    Default,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Assurance {
+    #[default]
+    Unsure,
+    /// It is unsure too, but its operator has told it to wait for no witnesses.
+    Risked,
+    Sure,
+}
+
+impl Signer {
+    /// Of the record in its own epoch, which the store may have yet to reach.
+    pub fn assurance(&self) -> Assurance {
+        self.record.history().map_or(Assurance::Unsure, |_| self.record.mirror.assurance)
+    }
+
+    /// Whether an assurance outlasts this process.
+    pub fn has_mirror(&self) -> bool {
+        self.record.mirror.has_memory()
+    }
+
+    /// Takes the operator's word. `Sure` says that the disk has not been restored, wiped or replaced since the validator was last sure.
+    pub fn vouch(&mut self, word: Assurance) -> Result<(), SignerError> {
+        let history = *self.record.history()?;
+        if word == Assurance::Sure {
+            self.record.mirror.raise_floor(Marks::default(), history)?;
+        }
+        self.assure(word)
+    }
+
+    /// The same with no floor, so that the validator still sits out.
+    pub fn assure(&mut self, assurance: Assurance) -> Result<(), SignerError> {
+        let history = *self.record.history()?;
+        self.record.mirror.assurance = self.record.mirror.assurance.max(assurance);
+        Ok(self.record.mirror.write(history)?)
+    }
+
+    /// The store keeps a held block of this round, with which the epoch is still open. If no earlier life can have got
+    /// further, the disk has caught up with them all. The record is first raised to the mirror's floor, so that it can be
+    /// vouched for after the next reboot. Returns that floor, if the validator has just become sure.
+    pub fn note_held(&mut self, round: Round) -> Result<Option<Marks>, SignerError> {
+        let floor = self.marks().and(self.record.mirror.floor(self.blank().epoch));
+        match floor.filter(|floor| floor.proposal <= round && self.assurance() != Assurance::Sure) {
+            Some(floor) => {
+                self.rejoin(floor, floor.proposal)?;
+                self.assure(Assurance::Sure).map(|()| Some(floor))
+            }
+            None => Ok(None),
+        }
+    }
+}
