@@ -1,6 +1,7 @@
 // The queue with orders that are alike, that its signer refuses or whose fees rise, on a simulated chain.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import {
@@ -101,6 +102,31 @@ test("B723: a new id is refused if it may be an old one that lost zeros, capital
   await queue.pay({ ...order("7", "6"), to: Wallet.dev(502).address });
   await queue.pay(order("ab-1", "7"));
   assert.deepEqual(ledger.amounts, ["5", "5", "5", "6", "7"]);
+});
+
+const REWRITTEN: Record<"alike" | "apart", [string, string][]> = JSON.parse(
+  readFileSync(new URL("../../test/rewritten-ids.json", import.meta.url), "utf8"),
+);
+
+test("B718: an id that a spreadsheet may have made of another is refused, whichever came first", async () => {
+  for (const [kind, pairs] of Object.entries(REWRITTEN))
+    for (const [one, other] of pairs.flatMap((pair) => [pair, pair.toReversed()])) {
+      const [ledger, journal] = stage();
+      await (await ledger.open(journal)).pay(order(one!));
+      const paying = (await ledger.open(journal)).pay(order(other!));
+      await (kind === "alike" ? assert.rejects(paying, Invalid, `${one} and ${other}`) : paying);
+    }
+});
+
+test("B864: of two such ids that are asked for together, the second is refused", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  const ends = await Promise.allSettled(["007", "7", "9f1c", "9F1C"].map((id) => queue.pay(order(id))));
+  assert.deepEqual(
+    ends.map((end) => end.status === "rejected" && end.reason instanceof Invalid),
+    [false, true, false, true],
+  );
+  assert.deepEqual(ledger.amounts, ["5", "5"]);
 });
 
 test("B723: an older journal's ids keep their outcomes in any spelling, also once only the ids are left", async () => {
@@ -247,4 +273,34 @@ test("B737: an older journal's cancellation keeps the mark of its id as spelled"
   ] as Fact[];
   await books.commit(() => facts);
   assert.equal(books.places.get(1n)?.terms?.tag, cancelTag(id));
+});
+
+/** What is paid for `w-1`, after an older SDK has cancelled it in this spelling and the journal is lost. */
+async function payAfterAnOlderCancellation(spelling: string): Promise<string[]> {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  const lose = journal.backUp();
+  const facts = [
+    { kind: "ordered", order: order(spelling) },
+    { kind: "batch", tag: "1", beat: 0, items: [{ id: spelling, fee: "1", cancels: true }] },
+  ] as Fact[];
+  await new Books(journal, chain.genesis, () => 1).commit(() => facts);
+  assert.equal(await queue.cancel(spelling), true);
+  lose();
+
+  const next = await ledger.open(journal, patient);
+  await Promise.all([
+    next.pay(order("w-1")).catch((error) => assert.ok(error instanceof Cancelled)),
+    next.reconcile(chain.firstCursor, () => undefined),
+  ]);
+  return ledger.amounts;
+}
+
+test("B737: an order that an older SDK cancelled in a likely spelling stays cancelled", async () => {
+  for (const spelling of ["w-1\r", "\uFEFFw-1", " w-1", "w\u20131", "w-\uFF11"])
+    assert.deepEqual(await payAfterAnOlderCancellation(spelling), []);
+});
+
+test("known_b737: one that it cancelled with several oddities is paid", async () => {
+  assert.deepEqual(await payAfterAnOlderCancellation("w\u2013\uFF11\r"), ["5"]);
 });

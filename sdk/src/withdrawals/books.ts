@@ -11,8 +11,9 @@ import { type Closed, ClosedOrders, type Keeping } from "./closed.js";
 import type { Fact, Moment, Order, Summary } from "./facts.js";
 import type { Journal } from "./journal.js";
 import { GONE_BACK, Log } from "./log.js";
+import { disguises, plain } from "./looks.js";
 import { BATCH_SLOTS, type Terms, cancelTag, isMark, markOf, termsOf } from "./marks.js";
-import { Spellings, plain } from "./spellings.js";
+import { Spellings } from "./spellings.js";
 
 export interface Open {
   order: Order;
@@ -58,6 +59,8 @@ export class Books {
   recovery: { validSlots: number; nonce?: bigint; slot?: number } | undefined;
   /** The first nonce of each tag among the marks that the journal has lost. Some cancelled orders that it may yet be asked for. */
   readonly #lostMarks = new Map<string, bigint>();
+  /** What `lostMarkOf` has found, among so many marks. It takes dozens of hashes, and is asked in every round. */
+  readonly #searches = new WeakMap<Order, { marks: number; nonce: bigint | undefined }>();
   /** The first nonce of each terms among the transfers of which only the caller of `skip` can say what they paid. */
   readonly #lostPayments = new Map<string, bigint>();
   /** By their terms, the open orders for which a transfer may have been signed that now counts for an equal one. */
@@ -125,11 +128,9 @@ export class Books {
     return this.#spellings.near(id).find(isSame) ?? this.closed.foldedAs(form) ?? id;
   }
 
-  /** An order that this one is likely to be, with an id that has gained or lost capitals or leading zeros. */
+  /** An order that this one is likely to be, with an id that was changed in typing or saving. */
   namesakeOf(order: Order): Order | undefined {
-    const isNumber = /^[0-9]+$/.test(plain(order.id));
-    const others = this.#spellings.near(order.id).flatMap((id) => this.orderOf(id) ?? []);
-    return others.find((other) => (isNumber ? other.to === order.to : termsOf(other) === termsOf(order)));
+    return this.#spellings.namesakeOf(order, (id) => this.orderOf(id));
   }
 
   /** The open orders that another history of the journal may show as paid by the transfer of this one, or of an equal. */
@@ -164,9 +165,16 @@ export class Books {
   }
 
   /** The nonce of a mark that the journal had lost, and that was to cancel this order. No batch may pay it. */
-  lostMarkOf(id: string): bigint | undefined {
-    if (this.#lostMarks.size === 0) return undefined;
-    return this.#lostMarks.get(cancelTag(id)) ?? this.#lostMarks.get(cancelTag(this.aliasOf(id) ?? id));
+  lostMarkOf(order: Order): bigint | undefined {
+    const [{ id }, marks] = [order, this.#lostMarks.size];
+    if (marks > 0 && this.#searches.get(order)?.marks !== marks) {
+      // An older SDK's mark is a hash of the id as it was spelled then.
+      const others = [plain(id), ...disguises(plain(id))];
+      const markOf = (spelling: string) => this.#lostMarks.get(cancelTag(spelling));
+      const alias = others.find((other) => markOf(other) !== undefined && !this.knows(other));
+      this.#searches.set(order, { marks, nonce: markOf(id) ?? markOf(alias ?? id) });
+    }
+    return marks > 0 ? this.#searches.get(order)!.nonce : undefined;
   }
 
   /**

@@ -1,6 +1,6 @@
 // An exact set of ids, in which those that count up take no room: `w-17` to `w-90000` are a few runs.
 
-import { plain } from "./spellings.js";
+import { plain } from "./looks.js";
 
 /** One id, or the first of a run and how many it has. */
 export type Packed = (string | [first: string, count: number])[];

@@ -16,7 +16,7 @@ import { randomBytes } from "node:crypto";
 
 import { hash, text } from "../encoding.js";
 import type { Transfer } from "../formats.js";
-import { plain } from "./spellings.js";
+import { plain } from "./looks.js";
 
 /** Each queue relies on this of all that share its wallet, before and after it, so it must never change. */
 export const BATCH_SLOTS = 16;

@@ -1,42 +1,42 @@
-// Ids that look the same to a person are one id. Files, databases and spreadsheets change them in such ways unnoticed.
-// The command line has the same rule.
+// Finding the ids that may be another one, changed in typing or saving.
 
-/** Cyrillic and Greek letters and curly quotes, each above the ASCII that it looks like. */
-const TWINS = "АВЕКМНОРСТХІЈЅаеорсухіјѕΑΒΕΖΗΙΚΜΝΟΡΤΥΧο‘’“”";
-const ASCII = "ABEKMHOPCTXIJSaeopcyxijsABEZHIKMNOPTYXo''\"\"";
+import { plain } from "./looks.js";
+import { type Terms, termsOf } from "./marks.js";
+import { areSwapped, valuesOf } from "./rewrites.js";
 
-/** What all spellings of an id share. */
-export function plain(id: string): string {
-  if (/^[!-~]*$/.test(id)) return id;
-  return id
-    .replace(/\p{White_Space}/gu, " ")
-    .replace(/\p{Default_Ignorable_Code_Point}/gu, "")
-    .normalize("NFKD")
-    .replace(/\p{Dash}/gu, "-")
-    .replace(/[^ -~]/g, (letter) => ASCII[TWINS.indexOf(letter)] ?? letter)
-    .normalize("NFC")
-    .replace(/ +/g, " ")
-    .trim();
-}
+/** A plain form without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
+const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
 
-/** The same without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
-export const loose = (id: string): string =>
-  plain(id)
-    .toLowerCase()
-    .replace(/^0+(?=[0-9]+$)/, "");
-
-/** Finds ids by their loose form. Most are their own, and take no room here. */
+/** Most ids are their own loose form and have no other value, so they take no room here. */
 export class Spellings {
-  readonly #byLoose = new Map<string, string[]>();
+  readonly #byKey = new Map<string, string[]>();
 
   add(id: string): void {
-    const key = loose(id);
-    if (key !== id) this.#byLoose.set(key, [...(this.#byLoose.get(key) ?? []), id]);
+    const form = plain(id);
+    for (const key of new Set([loose(form), ...valuesOf(form).own]))
+      if (key !== id && !this.#byKey.get(key)?.push(id)) this.#byKey.set(key, [id]);
   }
 
   /** Among these are all that were added and have this id's loose form. */
   near(id: string): string[] {
-    const key = loose(id);
-    return [key, ...(this.#byLoose.get(key) ?? [])];
+    return this.#under(loose(plain(id)));
+  }
+
+  /** An order that was added, and that this one is likely to be, with an id that has changed on its way. */
+  namesakeOf<T extends Terms & { id: string }>(
+    order: T,
+    orderOf: (id: string) => T | undefined,
+  ): T | undefined {
+    const form = plain(order.id);
+    const isLikely = (other: T) =>
+      /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
+        ? other.to === order.to
+        : termsOf(other) === termsOf(order) && !areSwapped(form, plain(other.id));
+    const ids = [loose(form), ...valuesOf(form).sought].flatMap((key) => this.#under(key));
+    return ids.flatMap((id) => orderOf(id) ?? []).find(isLikely);
+  }
+
+  #under(key: string): string[] {
+    return [key, ...(this.#byKey.get(key) ?? [])];
   }
 }

@@ -1,0 +1,100 @@
+// The numbers, dates and times that a spreadsheet may take an id for. It saves those in a form of its own, such as
+// `Jan-27` for `2027-01`, so ids with one value may be one order. The command line has the same rule.
+
+import { plain } from "./looks.js";
+
+/** An id is filed under `own`, and may be a rewritten form of any that is filed under, or spelled as, one of `sought`. */
+export interface Values {
+  own: string[];
+  sought: string[];
+}
+
+/** In English, German, French, Spanish, Italian, Portuguese, Dutch, Polish and Russian. */
+const MONTHS = [
+  "jan january jän janv ene gen sty янв",
+  "feb february févr fev lut фев",
+  "mar march mär mrz mars mrt мар",
+  "apr april avr abr kwi апр",
+  "may mai mag mei maj май",
+  "jun june juin giu cze июн",
+  "jul july juil lug lip июл",
+  "aug august août ago sie авг",
+  "sep september sept set wrz сен",
+  "oct october okt ott out paź окт",
+  "nov november lis ноя",
+  "dec december dez déc dic gru дек",
+].map((names) => plain(names).split(" "));
+const ORDERS = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "md", "dm"];
+const MIDNIGHT = /[ T](0?0:00(:00)?|12:00:00 AM)$/;
+/** A date in a cell for numbers shows as its days since 30 December 1899. These are those of 2020 to 2049. */
+const SERIALS = { first: 43_831, end: 54_789 };
+/** A spreadsheet turns a number's later digits into zeros. */
+const KEPT_DIGITS = 15;
+
+const partsOf = (form: string): string[] => form.split(/[-/. ,年月日]/).filter(Boolean);
+
+/** `form` is an id's plain form. */
+export function valuesOf(form: string): Values {
+  const same = [...numbersOf(form), ...timesOf(form)];
+  const values = { own: same, sought: [...same] };
+  if (form.length > KEPT_DIGITS && /^[0-9]{1,20}$/.test(form)) {
+    const [number, unit] = [BigInt(form), 10n ** BigInt(form.length - KEPT_DIGITS)];
+    const rounded = [number, number + unit / 2n].map((each) => String(each - (each % unit)));
+    values.own.push(...rounded.map((each) => `rounds to ${each}`));
+    values.sought.push(...rounded, `rounds to ${form}`);
+  }
+  for (const [year, month, day] of datesOf(form.replace(MIDNIGHT, ""))) {
+    const date = (year?: number, day?: number) => `date ${year} ${month} ${day}`;
+    values.own.push(date(year, day));
+    values.sought.push(date(year, day));
+    // A spreadsheet fills in the month's first day, or the present year.
+    if (year && (day ?? 1) === 1) values.sought.push(date(year, 1), date(year));
+    if (year && day) values.own.push(`${date(undefined, day)} of a year`);
+    if (day) values.sought.push(year ? date(undefined, day) : `${date(undefined, day)} of a year`);
+  }
+  return values;
+}
+
+/** 01/02/2027 and 02/01/2027 are two days to whoever writes both. */
+export function areSwapped(one: string, other: string): boolean {
+  const [[a, b], [c, d]] = [partsOf(one).map(Number), partsOf(other).map(Number)];
+  return a !== b && a === d && b === c;
+}
+
+function numbersOf(form: string): string[] {
+  const [, whole, decimals = ""] = /^[+']?0*([0-9]{1,20})(?:[.,]([0-9]{0,20}?)0*)?$/.exec(form) ?? [];
+  const isGrouped = /^[0-9]{1,3}([,. ])[0-9]{3}(\1[0-9]{3})*$/.test(form);
+  return [
+    ...(whole ? [decimals ? `${whole}.${decimals}` : whole] : []),
+    ...(isGrouped ? [form.replace(/[,. ]/g, "")] : []),
+  ];
+}
+
+function timesOf(form: string): string[] {
+  const [, hour, minute, half] = /^([0-9]{1,2}):([0-9]{1,2})(?::00)?(?: ([AP])M)?$/.exec(form) ?? [];
+  if (!hour) return [];
+  return [`time ${half ? (Number(hour) % 12) + (half === "P" ? 12 : 0) : Number(hour)} ${Number(minute)}`];
+}
+
+type Day = [year: number | undefined, month: number, day: number | undefined];
+
+function datesOf(form: string): Day[] {
+  if (/^[0-9]{5}$/.test(form) && Number(form) >= SERIALS.first && Number(form) < SERIALS.end) {
+    const date = new Date(Date.UTC(1899, 11, 30 + Number(form)));
+    return [[date.getUTCFullYear(), date.getUTCMonth() + 1, date.getUTCDate()]];
+  }
+  const parts = partsOf(form.toLowerCase());
+  const upTo = (most: number, part: string) =>
+    /^[0-9]{1,2}$/.test(part) && Number(part) <= most ? Number(part) : 0;
+  const readers: Record<string, (part: string) => number> = {
+    Y: (part) => (/^[0-9]{4}$/.test(part) && Number(part) >= 1900 ? Number(part) : 0),
+    y: (part) => (/^[0-9]{2}$/.test(part) ? 2000 + Number(part) : 0),
+    m: (part) => upTo(12, part) || MONTHS.findIndex((names) => names.includes(part)) + 1,
+    d: (part) => upTo(31, part),
+  };
+  if (parts.length > 3 || !parts.some(readers.m!)) return [];
+  return ORDERS.filter(({ length }) => length === parts.length).flatMap((order): Day[] => {
+    const read = Object.fromEntries(parts.map((part, at) => [order[at]!, readers[order[at]!]!(part)]));
+    return Object.values(read).includes(0) ? [] : [[read.Y ?? read.y, read.m!, read.d]];
+  });
+}
