@@ -35,6 +35,7 @@ pub struct Printout {
     essence: Option<String>,
     /// The exit status in that case, unless the command has failed anyway.
     unwritten_status: u8,
+    must_be_read: bool,
     once_printed: Option<Box<dyn FnOnce() -> Result<()>>>,
 }
 
@@ -48,6 +49,7 @@ impl Printout {
             is_document: false,
             essence: None,
             unwritten_status: 1,
+            must_be_read: false,
             once_printed: None,
         }
     }
@@ -112,7 +114,29 @@ impl Printout {
         Self { once_printed: Some(Box::new(note)), ..self }
     }
 
-    /// JSON is one line on standard output, whatever happened. A reader that has gone away is no error.
+    /// For a command that is not finished until somebody has been told.
+    pub fn must_be_read(self, must_be_read: bool) -> Self {
+        Self { must_be_read, ..self }
+    }
+
+    /// Changes every text of a failure.
+    pub fn reword_failure(mut self, reword: impl Fn(&mut String)) -> Self {
+        fn within(json: &mut Value, reword: &impl Fn(&mut String)) {
+            match json {
+                Value::String(text) => reword(text),
+                Value::Array(items) => items.iter_mut().for_each(|it| within(it, reword)),
+                Value::Object(fields) => fields.values_mut().for_each(|it| within(it, reword)),
+                _ => {}
+            }
+        }
+        if self.is_failure {
+            self.essence.iter_mut().chain([&mut self.text]).for_each(&reword);
+            within(&mut self.json, &reword);
+        }
+        self
+    }
+
+    /// JSON is one line on standard output, whatever happened. A reader that has gone away is seldom an error.
     pub fn print(self, format: Format) -> ExitCode {
         let written = match format {
             _ if self.is_nothing() => Ok(()),
@@ -120,12 +144,15 @@ impl Printout {
             Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
         };
-        let Some(error) = written.err().filter(|error| error.kind() != ErrorKind::BrokenPipe) else {
+        let Err(error) = written else {
             if let Some(Err(error)) = self.once_printed.map(|note| note()) {
                 _ = writeln!(stderr(), "warning: {error:#}; give an equal payment --again");
             }
             return self.status.into();
         };
+        if error.kind() == ErrorKind::BrokenPipe && !self.must_be_read {
+            return self.status.into();
+        }
         let essence = self.essence.as_deref().map(|it| format!("\n{}", printable(it))).unwrap_or_default();
         _ = writeln!(stderr(), "error: cannot write to standard output: {error}{essence}");
         if self.is_failure { self.status } else { self.unwritten_status }.into()

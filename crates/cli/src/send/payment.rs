@@ -283,7 +283,9 @@ impl Payment<'_> {
         self.journal.keep(&receipt, &self.owner).with_context(|| explain::paid(transfer.id()))?;
         let printout = delivery.paid(receipt, self.nodes.home().verifier(), sent.map(|it| it.waited))?;
         let journal = self.journal;
-        Ok(printout.once_printed(move || journal.settle_nonce(&transfer)))
+        Ok(printout
+            .must_be_read(self.owner == Owner::Plain)
+            .once_printed(move || journal.settle_nonce(&transfer)))
     }
 
     fn report(&self, sent: Sent) -> Result<Printout> {

@@ -93,6 +93,16 @@ fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
 }
 
 #[test]
+fn b863_a_receipt_that_nobody_could_read_is_shown_by_the_repeat() {
+    let (scene, (reader, pipe)) = (Scene::with_payer(), std::io::pipe().unwrap());
+    drop(reader);
+    // A process that another test is starting may hold the reader for a moment.
+    until(|| std::io::Write::write(&mut &pipe, b"\n").is_err());
+    assert_eq!(scene.shell.start_into(&scene.send(""), pipe).end().code(), Some(1));
+    assert_eq!((scene.shell.json(&scene.send(""))["earlier"].as_bool(), scene.payments()), (Some(true), 1));
+}
+
+#[test]
 fn an_old_or_another_commands_payment_is_neither_repeated_nor_passed_off_as_this_one() {
     let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send(""));
