@@ -8,6 +8,10 @@
 
 **Fix.** A new mark names the id's plain form. The batch's entry says so, and older entries keep their meaning. An order that finds a lost mark under its plain form is cancelled with a new mark, which costs a fee. Closing it at once would stop an older journal that went on to pay it from opening.
 
-**What is left.** A mark that an older SDK made is a hash of its spelling, and is found only under that one. An older SDK does not recognize the new mark of such an id, so upgrade all payers of a queue together.
+A mark that an older SDK made is a hash of its spelling. So a queue that has lost marks also looks for some 30 likely spellings of each order's id: with a line's end, a space or a byte-order mark beside it, in full width, and with other dashes or spaces.
+An older SDK does not recognize the new mark of such an id, so upgrade all payers of a queue together.
 
-**Test.** Two named B737 in `sdk/test/orders.test.ts`. The first was seen to fail without the fix. The second guards older journals.
+**Left, with no fix.** An older SDK's mark of an id with several oddities at once is found only under that spelling. An id has infinitely many spellings, and once the journal is lost the chain has only 64 bits of a hash of one.
+Some spelling of any id has those bits, so a queue that allowed for them all would cancel every order.
+
+**Test.** Three named B737 in `sdk/test/orders.test.ts`. `known_b737` shows the rest.

@@ -126,20 +126,23 @@ pub fn identify(
     if is_open_ended && let Some((last, (_, false))) = orders.last().zip(ids.last()) {
         bail!("{}: it has no end, {CUT_SHORT}", at(path, last.line));
     }
-    let mut numbers = HashMap::new();
+    let mut alike = HashMap::new();
     for (order @ Order { line, name, terms, .. }, &(_, is_known)) in orders.iter().zip(&ids) {
         ensure!(is_known || !is_marked(name), place(order));
-        if table::is_digits(name)
-            && let Some((first, was_known)) =
-                numbers.insert((name.trim_start_matches('0'), &terms.to), (line, is_known))
-        {
+        let name = journal::plain(name).to_lowercase();
+        let (key, difference) = match table::is_digits(&name) {
+            true => ((name.trim_start_matches('0').into(), &terms.to, None), "zeros"),
+            false => ((name, &terms.to, Some(terms)), "capitals"),
+        };
+        if let Some((first, was_known)) = alike.insert(key, (line, is_known)) {
             ensure!(
                 is_known && was_known,
-                "{}: line {first} has this payee and this id too, but for its zeros; give each payment its own",
+                "{}: line {first} has this payee and this id too, but for its {difference}; give each payment its own",
                 at(path, *line)
             );
         }
     }
+    drop(alike);
     let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
     Ok(orders.into_iter().zip(ids).map(order).collect())
 }

@@ -125,6 +125,8 @@ fn b700_ids_that_look_the_same_are_one_and_those_that_saving_changed_are_refused
     }
     shell.fails(&file(&["x\u{e9}", "xe\u{301}"]), "line 1 has this id too");
     shell.fails(&file(&["08", "8"]), "but for its zeros");
+    // B864
+    shell.fails(&file(&["9f1c", "9F1C"]), "but for its capitals");
     shell.ok(&file(&["2027-01/18", "01/02/2027", "70"]));
     shell.ok(&file(&["2027-02/17", "02/01/2027"]));
     assert_eq!(scene.paid(), [(5, 13)].into());

@@ -1,0 +1,11 @@
+# B864. Two forms of one id were both paid if they came together
+
+**How it showed.** The queue was asked for `007` and `7` at once, with equal terms, and paid both. One after the other, the second was refused.
+
+**Cause.** A new id was compared with the journal, and not with the others that were being saved. `tessel pay` compared a file's rows by zeros, and not by capitals.
+
+**Fix.** The queue compares each arrival with those before it. `pay` also refuses two equal rows whose ids differ only in capitals.
+
+**Test.** B864 in `sdk/test/orders.test.ts`, and `b700_ids_that_look_…` in the command line's `ambiguous`.
+
+**Found by** an independent test of the clients, by a model.
