@@ -1,11 +1,17 @@
 # B822. A secret that is typed in the wrong place can be printed or sent
 
-**Open.** Found by the trial in [entry 117](117-the-defaults-tried-by-a-stranger.md), by a model.
+Found by the trial in [entry 117](117-the-defaults-tried-by-a-stranger.md), by a model.
 
-**How it shows.** A password in the place of an ordinary file is quoted in the error. A key that is given to `tessel receipt` goes to the node if its wallet was never paid, or if the node is behind or lies.
+**How it showed.** A password in the place of an ordinary file was quoted in the error. A key that was given to `tessel receipt` went to the node if its wallet was never paid, or if the node was behind or lied.
 
 **Cause.** A password looks like a file's name, and a key like a transfer's id.
 
-**Rejected.** Naming no missing file, which would spoil the commonest error of all.
+**Fix.** A failure names a missing file by its place, as `<--genesis>`, unless its name has a usual ending such as `.json`, or is in a folder that exists.
+`receipt` sends only the first 12 bytes of an id, until a node has completed it. Nodes now complete pending and refused transfers too.
 
-**Test.** `known_b822` in `crates/cli/tests/user/secrets.rs`, for the password.
+**Left, with no fix.** A node of bf61214a finds a transfer only by its whole id, and any 32 bytes may be either an id or a key. So a command must send them, or give no receipt at such a node.
+It sends them only if every node that answers is that old, or says so, and none shows that they are the key of a wallet that was paid.
+
+**Cost.** One more request for each receipt. A look-up by the start of an id goes through the pool's ids once.
+
+**Test.** Two named `b822_…` in `crates/cli/tests/user/secrets.rs`, whose `b181_…` now gives a password to every option. `known_b822` shows the rest.

@@ -2,8 +2,10 @@
 //!
 //! A key or a mnemonic is easily pasted where its file's name belongs, and every message about a file names it. So such
 //! a value is refused here, before any command sees it. The parser's own errors come earlier still, and quote no value.
+//! A password can look like any name. So a failure quotes a name only if there is such a file, or it is plainly a file's.
 
 use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
@@ -14,6 +16,16 @@ use tessel_node::{PASSWORD_FILE_VARIABLE, secrets::Secret};
 /// The options that take what looks like a secret. No message quotes these.
 const URLS: [&str; 3] = ["nodes", "follow", "id"];
 const HASHES: [&str; 2] = ["id", "trust_chain"];
+const EXTENSIONS: [&str; 7] = ["json", "csv", "tsv", "txt", "toml", "key", "receipt"];
+/// A name of up to this many small letters may also be one of a message's own words.
+const LONGEST_WORD: usize = 8;
+
+/// What was given for a file that is not there, and may be a password.
+pub struct DoubtfulName {
+    name: String,
+    /// What is shown in its place, such as `<--genesis>`.
+    label: String,
+}
 
 /// The error, without what was typed. The name of an unknown option is kept.
 pub fn without_values(mut error: clap::Error) -> clap::Error {
@@ -58,7 +70,7 @@ pub fn refuse_secrets(command: &Command, matches: &ArgMatches) -> Result<()> {
                 Some(Secret::Key) if HASHES.iter().any(|hash| values(hash).iter().any(|it| *it == value)) => {
                 }
                 // A file that is named for a transfer's id.
-                Some(Secret::Key) if std::path::Path::new(&value).exists() => {}
+                Some(Secret::Key) if Path::new(&value).exists() => {}
                 secret => refuse(&name, secret)?,
             }
         }
@@ -67,6 +79,43 @@ pub fn refuse_secrets(command: &Command, matches: &ArgMatches) -> Result<()> {
         refuse(name, std::env::var(name).ok().and_then(|value| Secret::of(&value)))?;
     }
     Ok(())
+}
+
+pub fn doubtful_names(command: &Command, matches: &ArgMatches) -> Vec<DoubtfulName> {
+    if let Some((name, matches)) = matches.subcommand() {
+        return command.find_subcommand(name).map_or(Vec::new(), |command| doubtful_names(command, matches));
+    }
+    let is_plainly_a_file = |path: &Path| {
+        path.ancestors().any(|it| it != Path::new("/") && it.symlink_metadata().is_ok())
+            || path
+                .extension()
+                .is_some_and(|it| EXTENSIONS.iter().any(|known| it.eq_ignore_ascii_case(known)))
+    };
+    let mut doubtful = Vec::new();
+    for argument in command.get_arguments() {
+        let paths = matches.try_get_many::<PathBuf>(argument.get_id().as_str()).ok().flatten();
+        for (place, path) in (1..).zip(paths.into_iter().flatten()).filter(|(_, it)| !is_plainly_a_file(it)) {
+            let label =
+                argument.get_long().map_or(format!("<argument {place}>"), |long| format!("<--{long}>"));
+            doubtful.push(DoubtfulName { name: path.display().to_string(), label });
+        }
+    }
+    doubtful
+}
+
+impl DoubtfulName {
+    pub fn hide_in(&self, text: &mut String) {
+        let Self { name, label } = self;
+        let is_word = name.len() <= LONGEST_WORD && name.bytes().all(|it| it.is_ascii_lowercase());
+        let is_inner = |letter: char| letter.is_alphanumeric() || "-_".contains(letter);
+        for start in Vec::from_iter(text.rmatch_indices(name).map(|(start, _)| start)) {
+            let (before, after) = (&text[..start], &text[start + name.len()..]);
+            let is_whole = !before.ends_with(is_inner) && !after.starts_with(is_inner);
+            if is_whole && (!is_word || after.is_empty() || after.starts_with([':', '/'])) {
+                text.replace_range(start..start + name.len(), label);
+            }
+        }
+    }
 }
 
 fn refuse(name: &str, secret: Option<Secret>) -> Result<()> {

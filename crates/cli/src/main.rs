@@ -159,9 +159,10 @@ fn main() -> ExitCode {
     let format = if json { Format::Json } else { Format::Text };
     // To `verify`, 1 means a proof that is not valid.
     let refused = if matches!(command, Command::Verify(_)) { 2 } else { 1 };
-    match arguments::refuse_secrets(&parser, &matches) {
+    let printout = match arguments::refuse_secrets(&parser, &matches) {
         Ok(()) => command.run(format).unwrap_or_else(|error| Printout::error(&error)),
         Err(error) => Printout::error(&error).exit_with(refused),
-    }
-    .print(format)
+    };
+    let doubtful = arguments::doubtful_names(&parser, &matches);
+    printout.reword_failure(|text| doubtful.iter().for_each(|it| it.hide_in(text))).print(format)
 }

@@ -91,8 +91,9 @@ impl Receipt {
 
     /// Any node's receipt, or else the word of the first that knows anything.
     async fn best_answer<'a>(&self, nodes: &'a Nodes) -> (&'a Client, Result<Option<Outcome>>) {
-        if let Err(refusal) = self.refuse_key(nodes).await {
-            return (nodes.home(), Err(refusal));
+        match self.is_public(nodes).await {
+            Ok(true) => {}
+            unsent => return (nodes.home(), unsent.map(|_| None)),
         }
         let is_paid = |answer: &_| matches!(answer, Ok(Some(Outcome::Finalized { .. })));
         let answers = canvass(nodes, async |client| client.transfer(self.id, Duration::ZERO).await, is_paid);
@@ -101,9 +102,20 @@ impl Receipt {
         best.map_or((nodes.home(), Ok(None)), |(client, answer)| (client, answer.map_err(Into::into)))
     }
 
-    /// A key looks like an id, and must not be sent. It is suspected if its wallet was paid. Anyone can pay the wallet
-    /// that an id spells, so it is cleared if a node can complete it from its start.
-    async fn refuse_key(&self, nodes: &Nodes) -> Result<()> {
+    /// A key looks like an id, so an id is sent only once a node has completed it from its start.
+    ///
+    /// Nodes of an earlier release cannot do that. If all are such, it is sent unless it is the key of a wallet that was paid.
+    async fn is_public(&self, nodes: &Nodes) -> Result<bool> {
+        let completed =
+            canvass(nodes, async |client| client.knows(self.id).await, |it| *it == Ok(true)).await;
+        let is_too_old =
+            |answer: &_| matches!(answer, Err(Error::Node(problem)) if problem.code == "malformed");
+        let rank = |answer: &Result<bool, Error>| (*answer != Ok(true), is_too_old(answer), answer.is_err());
+        let best = completed.into_iter().map(|(_, answer)| answer).min_by_key(rank).unwrap_or(Ok(false));
+        let are_too_old = is_too_old(&best);
+        if !are_too_old && best? {
+            return Ok(true);
+        }
         let address = Wallet::from_seed(&self.id.0).address();
         let was_paid = async |client: &Client| match client.endpoint().account(address).await {
             Ok(AccountStatus { account, .. }) => Ok(account.balance > 0 || account.nonce > 0),
@@ -111,14 +123,13 @@ impl Receipt {
             // A node that is behind tells no balances, and still has receipts.
             Err(_) => Ok(false),
         };
-        let is_public = async |client: &Client| Ok(client.has_final(self.id).await == Ok(true));
         ensure!(
-            !any_says(nodes, was_paid).await? || any_says(nodes, is_public).await?,
-            "that is a wallet's secret key, and no final transfer at this node has it for an id. It was not sent. If \
-             the key is yours, take this command out of your shell's history; if it is an id, ask later or ask an \
-             archive, since this does not prove that it failed"
+            !any_says(nodes, was_paid).await?,
+            "that is a wallet's secret key, and no transfer at this node has it for an id. It was not sent. If the key \
+             is yours, take this command out of your shell's history; if it is an id, ask later or ask an archive, \
+             since this does not prove that it failed"
         );
-        Ok(())
+        Ok(are_too_old)
     }
 
     fn report(&self, client: &Client, mut outcome: Outcome) -> Result<Printout> {

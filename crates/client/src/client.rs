@@ -113,12 +113,13 @@ impl Client {
         self.check(id, status).await.map(Some)
     }
 
-    /// Whether the node has a final transfer with this id, of which it is told only the start. So this can be asked about
+    /// Whether the node knows a transfer with this id, of which it is told only the start. So this can be asked about
     /// what may be a secret key, given by mistake.
-    pub async fn has_final(&self, id: TransferId) -> Result<bool, Error> {
+    pub async fn knows(&self, id: TransferId) -> Result<bool, Error> {
         let mut start = id;
         start.0[ID_PREFIX_BYTES..].fill(0);
-        let status = self.find::<TransferStatus>(&format!("/v1/transfers/{start}?prefix=true")).await?;
+        let request = self.endpoint.request(Method::GET, &format!("/v1/transfers/{start}?prefix=true"));
+        let status = found(self.call::<TransferStatus>(request.timeout(PATIENCE)).await)?;
         Ok(status.is_some_and(|status| status.id == id))
     }
 

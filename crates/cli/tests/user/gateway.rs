@@ -27,6 +27,8 @@ pub struct State {
     pub transfers: Transfers,
     /// Whether the node is to seem to have lost the blocks that show what took a nonce.
     pub is_pruned: bool,
+    /// Whether it is to refuse `prefix`, as the nodes of bf61214a do.
+    pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
     pub old_answer: Option<(String, String)>,
     /// Each request's head, as it came.
@@ -99,6 +101,7 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     let path = &path[path.find("/v1/").unwrap_or(0)..];
     let query = Vec::from_iter(query.split('&').filter(|it| !it.starts_with("token="))).join("&");
+    let query = if state.lock().unwrap().is_of_old { query.replace("prefix", "unknown") } else { query };
     let (node, transfers) = {
         let mut state = state.lock().unwrap();
         state.heads.push(head.join("\n"));

@@ -5,8 +5,8 @@
 use std::fs::{self, File};
 
 use crate::devnet::start;
-use crate::gateway::Gateway;
-use crate::shell::Shell;
+use crate::gateway::{Gateway, Scene};
+use crate::shell::{Shell, until};
 
 const KEY: &str = "4417c118bddec6fc9415c73f9df375b213231f7cdeb6458ab546c60c8e95b78f";
 const WORDS: &str = "legal winner thank year wave sausage worth useful legal winner thank yellow";
@@ -14,17 +14,8 @@ const PASSWORD: &str = "90210777hunter2";
 /// Any of these in an output is a leak.
 const TRACES: [&str; 8] =
     ["4417c1", "`4417", "8e95b78f", "winner", "sausage", "yellow", "90210777", "hunter2"];
-/// Only where a secret's file belongs can a password be told from a name.
-const TAKE_A_SECRET: [&str; 8] = [
-    "--from",
-    "--to",
-    "--key",
-    "--mnemonic",
-    "--passphrase-file",
-    "<WALLET>",
-    "keys password <FILE>",
-    "TESSEL_KEY_PASSWORD_FILE",
-];
+/// These take any text, so a password is no slip that could be told.
+const TAKE_ANY_TEXT: [&str; 2] = ["--name", "--dir"];
 
 struct Command {
     words: Vec<String>,
@@ -106,6 +97,11 @@ impl Command {
         let variable = target.starts_with("TESSEL_").then_some((target, &*value));
         let output = shell.output(line.iter().chain(more), variable);
         _ = fs::remove_file(shell.path("new")).or_else(|_| fs::remove_dir_all(shell.path("new")));
+        // A file that was made has that name from then on.
+        let made = shell.path(PASSWORD);
+        if fs::remove_file(&made).or_else(|_| fs::remove_dir_all(&made)).is_ok() {
+            return String::new();
+        }
         assert!(output.status.code().is_some_and(|it| it < 100), "{line:?} crashed: {output:?}");
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
     }
@@ -145,7 +141,7 @@ fn b181_no_option_or_variable_of_any_command_prints_a_secret() {
     for command in &commands {
         for target in &command.all {
             let name = format!("{} {target}", command.words.join(" "));
-            let password = TAKE_A_SECRET.iter().any(|it| name.ends_with(it)).then(|| vec![PASSWORD]);
+            let password = (!TAKE_ANY_TEXT.contains(&&**target)).then(|| vec![PASSWORD]);
             let modes: &[&[&str]] = if target.starts_with("TESSEL_") {
                 &[&[], &["--json"], &["--help"]]
             } else {
@@ -182,9 +178,33 @@ fn b264_a_wallets_key_in_the_place_of_a_transfers_id_does_not_reach_the_node() {
 }
 
 #[test]
-fn known_b822_a_password_in_the_place_of_an_ordinary_file_is_printed() {
-    let printed = Shell::new().exits(2, "verify open-sesame --genesis genesis.json");
-    assert!(printed.contains("open-sesame"), "B822 seems to be mended: {printed}");
+fn b822_a_missing_file_is_named_by_its_place_unless_its_name_is_plainly_a_files() {
+    let shell = Shell::new();
+    shell.fails("balance dev:0 --node http://127.0.0.1:1 --genesis open-sesame", "cannot read <--genesis>:");
+    shell.fails("balance dev:0 --node http://127.0.0.1:1 --genesis file", "<--genesis>: No such file or");
+    shell.fails("balance dev:0 --node http://127.0.0.1:1 --genesis gensis.json", "cannot read gensis.json:");
+}
+
+#[test]
+fn b822_the_key_of_an_unpaid_wallet_does_not_reach_the_node_and_a_pending_id_is_found() {
+    let Scene { shell, gateway, node, .. } = &Scene::with_wallets(2);
+    shell.fails(&format!("receipt {KEY} --node {}", gateway.url), "knows nothing of this transfer");
+    assert!(!gateway.state().heads.concat().contains(&KEY[24..]));
+
+    let send = format!("send --node {node} --from dev:0 --to dev:1 --amount 5 --nonce 1 --valid-for 9999");
+    let waiting = shell.start(&send);
+    until(|| waiting.errors().contains("waiting for finality"));
+    let receipt =
+        format!("receipt {} --node {node}", waiting.errors().split(' ').find(|it| it.len() == 64).unwrap());
+    until(|| Shell::new().exits(1, &receipt).contains("Pending"));
+}
+
+#[test]
+fn known_b822_such_a_key_is_sent_if_no_node_can_look_up_the_start_of_an_id() {
+    let Scene { shell, gateway, .. } = &Scene::with_wallets(2);
+    gateway.state().is_of_old = true;
+    shell.exits(1, &format!("receipt {KEY} --node {}", gateway.url));
+    assert!(gateway.state().heads.concat().contains(KEY), "B822 seems to be mended");
 }
 
 #[test]

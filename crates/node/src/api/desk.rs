@@ -121,6 +121,13 @@ impl Desk {
         lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, refusal)| refusal)
     }
 
+    /// The id of a transfer that the pool holds or has lately dropped, which starts with these bytes.
+    pub fn complete(&self, start: &[u8]) -> Option<TransferId> {
+        let files = lock(&self.files);
+        let held = files.watched.iter().filter(|(_, watch)| watch.held).map(|(id, _)| id);
+        held.chain(files.failures.iter().map(|(id, _)| id)).find(|id| id.0.starts_with(start)).copied()
+    }
+
     pub fn recent_waits(&self) -> Vec<Duration> {
         lock(&self.files).waits.recent(Instant::now())
     }

@@ -45,7 +45,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
-use tessel_protocol::{Height, TransferId};
+use tessel_protocol::Height;
 use tessel_replica::{Errand, Found};
 
 pub use address::Proxy;
@@ -165,10 +165,10 @@ impl Api {
     }
 
     /// Only this may lead to a `not_found` for a transfer's id.
-    fn look_up(&self, tip: &Tip, id: &TransferId) -> Result<LookUp, Rejection> {
+    fn look_up(&self, tip: &Tip, find: impl FnOnce(&History) -> Result<Option<mailbox::Proof>, Rejection>) -> Result<LookUp, Rejection> {
         let is_searchable = || self.node.status().history.is_searchable(self.node.store(), tip.height);
         let was_searchable = is_searchable()?;
-        if let Some(proof) = self.search(tip, |history| history.find(tip, id))? {
+        if let Some(proof) = self.search(tip, find)? {
             return Ok(LookUp::Paid(proof.into()));
         }
         self.check_current(tip)?;

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
-use tessel_client::{Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
+use tessel_client::{ID_PREFIX_BYTES, Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
 use tessel_protocol::{Height, SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
@@ -94,7 +94,7 @@ pub async fn submit_batch(
 pub struct Place {
     /// Look only in the final block at this height. Any node can do that, however old the block.
     height: Option<Height>,
-    /// Find a final transfer by the first 24 digits of its id, with any others after them. `height` and `wait_ms` then
+    /// Find a transfer by the first 24 digits of its id, with any others after them. `height` and `wait_ms` then
     /// do not count. Use it for what may be a secret key, given by mistake.
     prefix: Option<bool>,
 }
@@ -118,10 +118,7 @@ pub async fn transfer(
 ) -> Result<Response, Rejection> {
     api.check_branch()?;
     if prefix == Some(true) {
-        let search = move |api: &Api, tip: &_| api.search(tip, |history| history.find_by_prefix(tip, &id));
-        let absent = "this node holds no final transfer whose id starts so; it may still have been paid";
-        let proof = api.prove(&caller, search).await?.ok_or(Rejection::NotFound(absent))?;
-        return respond(&caller, proof.transfer.id(), Answer::Final(proof.into()));
+        return by_prefix(&api, &caller, id).await;
     }
     if let Some(height) = height {
         if height > api.node.tip().height {
@@ -131,9 +128,29 @@ pub async fn transfer(
         let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
         return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
     }
+    by_id(api, caller, id, wait.or(Duration::ZERO)).await
+}
+
+async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> Result<Response, Rejection> {
+    let search = move |api: &Api, tip: &_| {
+        // The pool comes first, since a transfer leaves it for a block.
+        let pooled = api.desk.complete(&start.0[..ID_PREFIX_BYTES]);
+        match api.look_up(tip, |history| history.find_by_prefix(tip, &start)) {
+            Err(_) if pooled.is_some() => Ok((LookUp::Unsure, pooled)),
+            found => Ok((found?, pooled)),
+        }
+    };
+    match api.prove(caller, search).await? {
+        (LookUp::Paid(proof), _) => respond(caller, proof.transfer.id(), Answer::Final(proof)),
+        (_, Some(id)) => by_id(Arc::clone(api), Arc::clone(caller), id, Duration::ZERO).await,
+        (LookUp::Absent, None) => Err(UNKNOWN),
+        (LookUp::Unsure, None) => Err(FETCHING),
+    }
+}
+
+async fn by_id(api: Arc<Api>, caller: Arc<Caller>, id: TransferId, wait: Duration) -> Result<Response, Rejection> {
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
-    let wait = wait.or(Duration::ZERO);
     let mut unknown = None;
     if !held {
         match settled(&api, &caller, id).await? {
@@ -162,7 +179,7 @@ async fn settled(
     caller: &Arc<Caller>,
     id: TransferId,
 ) -> Result<Result<Answer, Rejection>, Rejection> {
-    let unknown = match api.prove(caller, move |api, tip| api.look_up(tip, &id)).await? {
+    let unknown = match api.prove(caller, move |api, tip| api.look_up(tip, |history| history.find(tip, &id))).await? {
         LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
         LookUp::Absent => UNKNOWN,
         LookUp::Unsure => FETCHING,
