@@ -4,7 +4,17 @@
 
 **Cause.** A repeat and a new order have the same arguments, journal and chain.
 
-**Fix.** None, and it is open. Nothing that the command can see differs. Refusing both would break the promise that a repeated command settles its payment: see [104](104-paying-once.md). An `--id` says which is meant.
+**Open, since no fix exists.** Take a `send` that ends undecided and is then paid, and two users. One never learns the end, and runs it again as its error says. The other learns the end in a browser, and has a second, equal order.
+Both start the same command, with the same files, chain and time, so it does the same for both.
+
+| If it | Then |
+|---|---|
+| Pays | The first has paid twice |
+| Prints the old receipt | The second is told of a payment that is not that order's |
+| Refuses | The first is denied the promise that a repeat settles its payment, and `until tessel send` never ends |
+
+It does the second, which loses no money and is marked `earlier`. An `--id` makes the two commands differ.
+The kill is the same case: printing and noting that are two steps, and a command that is killed between them leaves the same files as one that is killed before both.
 
 **Test.** `known_b705_…`, in the command line's `journals`.
 

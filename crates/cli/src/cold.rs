@@ -263,7 +263,11 @@ impl Submit {
         signed.verify(nodes.chain()).context("nothing was sent")?;
         let sent = Sent::to(&nodes, &signed, self.delivery.deadline(), format).await;
         diagnose(
-            self.delivery.report(sent, nodes.home().verifier(), "submit the same file again"),
+            self.delivery.report(
+                sent,
+                nodes.home().verifier(),
+                explain::undecided(&signed.transfer, None, "submit the same file again"),
+            ),
             nodes.home(),
         )
         .await

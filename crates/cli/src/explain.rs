@@ -57,11 +57,17 @@ pub fn later_epoch(EpochId { number, origin }: EpochId) -> String {
 pub const FOUNDERS_MAY_HAVE_LEFT: &str = "\n\nThis is in epoch 0, whose validators are those of the genesis. That assumes \
     that no quorum of them has colluded, even after it left.";
 
-pub fn undecided(transfer: &Transfer, retry: &str) -> String {
+pub fn undecided(transfer: &Transfer, journal: Option<&std::path::Path>, retry: &str) -> String {
+    let quoted = journal.map(|it| it.display().to_string().replace('\'', r"'\''"));
+    let is_bare = |path: &str| path.chars().all(|it| it.is_alphanumeric() || "/._-".contains(it));
+    let journal = quoted.map_or(String::new(), |it| match is_bare(&it) {
+        true => format!(" --journal {it}"),
+        false => format!(" --journal '{it}'"),
+    });
     let (id, slot) = (transfer.id(), transfer.last_valid_slot);
     format!(
         "the transfer may still be paid, up to slot {slot}, or have been paid already; look it up with \
-         `tessel receipt {id}`, or {retry}"
+         `tessel receipt {id}{journal}`, or {retry}"
     )
 }
 

@@ -44,7 +44,7 @@ pub use batches::BatchSigner;
 pub use fate::Fate;
 use locks::Locks;
 pub use names::{Wanted, plain};
-pub use places::Places;
+pub use places::{Places, parents};
 pub use running::{Bid, Running};
 pub use spent::Spenders;
 pub use tries::{Owner, Try};
@@ -136,6 +136,11 @@ impl Journal {
     pub async fn take_turn(&mut self, deadline: Instant) -> Result<()> {
         let own = self.folders.iter().map(|folder| folder.join(places::LOCK_FILE));
         self.locks.take(self.other_locks.iter().cloned().chain(own), deadline).await
+    }
+
+    /// What to give `tessel receipt` as `--journal`, which has no key file to find it by, and may have another home.
+    pub fn parent(&self) -> Option<&Path> {
+        self.folders.first()?.parent()
     }
 
     fn paths(&self, name: &Path) -> impl Iterator<Item = PathBuf> {

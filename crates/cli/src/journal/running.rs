@@ -1,15 +1,16 @@
 //! The `send`s with no id that are running, even if they have signed nothing yet.
 //!
-//! Each holds a lock on an empty file, `running-WALLET-TERMS-FEE-AGAIN-RANDOM`, from before it first waits for a node or a
+//! Each holds a lock on an empty file, `running-WALLET-TERMS-BID-RANDOM`, from before it first waits for a node or a
 //! password. It may not know its chain by then, so the file is beside the journal's folders.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use itertools::Itertools;
 use tessel_protocol::Address;
 
-use super::{Terms, names_in, places};
+use super::{Terms, names_in};
 use crate::home;
 
 const RUNNING: &str = "running-";
@@ -20,56 +21,67 @@ pub struct Bid {
     /// 0 without `--fee`.
     pub fee: u64,
     pub again: bool,
+    /// Whether it has taken up an earlier command's tries.
+    pub resumes: bool,
 }
 
 #[derive(Default)]
 pub struct Running {
-    /// The equal commands that were running when this one began.
-    pub others: Vec<Bid>,
+    parents: Vec<PathBuf>,
+    /// Of the names of equal commands' notices.
+    start: String,
     notices: Vec<(PathBuf, File)>,
 }
 
 impl Running {
     /// A place that cannot be written is passed over, since opening the journal decides whether that matters.
-    pub fn announce(
-        wallet: Address,
-        terms: Terms,
-        bid: Bid,
-        key_file: Option<&Path>,
-        chosen: Option<&Path>,
-    ) -> Self {
-        let (mut running, start) = (Self::default(), format!("{RUNNING}{wallet}-{}-", terms.key()));
-        places::parents(key_file, chosen)
-            .iter()
-            .for_each(|parent| _ = running.announce_in(parent, &start, bid));
+    pub fn announce(wallet: Address, terms: Terms, bid: Bid, parents: Vec<PathBuf>) -> Self {
+        let mut running =
+            Self { parents, start: format!("{RUNNING}{wallet}-{}-", terms.key()), notices: Vec::new() };
+        running.add(bid);
         if running.notices.is_empty() {
-            _ = home::stand_in().map(|parent| running.announce_in(&parent, &start, bid));
+            running.parents.extend(home::stand_in());
+            running.add(bid);
         }
         running
     }
 
-    fn announce_in(&mut self, parent: &Path, start: &str, Bid { fee, again }: Bid) -> Result<()> {
+    pub fn add(&mut self, Bid { fee, again, resumes }: Bid) {
+        let name = format!("{}{fee}-{again}-{resumes}-{}", self.start, rand::random::<u64>());
+        self.notices.extend(self.parents.iter().flat_map(|parent| post(parent, &name)));
+    }
+
+    /// The equal commands that are running now. The notices of all that were killed are removed.
+    pub fn others(&self) -> Vec<Bid> {
         let bid_in = |name: &str| {
-            let mut parts = name.strip_prefix(start)?.split('-');
-            Some(Bid { fee: parts.next()?.parse().ok()?, again: parts.next()?.parse().ok()? })
+            let (fee, again, resumes) = name.strip_prefix(&self.start)?.split('-').next_tuple()?;
+            Some(Bid { fee: fee.parse().ok()?, again: again.parse().ok()?, resumes: resumes.parse().ok()? })
         };
-        let names = names_in(parent, usize::MAX)?;
-        for name in names.iter().filter_map(|it| it.to_str()).filter(|it| it.starts_with(RUNNING)) {
-            let path = parent.join(name);
-            match File::open(&path).is_ok_and(|it| it.try_lock_shared().is_err()) {
-                true => self.others.extend(bid_in(name)),
-                false => _ = fs::remove_file(path),
+        let mut others = Vec::new();
+        for parent in &self.parents {
+            let names = names_in(parent, usize::MAX).unwrap_or_default();
+            for name in names.iter().filter_map(|it| it.to_str()).filter(|it| it.starts_with(RUNNING)) {
+                let path = parent.join(name);
+                match File::open(&path) {
+                    _ if self.notices.iter().any(|(own, _)| *own == path) => {}
+                    Ok(notice) if notice.try_lock_shared().is_err() => others.extend(bid_in(name)),
+                    _ => _ = fs::remove_file(&path),
+                }
             }
         }
-        fs::create_dir_all(parent)?;
-        let path = parent.join(format!("{start}{fee}-{again}-{}", rand::random::<u64>()));
-        // Until it is locked, another command may remove it as a killed one's.
-        while !path.exists() {
-            let lock = File::create(&path)?;
-            lock.lock()?;
-            self.notices.push((path.clone(), lock));
+        others
+    }
+}
+
+fn post(parent: &Path, name: &str) -> Result<(PathBuf, File)> {
+    let path = fs::create_dir_all(parent).map(|()| parent.join(name))?;
+    loop {
+        let notice = File::create(&path)?;
+        notice.lock()?;
+        // Until it was locked, another command could remove it as a killed one's.
+        if path.exists() {
+            return Ok((path, notice));
         }
-        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessel_node::files;
-use tessel_protocol::{Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
+use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
 
 use super::ids::{receipt_name, terms_name};
 use super::{Journal, Places, Terms, claim, names_in, places, read, unless_missing};
@@ -69,6 +69,19 @@ impl Journal {
         folders.chain(places::signpost(paid).and_then(|link| link.read_link().ok())).try_for_each(|folder| {
             Self { is_optional: true, ..Self::in_folders(places, vec![folder]) }.learn_paid(paid)
         })
+    }
+
+    /// For a command that does not know its chain yet: the open tries with these terms and no id, that it would repeat.
+    pub fn recent_plain_tries(wallet: Address, terms: Terms, parents: &[PathBuf]) -> Result<Vec<Try>> {
+        let places = Places { chain: ChainId([0; 32]), wallet };
+        let chains = parents.iter().flat_map(|parent| places.on_other_chains(&[places.within(parent)]));
+        let journal = Self::in_folders(places, chains.flat_map(BTreeMap::into_values).flatten().collect());
+        let mut tries = journal.open_tries()?;
+        tries.retain(|Try { signed, owner, .. }| {
+            (owner, Terms::of(&signed.transfer)) == (&Owner::Plain, terms)
+                && journal.paths(&name_of(OPEN, &signed.transfer)).any(|path| is_recent(&path))
+        });
+        Ok(tries)
     }
 
     /// Settles the tries with this transfer's nonce. Those of an id are left to its own command, which keeps the receipt.
@@ -138,15 +151,17 @@ impl Journal {
         Ok(self.files_in(OPEN)?.into_keys().chain(self.files_in(SETTLED)?.into_keys()).collect())
     }
 
-    /// A try, open or settled, by which another command has hurried one of a payment's `known` tries.
-    pub fn hurrier_of(&self, known: &[Try]) -> Result<Option<Try>> {
+    /// A try, open or settled, by which another command has gone on from one of a payment's `known` tries. For an id
+    /// that can only be one that hurries it, since the others' commands take turns.
+    pub fn sequel_of(&self, known: &[Try]) -> Result<Option<Try>> {
         for one in known {
-            let Transfer { nonce, fee, .. } = one.signed.transfer;
+            let (Transfer { nonce, fee, .. }, is_plain) = (one.signed.transfer, one.owner == Owner::Plain);
             for name in self.single_names()? {
-                if name.to_string_lossy().starts_with(&format!("{nonce}-"))
+                let its_nonce = name.to_str().and_then(|it| it.split('-').next()?.parse().ok());
+                if (its_nonce == Some(nonce) || is_plain && its_nonce > Some(nonce))
                     && let Some(other) = self.single(&name)?
                     && other.is_for_same_payment(one)
-                    && other.signed.transfer.fee > fee
+                    && (is_plain || other.signed.transfer.fee > fee)
                     && known.iter().all(|it| it.signed != other.signed)
                 {
                     return Ok(Some(other));

@@ -84,7 +84,7 @@ pub async fn check_unnamed(
         bail!(
             "line {} is equal to a `tessel send` that never learnt its end: {}. If that pays this row, delete the row",
             order.line,
-            explain::undecided(&transfer, &otherwise)
+            explain::undecided(&transfer, journal.parent(), &otherwise)
         );
     }
     Ok(())

@@ -68,12 +68,11 @@ impl Delivery {
         Instant::now() + Duration::from_secs(self.timeout.into())
     }
 
-    /// `retry` says how this command's user can try again without paying twice.
-    pub fn report(&self, sent: Sent, verifier: &Verifier, retry: &str) -> Result<Printout> {
+    /// `advice` says how this command's user can try again without paying twice.
+    pub fn report(&self, sent: Sent, verifier: &Verifier, advice: String) -> Result<Printout> {
         let (Sent { transfer, answer, waited }, chain) = (sent, verifier.chain());
         let mut json =
             json!({ "id": transfer.id(), "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
-        let advice = explain::undecided(&transfer, retry);
         let Settlement { outcome, failure } = answer.with_context(|| advice.clone())?;
         if let Some(mut proof) = failure {
             let epoch = proof.reason.finality().header.epoch();

@@ -1,6 +1,7 @@
 //! Paying, and waiting for the receipt.
 
 mod delivery;
+mod intent;
 mod others;
 mod payment;
 mod turn;
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-use crate::journal::{self, Bid, Journal, Places, Running, Terms};
+use crate::journal::{self, Journal, Places, Terms};
 use crate::keyfile::KeyFile;
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
@@ -119,9 +120,8 @@ impl Arguments {
             !to.is_weak(),
             "--to: {to} is a key of low order, for which anyone can sign; check the address"
         );
-        let (terms, bid) = (Terms { to, amount, tag }, Bid { fee: self.fee.unwrap_or(0), again: self.again });
-        let announce = || Running::announce(wallet, terms, bid, from.file(), self.journal.as_deref());
-        let running = if self.is_plain() { announce() } else { Running::default() };
+        let terms = Terms { to, amount, tag };
+        let mut intent = self.intent(wallet, terms, from.file()).context("nothing was sent")?;
         let payer = key.map_or_else(|| from.open(), |key| key.wallet()).context("--from")?;
         self.delivery.check()?;
         let nodes = self.remote.connect_within(self.delivery.timeout).await?;
@@ -137,16 +137,20 @@ impl Arguments {
             let places = Places { chain: chain.id(), wallet };
             let is_optional = self.id.is_none() && self.nonce.is_some();
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), is_optional)?;
-            let turn = self.take_turn(&mut journal, terms, &running.others, deadline, format).await?;
+            intent.resumed.retain(|it| it.signed.transfer.chain == chain.id());
+            let turn = self
+                .take_turn(&mut journal, terms, std::mem::take(&mut intent.resumed), deadline, format)
+                .await?;
             anyhow::Ok((journal, turn))
         };
-        let (journal, turn::Turn { owner, hurried, is_held }) = prepare.await.context("nothing was sent")?;
+        let (journal, turn::Turn { owner, resumed, is_held }) = prepare.await.context("nothing was sent")?;
         let payment = Payment {
             arguments: &self,
             payer,
             terms,
             owner,
-            hurried,
+            may_adopt: !self.again && resumed.is_empty() && intent.may_adopt(),
+            resumed,
             has_turn: is_held,
             journal,
             nodes: nodes.clone(),

@@ -64,7 +64,7 @@ impl Payment<'_> {
             Fate::Paid(receipt) => explain::paid(receipt.transfer.id()),
             Fate::Matched(rival) => explain::paid(rival.id()),
             Fate::Refused | Fate::Unknown => {
-                let undecided = explain::undecided(&transfer, AGAIN);
+                let undecided = self.undecided(&transfer, &other.owner, AGAIN);
                 // Once its block is pruned, this is all that its user will ever be told.
                 ensure!(standing.is_used(other), "{earlier}, and {undecided}");
                 self.tell(other, all)?;

@@ -22,7 +22,9 @@ pub struct Payment<'a> {
     pub payer: Wallet,
     pub terms: Terms,
     pub owner: Owner,
-    pub hurried: Vec<Try>,
+    pub resumed: Vec<Try>,
+    /// Without an id: whether it repeats an equal command that has ended undecided while this one waited.
+    pub may_adopt: bool,
     pub has_turn: bool,
     pub journal: Journal,
     pub nodes: Nodes,
@@ -69,17 +71,35 @@ impl Payment<'_> {
             receipt.verify(&chain).context("the journal's receipt for this --id is damaged")?;
             return self.paid(receipt, None);
         }
+        self.resumed.iter().for_each(|it| _ = self.journal.renew_if_recent(&it.signed.transfer));
         let mut equal = self.journal.open_tries()?;
         equal.retain(|it| {
             Terms::of(&it.signed.transfer) == self.terms
-                && self.hurried.iter().all(|own| own.signed != it.signed)
+                && self.resumed.iter().all(|own| own.signed != it.signed)
         });
-        let (mut own, others): (Vec<_>, Vec<_>) =
-            equal.into_iter().partition(|it| self.arguments.is_own(it, &self.owner, &self.journal));
-        own.extend(self.hurried.iter().cloned());
+        let (mut own, others): (Vec<_>, Vec<_>) = equal.into_iter().partition(|it| self.is_own(it));
+        own.extend(self.resumed.iter().cloned());
         self.settle_others(others).await?;
         let given = self.arguments.nonce;
         if own.is_empty() { self.try_anew(given, own).await } else { self.resume(own).await }
+    }
+
+    /// For an equal try. Without an id, only a command that comes soon after it is taken for its repeat.
+    fn is_own(&self, earlier: &Try) -> bool {
+        earlier.owner == self.owner
+            && match self.owner {
+                Owner::Id(_) => true,
+                Owner::Nonce => false,
+                Owner::Plain => {
+                    self.resumed.iter().any(|it| it.is_for_same_payment(earlier))
+                        || self.may_adopt && self.journal.renew_if_recent(&earlier.signed.transfer)
+                }
+            }
+    }
+
+    /// Advice about a transfer, which `tessel receipt` must note as shown if it has no id.
+    pub fn undecided(&self, transfer: &Transfer, owner: &Owner, retry: &str) -> String {
+        explain::undecided(transfer, self.journal.parent().filter(|_| !matches!(owner, Owner::Id(_))), retry)
     }
 
     /// Finds out what became of the payment's tries, and signs another only if that cannot pay it twice.
@@ -158,8 +178,9 @@ impl Payment<'_> {
 
     pub async fn standing(&self, tries: &[Try]) -> Result<Standing> {
         let asked = self.nodes.next_nonce(self.payer.address(), self.deadline).await;
-        let (next_nonce, slot) =
-            asked.with_context(|| explain::undecided(&tries[0].signed.transfer, "run this command again"))?;
+        let (next_nonce, slot) = asked.with_context(|| {
+            self.undecided(&tries[0].signed.transfer, &tries[0].owner, "run this command again")
+        })?;
         let spenders = self.journal.spenders(tries.iter().map(|it| it.signed.transfer))?;
         Ok(Standing { next_nonce, slot, spenders })
     }
@@ -199,8 +220,8 @@ impl Payment<'_> {
         loop {
             let draft = self.draft(nonce).await?;
             let draft = Transfer { nonce: draft.nonce.max(least_nonce), ..draft };
-            if let Some(hurrier) = self.journal.hurrier_of(&own)? {
-                own.push(hurrier);
+            if let Some(sequel) = self.journal.sequel_of(&own)? {
+                own.push(sequel);
                 return Box::pin(self.resume(own)).await;
             }
             let next_nonce = match (nonce, &self.owner) {
@@ -297,6 +318,7 @@ impl Payment<'_> {
             }
             _ => format!("run this command again, which settles it first; on another machine, {by_nonce}"),
         };
-        self.arguments.delivery.report(sent, self.nodes.home().verifier(), &retry)
+        let advice = self.undecided(&sent.transfer, &self.owner, &retry);
+        self.arguments.delivery.report(sent, self.nodes.home().verifier(), advice)
     }
 }

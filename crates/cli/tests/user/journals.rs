@@ -233,6 +233,44 @@ fn b862_hurrying_a_command_that_has_again_pays_no_third_time() {
 }
 
 #[test]
+fn b865_a_repeat_that_waits_its_turn_pays_nothing_once_another_command_has_finished_its_payment() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    let turn = fs::File::open(shell.path("payer.key")).unwrap();
+    turn.lock().unwrap();
+    let repeat = shell.start(&scene.send(""));
+    until(|| repeat.errors().contains("Waiting for another command"));
+    shell.ok(&scene.send("--fee 9"));
+    turn.unlock().unwrap();
+    assert_eq!((repeat.end().code(), scene.payments()), (Some(0), 1));
+
+    // This time the first try loses its nonce, and the other command signs anew.
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    turn.lock().unwrap();
+    let repeat = shell.start(&scene.send(""));
+    until(|| repeat.errors().contains("Waiting for another command"));
+    ["--tag 1 --journal elsewhere", "--fee 9"]
+        .iter()
+        .for_each(|it| _ = shell.ok(&scene.with_copy("copy.key", &scene.send(it))));
+    turn.unlock().unwrap();
+    assert_eq!((repeat.end().code(), scene.payments()), (Some(0), 3));
+}
+
+#[test]
+fn b866_the_look_up_that_a_send_advises_is_noted_though_no_home_lasts() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Unanswered, &format!("HOME=first {}", scene.send("")));
+    scene.gateway.state().transfers = Transfers::Lost;
+    let advice =
+        shell.exits(1, &format!("HOME=second {}", scene.send("--timeout 1 --genesis net/genesis.json")));
+    scene.gateway.state().transfers = Transfers::Passed;
+    let look_up = advice.split('`').find_map(|it| it.strip_prefix("tessel ")).unwrap();
+    shell.ok(&format!("HOME=third {look_up} --node {}", scene.node));
+    shell.ok(&format!("HOME=fourth {}", scene.send("")));
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
 fn b611_a_payment_that_was_looked_up_is_not_taken_for_the_next_in_a_journal_of_its_own() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     let send = scene.send("--journal books");

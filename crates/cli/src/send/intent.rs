@@ -1,0 +1,61 @@
+//! Which payment a `send` with no id means.
+//!
+//! Its user goes by what has been shown when they start it. So that is when this is decided, before any wait for a
+//! password, a node or another command, during which an equal command could end.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use tessel_protocol::Address;
+
+use super::Arguments;
+use crate::journal::{Bid, Journal, Running, Terms, Try, parents};
+
+#[derive(Default)]
+pub struct Intent {
+    /// The tries of the payment that it repeats or hurries, on any chain. They stay its own, whoever settles them.
+    pub resumed: Vec<Try>,
+    running: Running,
+}
+
+impl Intent {
+    /// Whether an equal try that turns up later is no running command's.
+    pub fn may_adopt(&self) -> bool {
+        self.running.others().iter().all(|it| !it.resumes)
+    }
+}
+
+impl Arguments {
+    pub(super) fn intent(&self, wallet: Address, terms: Terms, key_file: Option<&Path>) -> Result<Intent> {
+        if self.id.is_some() || self.nonce.is_some() {
+            return Ok(Intent::default());
+        }
+        let parents = parents(key_file, self.journal.as_deref());
+        let bid = Bid { fee: self.fee.unwrap_or(0), again: self.again, resumes: false };
+        let mut running = Running::announce(wallet, terms, bid, parents.clone());
+        let open = || Journal::recent_plain_tries(wallet, terms, &parents);
+        // A try that is open both before and after no command is seen to run has been left by its own.
+        let (mut tries, others, later) = (open()?, running.others(), open()?);
+        let signed = tries.iter().map(|it| (it.signed.transfer.fee, it.again));
+        let mut outbid = signed.chain(others.iter().map(|it| (it.fee, it.again))).filter(|it| it.0 < bid.fee);
+        if self.again {
+            ensure!(
+                outbid.all(|(_, again)| !again),
+                "an equal `tessel send --again` with a lower fee has not shown its end; to hurry or finish that payment, \
+                 leave out --again, and to make another, give it an --id as well"
+            );
+            tries.clear();
+        } else if tries.iter().all(|it| it.signed.transfer.fee >= bid.fee) {
+            ensure!(
+                outbid.next().is_none(),
+                "an equal `tessel send` is running, and has no transfer that this --fee would hurry; stop that one \
+                 first, or to pay once more, give --again"
+            );
+            tries.retain(|it| others.is_empty() && later.iter().any(|still| still.signed == it.signed));
+        }
+        if !tries.is_empty() {
+            running.add(Bid { resumes: true, ..bid });
+        }
+        Ok(Intent { resumed: tries, running })
+    }
+}
