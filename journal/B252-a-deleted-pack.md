@@ -1,6 +1,6 @@
 # B252. A deleted pack of headers was not fetched again
 
-**In part.** Found by [the test of disks](116-disks-as-an-operator-meets-them.md), by a model.
+**Fixed.** Found by [the test of disks](116-disks-as-an-operator-meets-them.md), by a model.
 
 **Seen.** The loss of the first pack stopped every start, and any other gave 500 for its blocks.
 
@@ -8,6 +8,7 @@
 
 **Fix.** A running node reads a page that is beyond repair as empty, if its pack is before the applied tip's. A header that is then missed marks a hole, and its bodies count as lost. The replica fills the hole from above, as behind a checkpoint, and a fold writes the pack anew. Tools still report the damage.
 
-**Left.** A pack from the newest snapshot on still needs the operator. Certificates of abandoned blocks do not come back. The old files of those bodies stay until their era is pruned. With no peer the blocks stay unavailable. `known_b252` shows the first of these.
+A pack from the newest snapshot on cannot be a hole, since the state rests on it. A start then goes back to the last header before it that has its own certificates, reopens that epoch, and catches up as from an old copy. Later packs and all bodies stay.
+The only validator of a chain catches up from its upstreams, and without any it changes nothing.
 
-**Tests.** The two `b252_` tests, both seen to fail without the fix.
+**Tests.** The `b252_` tests of the store, the replica and the node. That of the store's going back replaces `known_b252`.

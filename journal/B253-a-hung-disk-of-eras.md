@@ -1,6 +1,6 @@
 # B253. A hung disk of eras keeps a node from serving its peers
 
-**In part.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
+**Fixed.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
 
 **Cause.** Reads of old bodies run on the workers' background places, of which two cores have one. Serving peers and restoring a state waited behind a read that never ended. `/health` watched only writes.
 
@@ -8,6 +8,9 @@
 
 A lane of workers for eras was not enough, since any request for shards may turn out to need an era. Counting the blocks as lost would have had them all fetched again, into a log that cannot be folded.
 
-**Left.** A node cannot start without that disk, which may have the blocks since its snapshot. A start now gives up after 30 s and names it, where it waited in silence. And the log grows while folding waits. The fix has not been tried on a real disk that hangs.
+A start still needed that disk for the blocks since its snapshot, and folds waited for it. Now a fold writes to `outgoing` on the store's own disk, and a thread of its own copies from there. Each file also stays there until the oldest snapshot has passed its bodies.
+A start waits 3 s for the disk, and then runs without it. It writes there only once it has seen that the folder is its own.
 
-**Test.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`, `b253_a_start_gives_up_on_a_disk_that_does_not_answer_and_names_it`, and for what is left `known_b253_a_start_needs_the_disk_of_eras`.
+**Cost.** The bodies since the oldest snapshot are on both disks. While the other hangs, new bodies gather on the store's.
+
+**Tests.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`, and `b253_a_store_starts_and_folds_its_log_while_its_disk_of_eras_hangs`, which replaces `known_b253`.

@@ -8,6 +8,8 @@ A first start made its folder on a mount point that was not mounted. Once it was
 
 **Fix.** It names the third and its remedy. Every start warns if `eras` is on the store's own disk, and the guide has the unit wait for the mount. Refusing such a folder would have stopped homes that work.
 
-**Left.** The node cannot know that a folder is meant to be a mount point, so it still takes it, as `known_b760_a_mount_point_with_no_disk_on_it_is_taken` shows.
+A start now also refuses a folder at or below a mount point that `/etc/fstab` or a mount unit in `/etc/systemd/system` names, while nothing is mounted there.
 
-**Test.** `b760_eras_that_a_disk_was_mounted_over_are_not_called_lost`.
+**Left.** A disk that is only ever mounted by hand. Its bare mount point is an empty folder, and nothing on the machine tells that from one which is meant to stay so. No block is lost, and the next start names the remedy. `known_b760` shows it.
+
+**Tests.** The two `b760_` tests.

@@ -1,11 +1,13 @@
 # B774. A newcomer that loses its store needs an upstream
 
-**Open.** Found by a second independent test of the operator's tools, by a model.
+**In part.** Found by a second independent test of the operator's tools, by a model.
 
 A rotated key followed only the node that it had replaced, which was switched off. With a new store it stayed at height 0, though three founders were up, and nothing named the cause.
 
 **Cause.** At the genesis its key has no number, so it has no peers until an upstream brings the handover that seats it.
 
-**Done.** The status and the runbook now say what to change. Keeping the handovers beside the store would end it, and was not tried.
+**Fix.** A validator saves a checkpoint beside its store whenever the members have changed. One that is no founder starts from that if its store is empty.
 
-**Test.** `known_b774_a_newcomer_with_an_empty_store_needs_an_upstream_and_says_so`.
+**Left.** If all of `data` is lost too, the node is like one that never had a seat. It then needs an upstream or a checkpoint, and its status says so. `known_b774` shows that. Letting validators answer a key with no number would open their transport to anybody, and was not tried.
+
+**Test.** `b774_a_newcomer_that_has_lost_its_store_comes_back_though_no_upstream_is_up`.

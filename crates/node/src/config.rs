@@ -8,6 +8,7 @@
 //! data/approval.json    the change that this validator approves, from `tessel upgrade approve`
 //! data/addresses        where peers have moved to, which any that it can reach tells again
 //! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
+//! data/checkpoint.json  where a validator that is no founder starts if it has lost its store
 //! data/evidence         proof against validators, and of any fork: it may be the only copy
 //! data/confirmed        how far the store had come, so that one that has gone back is noticed
 //! data/forget-below     the eras below this height are given up, by `tessel history forget`
@@ -32,7 +33,7 @@ use tessel_protocol::{Chain, ChainId, Hash, Height, TrustedCheckpoint, Validator
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::fs::{Fs, OsFs};
-use tessel_store::{Batch, SPAN_TRANSFERS, Store, StoreError};
+use tessel_store::{Batch, ErasDisk, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{ApprovalFile, Keys, Retirement, Vouching, api, files};
@@ -359,12 +360,14 @@ impl Config {
     /// The same for the node itself, which can fetch again what damage has cost.
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
-        self.wait_for_eras()?;
-        self.place_eras()?;
-        let forgotten = self.remove_forgotten(chain)?;
+        let disk = self.prepare_eras()?;
+        let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
         let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
         let open = || {
-            let store = Store::open_healing(&path, &self.data, chain)?;
+            let store = Store::open_healing(&path, &self.data, chain, disk, self.follower.is_some())?;
+            if disk == ErasDisk::Unchecked {
+                self.allow_eras_once_checked(store.eras_switch())?;
+            }
             if let Some(end) = forgotten {
                 let mut batch = Batch::default();
                 batch.prune(Height(1)..end);
@@ -381,6 +384,24 @@ impl Config {
             files::create(&bar, b"", files::PUBLIC)?;
         }
         Ok(store)
+    }
+
+    /// The store for the node itself, and its state. Some damage is mended only by the opening after the one that met it, and a bad sector by the third.
+    pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
+        let open = || {
+            self.open_store_to_run(chain)
+                .and_then(|store| Ok((store.clone(), self.load_state(chain, &store)?)))
+        };
+        for _ in 0..2 {
+            match open() {
+                Err(error) if error.downcast_ref().is_some_and(StoreError::is_damage) => {
+                    tracing::warn!("the store did not open, so it is tried again; check the disk");
+                    std::thread::sleep(std::time::Duration::from_secs(1));
+                }
+                opened => return opened,
+            }
+        }
+        open()
     }
 
     /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.

@@ -49,6 +49,12 @@ fn history_start(node: &Node) -> Height {
     node.handle().store().history_start().unwrap()
 }
 
+fn copy_store(from: &Config, to: &Config) {
+    std::fs::create_dir_all(&to.data).unwrap();
+    let copy = std::process::Command::new("cp").arg("-R").args([from.store_path(), to.store_path()]).status();
+    assert!(copy.unwrap().success());
+}
+
 /// Deletes the second epoch's headers and every body before the newest snapshot, and waits until all are back.
 fn lose_and_mend(validator: Node, config: &Config) {
     until("it has a snapshot", || !validator.handle().store().snapshot_heights().unwrap().is_empty());
@@ -112,14 +118,61 @@ fn b920_a_keeper_that_is_started_as_a_follower_prunes_none_of_what_it_held() {
     until("it has two eras", || validator.handle().tip().height > Height(64));
     let former = Config { keep_bodies: Some(8), ..follower(folder.path(), "former", &validator) };
     drop(validator);
-    std::fs::create_dir_all(&former.data).unwrap();
-    let copy =
-        std::process::Command::new("cp").arg("-R").args([config.store_path(), former.store_path()]).status();
-    assert!(copy.unwrap().success());
+    copy_store(&config, &former);
 
     let (_validator, former) = (start(&config), start(&former));
     until("it has pruned", || {
         history_start(&former) > Height(1) && former.handle().tip().height > Height(400)
     });
     assert!((1..=64).all(|height| former.handle().store().reads_back(Height(height)).unwrap()));
+}
+
+#[test]
+fn b252_a_lone_validator_that_has_lost_its_newest_pack_catches_up_from_its_upstream_and_goes_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path());
+    let validator = start(&config);
+    let archive = Config { archive: true, ..follower(folder.path(), "archive", &validator) };
+    until("it has some epochs", || validator.handle().chain().epoch().number > 2);
+    let chain = validator.handle().chain().at_genesis().clone();
+    drop(validator);
+    // The first write after an opening folds the log.
+    let store = config.open_store(&chain).unwrap();
+    let height = store.applied().unwrap().unwrap().height;
+    { store }.write(Default::default()).unwrap();
+    copy_store(&config, &archive);
+    let packs = std::fs::read_dir(config.store_path().join("headers")).unwrap();
+    std::fs::remove_file(packs.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+
+    let archive = start(&archive);
+    let follower = Config::follower(folder.path(), vec![archive.url()], config.http).follower;
+    let validator = start(&Config { follower, ..config });
+    until("it goes on", || {
+        validator.handle().tip().height > height + 8 && history_start(&validator) == Height(1)
+    });
+}
+
+#[test]
+fn b921_a_node_whose_checkpoint_was_in_a_lost_pack_claims_no_fork() {
+    let folder = tempfile::tempdir().unwrap();
+    let validator = start(&found(folder.path()));
+    until("it has an epoch", || validator.handle().chain().epoch().number > 0);
+    let (checkpoint, file) =
+        (validator.handle().store().checkpoint().unwrap().unwrap(), folder.path().join("trusted"));
+    std::fs::write(&file, serde_json::to_vec(&checkpoint).unwrap()).unwrap();
+    let config = Config { checkpoint: Some(file), ..follower(folder.path(), "follower", &validator) };
+    let node = start(&config);
+    let is_past = |height: Height| height > checkpoint.header.height + 64;
+    until("it has a snapshot", || {
+        node.handle().store().snapshot_heights().unwrap().pop().is_some_and(is_past)
+    });
+    drop(node);
+    config.open_store(validator.handle().chain().at_genesis()).unwrap().write(Default::default()).unwrap();
+    let pack = u64::from(checkpoint.header.epoch()) << 20;
+    std::fs::remove_file(config.store_path().join(format!("headers/{pack:012}"))).unwrap();
+
+    let (epoch, node) = (validator.handle().chain().epoch().number, start(&config));
+    until("it goes on", || {
+        node.handle().chain().epoch().number > epoch && node.handle().status().doubt.is_none()
+    });
 }

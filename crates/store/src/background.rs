@@ -16,6 +16,8 @@ pub(crate) struct Background {
     /// The second sender sends nothing. Dropping it ends a pause.
     running: Option<(mpsc::Sender<Job>, mpsc::Sender<()>, JoinHandle<()>)>,
     failure: Arc<Mutex<Option<StoreError>>>,
+    /// For how long dropping it waits, if not for ever.
+    pub patience: Option<Duration>,
 }
 
 impl Background {
@@ -37,7 +39,7 @@ impl Background {
             *report.lock() = outcome.err();
         };
         let thread = is_threaded.then(|| thread::Builder::new().name(name.into()).spawn(work)).transpose()?;
-        Ok(Self { running: thread.map(|thread| (sender, is_open, thread)), failure })
+        Ok(Self { running: thread.map(|thread| (sender, is_open, thread)), failure, patience: None })
     }
 
     pub fn run(
@@ -59,6 +61,13 @@ impl Drop for Background {
     fn drop(&mut self) {
         if let Some((sender, is_open, thread)) = self.running.take() {
             drop((sender, is_open));
+            let began = Instant::now();
+            while let Some(patience) = self.patience.filter(|_| !thread.is_finished()) {
+                if began.elapsed() >= patience {
+                    return;
+                }
+                thread::sleep(Duration::from_millis(1));
+            }
             // Whatever it left undone is done again after the next start.
             thread.join().ok();
         }

@@ -7,7 +7,7 @@ use tessel_protocol::{Checkpoint, Header, Height, Round};
 use crate::files::Reader;
 use crate::manifest::Manifest;
 use crate::record::{Kind, Place};
-use crate::{Heights, Store, StoreError};
+use crate::{ErasDisk, Heights, Store, StoreError};
 
 /// A body is the first part of what is written for it, and its nonces are the second.
 #[derive(Clone, Copy)]
@@ -169,10 +169,19 @@ impl Store {
             return Ok(Bytes::new());
         }
         let read = move |file: Reader| file.checked(extent);
+        // An earlier release may have left a body that a start needs only on that disk.
+        let may_give_up = may_give_up || self.shared.options.eras_disk == ErasDisk::Unchecked;
         if may_give_up { self.read_in_time(*place, read) } else { read(self.file_of(place)?) }
     }
 
     pub(crate) fn file_of(&self, place: &Place) -> Result<Reader, StoreError> {
+        if let Some(path) = self.outgoing_path(place) {
+            let file = self.shared.folder.open(path);
+            // It may have left just now.
+            if file.is_ok() || self.outgoing_path(place).is_some() {
+                return file;
+            }
+        }
         let era = self.recent().manifest.era_of(place.body.height);
         let folder = if place.is_in_era { self.era_folder(era) } else { self.shared.log.folder.clone() };
         folder.open(folder.numbered(place.segment))

@@ -5,6 +5,8 @@ use std::{fmt::Display, io};
 
 use tessel_protocol::ChainId;
 
+use crate::fs::is_bad_read;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the store cannot be read or written ({0}): check the disk and its free space, then start again")]
@@ -23,6 +25,11 @@ pub enum StoreError {
     Evidence(PathBuf),
     #[error("the index of transfers is being built from the blocks: try again shortly")]
     Indexing,
+    #[error(
+        "the registry of seats is missing or damaged, as is a block that it follows from, and this node has nobody to \
+         ask: restore store/registries from a backup, or list a node that has it in `upstreams`"
+    )]
+    NoRegistry,
     #[error("a read of old blocks in {0} does not end: check that disk")]
     Hung(PathBuf),
     #[error("another process has the store {0} open: stop it first")]
@@ -40,7 +47,7 @@ pub enum StoreError {
     )]
     Unmounted(PathBuf),
     #[error(
-        "the store must be migrated, which needs {needed_mb} MB of free disk until the old one can be removed, and only \
+        "the store must be migrated, which needs {needed_mb} MB of free disk, on that of the eras too, until the old one can be removed, and only \
          {free_mb} MB are free: make room or move the data folder to a larger disk, then start again; nothing was changed"
     )]
     NoRoom { needed_mb: u64, free_mb: u64 },
@@ -68,8 +75,6 @@ impl From<io::Error> for StoreError {
 impl StoreError {
     /// Whether data is lost or unreadable, as opposed to a lack of memory or of file descriptors.
     pub fn is_damage(&self) -> bool {
-        // EIO, and what file systems with checksums return: EBADMSG and EUCLEAN.
-        let is_bad_read = |error: &io::Error| matches!(error.raw_os_error(), Some(5 | 74 | 117));
         matches!(self, Self::Damaged(_)) || matches!(self, Self::Io(error) if is_bad_read(error))
     }
 

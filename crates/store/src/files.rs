@@ -19,6 +19,7 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PACKS: &str = "headers";
 pub(crate) const ERAS: &str = "eras";
+pub(crate) const OUTGOING: &str = "outgoing";
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const REGISTRIES: &str = "registries";
 /// Segments that a node has set aside.

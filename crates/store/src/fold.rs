@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -13,8 +15,8 @@ use crate::fs::{Draft, if_found};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
 use crate::recent::{Moves, Recent};
-use crate::record::{Kind, Place};
-use crate::{Store, StoreError};
+use crate::record::Place;
+use crate::{ErasDisk, Store, StoreError};
 
 /// A segment becomes a file of an era as it is, if that era's bodies are at least this much of it.
 const ADOPTED_PERCENT: u64 = 80;
@@ -26,14 +28,23 @@ impl Store {
         let (log, first) = (&self.shared.log.folder, self.recent().manifest.segment);
         let numbers = log.numbers()?;
         // First too, since a fold may need the room that they take.
-        self.remove_pruned_eras().map_err(|error| self.in_eras(error))?;
+        self.tidy_eras()?;
         for pair in numbers.windows(2).filter(|pair| first <= pair[0] && pair[1] <= open) {
             self.fold(pair[0], pair[1])?;
             for &number in numbers.iter().filter(|&&number| number == pair[0] || number < first) {
                 log.fs.remove(&log.numbered(number))?;
             }
         }
-        self.remove_pruned_eras().map_err(|error| self.in_eras(error))
+        self.tidy_eras()
+    }
+
+    /// Another disk is left to a thread of its own.
+    fn tidy_eras(&self) -> Result<(), StoreError> {
+        if self.shared.options.eras_disk == ErasDisk::Same {
+            return self.move_out().map_err(|error| self.in_eras(error));
+        }
+        self.shared.outgoing.is_due.store(true, Relaxed);
+        Ok(())
     }
 
     fn fold(&self, segment: u64, next: u64) -> Result<(), StoreError> {
@@ -43,13 +54,17 @@ impl Store {
         let mut folded = Recent::new(manifest.ok_or_else(changed)?);
         self.shared.log.replay(segment, next, |frame| folded.take(&frame))?;
 
-        let moves = self.file_bodies(&mut folded, segment).map_err(|error| self.in_eras(error))?;
+        let moves = self.file_bodies(&mut folded, segment);
+        let is_near = self.shared.options.eras_disk == ErasDisk::Same;
+        let moves = moves.map_err(|error| if is_near { self.in_eras(error) } else { error })?;
         folded.relocate(segment, &moves);
         self.write_packs(&mut folded)?;
         let manifest = &mut folded.manifest;
-        let folders = folder.inner(ERAS).numbers()?;
+        let folders =
+            if is_near { Some(folder.inner(ERAS).numbers()?) } else { self.shared.outgoing.eras_on_both() };
+        let may_be_there = |era| folders.as_ref().is_none_or(|folders| folders.binary_search(&era).is_ok());
         let eras = manifest.eras.iter().cloned().flatten();
-        let eras = eras.filter(|era| folders.binary_search(era).is_ok() || manifest.needs(*era));
+        let eras = eras.filter(|era| may_be_there(*era) || manifest.needs(*era));
         manifest.eras = eras.map(|era| era..era + 1).collect();
         manifest.segment = next;
         manifest.write(folder, self.chain)?;
@@ -69,21 +84,22 @@ impl Store {
         let log = &self.shared.log.folder;
         let (fs, source) = (&*log.fs, log.open(log.numbered(segment))?);
         for (era, places) in by_era {
-            let folder = self.era_folder(era);
-            let (path, bytes) =
-                (folder.numbered(segment), places.iter().map(|it| it.body.size()).sum::<u64>());
-            fs.create_folder(&folder.path)?;
-            // It is from a fold that was interrupted, or else from another store, and may be the last copy of something.
-            if let Some(other) = if_found(fs.open(&path))? {
-                fs.rename(&path, &path.with_extension(format!("was-{}", other.size()?)))?;
-            }
+            let bytes = places.iter().map(|it| it.body.size()).sum::<u64>();
+            let path = match self.shared.options.eras_disk {
+                ErasDisk::Same => self.make_way(era, segment)?,
+                _ => self.shared.outgoing.add(
+                    era,
+                    segment,
+                    places.iter().map(|it| it.body.height).max().unwrap_or_default(),
+                )?,
+            };
             let mut moved =
                 |from: &Place, offset| moves.insert(*from, Place { is_in_era: true, offset, ..*from });
             // No link reaches another disk, and some file systems have none.
             if 100 * bytes >= ADOPTED_PERCENT * source.file.size()?
                 && fs.link(&log.numbered(segment), &path).is_ok()
             {
-                fs.sync_folder(&folder.path)?;
+                fs.sync_folder(path.parent().unwrap_or(&path))?;
                 places.iter().for_each(|place| _ = moved(place, place.offset));
             } else {
                 let mut draft = Draft::new(fs, &path)?;
@@ -99,6 +115,18 @@ impl Store {
             folded.manifest.eras.insert(era..era + 1);
         }
         Ok(moves)
+    }
+
+    /// Frees the name of a segment's file in an era, and returns it.
+    pub(crate) fn make_way(&self, era: u64, segment: u64) -> io::Result<PathBuf> {
+        let folder = self.era_folder(era);
+        let (fs, path) = (&*folder.fs, folder.numbered(segment));
+        fs.create_folder(&folder.path)?;
+        // It is from a fold that was interrupted, or else from another store, and may be the last copy of something.
+        if let Some(other) = if_found(fs.open(&path))? {
+            fs.rename(&path, &path.with_extension(format!("was-{}", other.size()?)))?;
+        }
+        Ok(path)
     }
 
     /// A piece of a segment. A bad sector would fail every fold, so it is copied as zeros, which read as rot.
@@ -121,9 +149,7 @@ impl Store {
 
     fn write_packs(&self, folded: &mut Recent) -> Result<(), StoreError> {
         let manifest = &mut folded.manifest;
-        // The anchor's pack and the one before it keep all that they have.
-        let anchor = pack_of(manifest.epochs.key(manifest.tips.anchored.block.round, Kind::Header));
-        let newly_thin = manifest.thinned..anchor.saturating_sub(1).max(manifest.thinned);
+        let newly_thin = manifest.thinned..manifest.first_unthinned().max(manifest.thinned);
         let listed = manifest.packs.overlapping(&newly_thin).cloned().flatten();
         let mut numbers = BTreeSet::from_iter(listed.filter(|number| newly_thin.contains(number)));
         numbers.extend(self.shared.packs.unmended().filter(|number| manifest.packs.contains(number)));
@@ -136,19 +162,20 @@ impl Store {
                 exists: manifest.packs.contains(&number),
                 items: std::iter::from_fn(|| items.next_if(|(key, _)| pack_of(*key) == number)).collect(),
                 is_replaceable: self.can_do_without(number),
+                clears: false,
                 is_thin: number < newly_thin.end,
                 chain: chain.clone(),
                 thins_all: newly_thin.contains(&number),
             };
-            self.shared.packs.write(number, change)?;
+            self.shared.packs.write(number, change).map_err(|error| self.suspect_packs(error))?;
             manifest.packs.insert(number..number + 1);
         }
         manifest.thinned = newly_thin.end;
         Ok(())
     }
 
-    /// Only a fold adds to an era's folder, so one that nothing needs now stays needless while this has the turn.
-    fn remove_pruned_eras(&self) -> Result<(), StoreError> {
+    /// Only the caller's thread adds to an era's folder, so one that nothing needs now stays needless meanwhile.
+    pub(crate) fn remove_pruned_eras(&self) -> Result<(), StoreError> {
         let eras = self.shared.folder.inner(ERAS);
         for era in eras.numbers()? {
             let is_pruned = |manifest: &Manifest| manifest.eras.contains(&era) && !manifest.needs(era);
@@ -160,7 +187,7 @@ impl Store {
     }
 
     /// The eras may have a disk of their own, so the operator must be told which one has failed.
-    fn in_eras(&self, error: StoreError) -> StoreError {
+    pub(crate) fn in_eras(&self, error: StoreError) -> StoreError {
         let StoreError::Io(error) = error else { return error };
         let eras = self.shared.folder.path.join(ERAS);
         io::Error::new(error.kind(), format!("{error}, while changing {}", eras.display())).into()

@@ -12,7 +12,7 @@ use crate::record::{Item, Kind, Record, Tip, Tips};
 use crate::{ERA_BLOCKS, Store, StoreError};
 
 /// Beyond this many blocks, a peer's snapshot is the quicker way to a state.
-const MOST_REPLAYED_BLOCKS: u32 = 16 * ERA_BLOCKS;
+pub(crate) const MOST_REPLAYED_BLOCKS: u32 = 16 * ERA_BLOCKS;
 /// Of those that are not final. A start reads about as many of them anyway, and a long stall may leave hours of them.
 const CHECKED_BLOCKS: usize = 16;
 
@@ -38,16 +38,21 @@ pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Re
 }
 
 impl Store {
+    /// Whether nobody could give it back what it lost by going back.
+    pub(crate) fn is_alone(&self, chain: &Chain) -> Result<bool, StoreError> {
+        Ok(!self.shared.options.has_upstreams && self.follow(chain)?.size() == 1)
+    }
+
     /// Lowers the applied tip to the last block that sound bodies lead to from the state at `start`, and drops later snapshots.
-    /// If it `has_gone_forward`, peers have had their chance.
+    /// If it `has_gone_forward`, peers have had their chance. Says whether lost headers made it go back to another state.
     pub(crate) fn go_back(
         &self,
         chain: &Chain,
         start: Height,
         has_gone_forward: bool,
         cause: &str,
-    ) -> Result<(), StoreError> {
-        let (_turn, tips) = (self.shared.snapshots.turn.lock(), self.tips());
+    ) -> Result<bool, StoreError> {
+        let (turn, tips) = (self.shared.snapshots.turn.lock(), self.tips());
         let last = match has_gone_forward || self.follow(chain)?.size() == 1 {
             true => tips.applied.height,
             false => tips.applied.height.min(start + MOST_REPLAYED_BLOCKS),
@@ -61,14 +66,20 @@ impl Store {
         {
             applied = next;
         }
-        // From there it could not go on, since a node fills only the holes behind it.
-        if self.recent().holes.overlaps(&(applied.height..tips.applied.height + 1)) {
-            return Err(StoreError::damaged(cause));
+        // A node fills only the holes behind it.
+        let hole = self.recent().holes.overlapping(applied.height..tips.applied.height + 1).next().cloned();
+        if let Some(hole) = hole {
+            if self.is_alone(chain)? {
+                return Err(StoreError::damaged(cause));
+            }
+            drop(turn);
+            return self.go_back_before_hole(chain, hole.start).map(|()| true);
         }
         let snapshot_due = if tips.snapshot_due <= applied.height { tips.snapshot_due } else { start };
         let shelf = self.recent().manifest.shelf.up_to(start);
         let records = vec![Record::Tips(Tips { applied, snapshot_due, ..tips }), Record::Shelf(shelf)];
         self.append(&mut self.shared.writer.lock(), records, Vec::new(), || ())?;
+        self.shared.recent.write().has_gone_back = true;
         let (from, to) = (tips.applied.height.0, applied.height.0);
         tracing::warn!(
             cause,
@@ -76,11 +87,14 @@ impl Store {
             to,
             "the store cannot give its last state, so it goes back; check the disk"
         );
-        Ok(())
+        Ok(false)
     }
 
     /// Raises the applied tip over the sound bodies that an earlier start went back behind. Says whether there were any.
     pub(crate) fn go_forward(&self) -> Result<bool, StoreError> {
+        if self.recent().has_gone_back {
+            return Ok(false);
+        }
         let tips = self.tips();
         let (mut applied, held) = (tips.applied, self.recent().manifest.held.clone());
         while held.contains(&(applied.height + 1))

@@ -27,7 +27,8 @@ impl Store {
 
     /// A pack from the applied tip on may hold what a vote rests on.
     pub(crate) fn can_do_without(&self, pack: u64) -> bool {
-        self.shared.options.heals && pack < pack_of(self.key(self.tips().applied.block.round, Kind::Header))
+        let is_old = pack < pack_of(self.key(self.tips().applied.block.round, Kind::Header));
+        self.shared.options.heals && (is_old || self.recent().is_going_back)
     }
 
     /// `None` if that part of the pack is lost. A read that fails says nothing of it.
@@ -38,7 +39,7 @@ impl Store {
     ) -> Result<Option<T>, StoreError> {
         match read {
             Err(StoreError::Damaged(_)) if self.can_do_without(pack) => Ok(None),
-            read => read.map(Some),
+            read => read.map(Some).map_err(|error| self.suspect_packs(error)),
         }
     }
 
@@ -46,7 +47,7 @@ impl Store {
     pub(crate) fn note_hole(&self, height: Height) -> Result<(), StoreError> {
         let tips = self.tips();
         if !self.shared.options.heals || height >= tips.applied.height {
-            return Err(missing_header(height));
+            return Err(self.suspect_packs(missing_header(height)));
         }
         if self.recent().holes.contains(&height) {
             return Ok(());

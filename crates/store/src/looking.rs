@@ -12,7 +12,8 @@ use tessel_protocol::{ChainId, Height};
 
 use crate::files::Folder;
 use crate::fs::{File, Fs, OsFs};
-use crate::guards::Confirmed;
+use crate::guards::{self, Confirmed};
+use crate::twice::read_copies;
 use crate::{Heights, Options, Store, StoreError, migration, store};
 
 impl Store {
@@ -28,6 +29,15 @@ impl Store {
         let mut store = Self::recover(folder, Box::new((lock, copy)), chain, noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         Ok(store)
+    }
+
+    /// The guards in this folder that are there, and have no copy that is whole.
+    pub fn damaged_guards(&self, beside: &Path) -> Vec<PathBuf> {
+        let is_damaged = |path: &PathBuf| {
+            !read_copies::<()>(&Unchanging, path, guards::VERSION, self.chain)
+                .is_ok_and(|it| it != Some(Vec::new()))
+        };
+        ["confirmed", "evidence"].into_iter().map(|name| beside.join(name)).filter(is_damaged).collect()
     }
 
     /// The heights whose bodies were held, and have been found damaged or missing.

@@ -95,7 +95,11 @@ impl Store {
         let last = Key { position: key.position | (THINNED_ROUNDS - 1), ..key };
         let later = self.scan((key, last), &[Kind::Finalize], Order::Descending, 1)?.pop();
         let Some(later) = later.as_ref().and_then(Item::certificate) else { return Ok(false) };
-        Ok(self.header(&vote.target())?.is_some() && self.header(&later.vote.target())?.is_some())
+        // A store that has gone back may have headers that it has yet to anchor again.
+        let is_anchored =
+            |header: Header| header.is_trailing() || header.height <= self.tips().anchored.height;
+        Ok(self.header(&vote.target())?.is_some()
+            && self.header(&later.vote.target())?.is_some_and(is_anchored))
     }
 
     pub(crate) fn header_at(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {

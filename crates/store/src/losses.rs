@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use tessel_protocol::Height;
 
-use crate::files::{ERAS, Reader};
+use crate::files::Reader;
 use crate::recent::Recent;
 use crate::record::{Item, Kind, Place};
 use crate::{ERA_BLOCKS, Heights, Order, Store, StoreError};
@@ -127,8 +127,7 @@ impl Store {
         if !lost.overlaps(&heights) {
             return Ok(());
         }
-        self.check_eras()?;
-        let folders = self.shared.folder.inner(ERAS).numbers()?;
+        let folders = self.list_eras()?;
         for mut rest in lost.overlapping(&heights).map(|run| common(run, &heights)) {
             let is_long = rest.end > rest.start + ERA_BLOCKS;
             while !rest.is_empty() {

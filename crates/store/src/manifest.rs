@@ -12,7 +12,8 @@ use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round
 use crate::epochs::Epochs;
 use crate::files::{Folder, LOG, MANIFEST, PACKS};
 use crate::fs::Draft;
-use crate::record::{Place, Tip, Tips};
+use crate::packs::pack_of;
+use crate::record::{Kind, Place, Tip, Tips};
 use crate::snapshot::Shelf;
 use crate::twice::{half, read_copies};
 use crate::{Heights, StoreError};
@@ -96,6 +97,11 @@ impl Manifest {
         let start =
             |era: u64| Height(u32::try_from(era * u64::from(self.era_blocks) + 1).unwrap_or(u32::MAX));
         start(era)..start(era + 1)
+    }
+
+    /// The anchor's pack and the one before it keep all that they have.
+    pub fn first_unthinned(&self) -> u64 {
+        pack_of(self.epochs.key(self.tips.anchored.block.round, Kind::Header)).saturating_sub(1)
     }
 
     /// Whether any body in this era may still be read.

@@ -7,10 +7,11 @@ use std::cell::Cell;
 use std::io;
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::files::{ERAS, Reader, timed};
+use crate::files::{ERAS, Folder, Reader, timed};
 use crate::record::Place;
 use crate::{Store, StoreError};
 
@@ -32,12 +33,50 @@ fn start_reader() -> io::Result<mpsc::Sender<Read>> {
     Ok(sender)
 }
 
+impl Overdue {
+    fn check(&self, store: &Folder) -> Result<(), StoreError> {
+        let mut overdue = self.0.lock();
+        overdue.retain(|read| read.strong_count() > 0);
+        if overdue.is_empty() { Ok(()) } else { Err(hung(store)) }
+    }
+
+    /// Makes some calls to the disk of eras, unless that takes too long.
+    pub fn within<T: Send + 'static>(
+        &self,
+        longest: Option<Duration>,
+        store: &Folder,
+        read: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let Some(longest) = longest else { return read() };
+        self.check(store)?;
+        let ((sender, result), life) = (mpsc::channel(), Arc::new(()));
+        let under_way = Arc::downgrade(&life);
+        let reader = READER.take().map_or_else(start_reader, Ok)?;
+        let job = move || {
+            // That drops all that it holds first, since the caller may go on to close the store and open it again.
+            let read = read();
+            drop(life);
+            sender.send(read).ok();
+        };
+        reader.send(Box::new(job)).ok();
+        let Ok(read) = timed(|| result.recv_timeout(longest)) else {
+            self.0.lock().push(under_way);
+            tracing::warn!("{}", hung(store));
+            return Err(hung(store));
+        };
+        READER.set(Some(reader));
+        read
+    }
+}
+
+fn hung(store: &Folder) -> StoreError {
+    StoreError::Hung(store.path.join(ERAS))
+}
+
 impl Store {
     /// Fails while the disk of old blocks hangs.
     pub fn check_eras(&self) -> Result<(), StoreError> {
-        let mut overdue = self.shared.overdue.0.lock();
-        overdue.retain(|read| read.strong_count() > 0);
-        if overdue.is_empty() { Ok(()) } else { Err(self.hung()) }
+        self.shared.overdue.check(&self.shared.folder)
     }
 
     /// Reads a final body's file, unless that takes too long.
@@ -46,30 +85,17 @@ impl Store {
         place: Place,
         read: impl FnOnce(Reader) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let Some(longest) = self.shared.options.longest_read.filter(|_| place.is_in_era) else {
-            return self.file_of(&place).and_then(read);
-        };
-        self.check_eras()?;
-        let (store, (sender, result), life) = (self.detached(), mpsc::channel(), Arc::new(()));
-        let under_way = Arc::downgrade(&life);
-        let reader = READER.take().map_or_else(start_reader, Ok)?;
-        let job = move || {
-            let read = store.file_of(&place).and_then(read);
-            // First, since the caller may go on to close the store and open it again.
-            drop((store, life));
-            sender.send(read).ok();
-        };
-        reader.send(Box::new(job)).ok();
-        let Ok(read) = timed(|| result.recv_timeout(longest)) else {
-            self.shared.overdue.0.lock().push(under_way);
-            tracing::warn!("{}", self.hung());
-            return Err(self.hung());
-        };
-        READER.set(Some(reader));
-        read
+        let (store, shared) = (self.detached(), &self.shared);
+        let longest =
+            shared.options.longest_read.filter(|_| place.is_in_era && self.outgoing_path(&place).is_none());
+        shared.overdue.within(longest, &shared.folder, move || store.file_of(&place).and_then(read))
     }
 
-    fn hung(&self) -> StoreError {
-        StoreError::Hung(self.shared.folder.path.join(ERAS))
+    /// The eras that have any file, unless it takes too long to tell.
+    pub(crate) fn list_eras(&self) -> Result<Vec<u64>, StoreError> {
+        let (shared, eras) = (&self.shared, self.shared.folder.inner(ERAS));
+        let listed =
+            shared.overdue.within(shared.options.longest_read, &shared.folder, move || Ok(eras.numbers()?));
+        Ok(shared.outgoing.and_eras(listed?))
     }
 }

@@ -21,6 +21,10 @@ pub(crate) struct Recent {
     pub rejected: BTreeSet<Height>,
     /// The [holes](crate::holes) that have been found since the start.
     pub holes: Heights,
+    /// While it is [going back](crate::lost_packs), any pack that is lost reads as empty.
+    pub is_going_back: bool,
+    /// Whether the applied tip has been lowered since the start.
+    pub has_gone_back: bool,
 }
 
 /// The new place of each body that a fold has moved, by its old place. An offset alone would not do, since an empty body
@@ -30,7 +34,16 @@ pub(crate) type Moves = HashMap<Place, Place>;
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
         let (items, heights, rejected, holes) = Default::default();
-        Self { manifest, items, heights, has_new_losses: false, rejected, holes }
+        Self {
+            manifest,
+            items,
+            heights,
+            has_new_losses: false,
+            rejected,
+            holes,
+            is_going_back: false,
+            has_gone_back: false,
+        }
     }
 
     pub fn take(&mut self, frame: &Frame) {
@@ -73,6 +86,11 @@ impl Recent {
                 Record::Handover(handover) => {
                     manifest.epochs.handovers.push(handover.clone());
                     manifest.skipped = None;
+                }
+                Record::Reopened(epoch) => {
+                    manifest.skipped.take_if(|_| manifest.epochs.handovers.len() > *epoch as usize);
+                    manifest.epochs.handovers.truncate(*epoch as usize);
+                    manifest.thinned = manifest.thinned.min(manifest.first_unthinned());
                 }
             }
         }

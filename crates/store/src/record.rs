@@ -34,6 +34,8 @@ pub(crate) enum Record {
     /// All the heights whose bodies are now known to be damaged.
     Lost(Vec<Range<Height>>),
     Handover(Arc<Handover>),
+    /// The store has [gone back](crate::lost_packs) into this epoch.
+    Reopened(u32),
 }
 
 /// Items are kept in this order. That of certificates is the order of their target numbers (S5).

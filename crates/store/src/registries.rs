@@ -1,15 +1,17 @@
 //! The registries of seats that headers name, each in a file of its own.
 //!
 //! Few blocks change the registry, and a header has its hash. So it is no part of a state or a snapshot. A file is named by
-//! a block's height and that hash, and is synced before the block is. One that is missing or damaged is fetched again.
-//! There may be nobody to ask, so each is written twice.
+//! a block's height and that hash, and is synced before the block is. One that is missing or damaged is worked out
+//! from the bodies, or fetched again. Both may fail, so each is written twice.
 
 use std::sync::Arc;
 
-use tessel_protocol::{Hash, Header, Height, Registry, encode};
+use tessel_ledger::State;
+use tessel_protocol::{Chain, Enactment, Hash, Header, Height, Registry, encode};
 
 use crate::files::{Folder, REGISTRIES};
 use crate::fs::Draft;
+use crate::heal::MOST_REPLAYED_BLOCKS;
 use crate::{Store, StoreError};
 
 /// So many stay though no snapshot needs them, for a peer that has been slow to fetch an earlier one.
@@ -35,17 +37,62 @@ impl Store {
         })
     }
 
-    /// Writes the applied tip's registry again if only one copy is sound.
-    pub(crate) fn mend_registry(&self) -> Result<(), StoreError> {
+    /// Writes the applied tip's registry again unless both copies are sound. `state` is the one at that tip.
+    pub(crate) fn mend_registry(&self, chain: &Chain, state: &State) -> Result<(), StoreError> {
         let Some(tip) = self.applied()?.filter(|tip| tip.registry() != Hash::ZERO) else { return Ok(()) };
         match &Vec::from_iter(self.copies_of(tip.registry()))[..] {
-            [] => tracing::warn!(
-                "the registry of seats is missing or damaged, so no block can be executed until a peer gives it, or store/registries is restored"
-            ),
+            [] => match self.work_out_registry(&self.follow(chain)?, &tip, state) {
+                Ok(Some(registry)) => self.save_registry(&tip, &registry)?,
+                Err(error @ StoreError::Io(_)) if !error.is_damage() => return Err(error),
+                _ if self.is_alone(chain)? => return Err(StoreError::NoRegistry),
+                _ => tracing::warn!(
+                    "the registry of seats is missing or damaged, so no block can be executed until a peer gives it"
+                ),
+            },
             [last] => self.save_registry(&tip, last)?,
             _ => {}
         }
         Ok(())
+    }
+
+    /// Carries out the operations since the last block whose registry is here. `None` if a body since then is not.
+    fn work_out_registry(
+        &self,
+        chain: &Chain,
+        tip: &Header,
+        state: &State,
+    ) -> Result<Option<Arc<Registry>>, StoreError> {
+        let header_at = |height| (height > Height(0)).then(|| self.applied_header(height)).transpose();
+        let lowest = if chain.size() == 1 { Height(0) } else { tip.height - MOST_REPLAYED_BLOCKS };
+        let (mut child, mut changes) = (Arc::new(tip.clone()), Vec::new());
+        let mut registry = loop {
+            let parent = header_at(child.height - 1)?;
+            let hash = parent.as_deref().map_or(Hash::ZERO, Header::registry);
+            if hash != child.registry() {
+                changes.push((parent.clone(), Arc::clone(&child)));
+                if let Some(registry) = self.registry(hash) {
+                    break registry;
+                }
+            }
+            let Some(parent) = parent.filter(|it| it.height > lowest) else { return Ok(None) };
+            child = parent;
+        };
+        let mut height = child.height - 1;
+        let Some(mut state) = self.state_at(chain, height, state)? else { return Ok(None) };
+        for (parent, block) in changes.into_iter().rev() {
+            (state, height) = (self.replay(chain, state, height, block.height - 1)?, block.height - 1);
+            let Some(body) = self.body(&block.checkpoint())? else { return Ok(None) };
+            let mut enactment = Enactment::new(&chain.of(&block), parent.as_deref(), registry, block.beat);
+            for operation in tessel_ledger::operations(&body).map_err(StoreError::damaged)? {
+                let accounts = |address: &_| state.find(address).map(|(_, account)| account);
+                enactment.take(&operation, accounts).map_err(StoreError::damaged)?;
+            }
+            let Some(next) = enactment.finish().1.filter(|it| it.hash() == block.registry()) else {
+                return Ok(None);
+            };
+            registry = next;
+        }
+        Ok(Some(registry))
     }
 
     /// Also removes those that only blocks before the oldest snapshot name.

@@ -10,13 +10,15 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
-use crate::evidence::EvidenceFile;
+use crate::bad_sectors::Watched;
+use crate::evidence::{self, EvidenceFile};
 use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS};
 use crate::fs::{Fs, OsFs, if_found};
 use crate::guards::Confirmed;
 use crate::index::Index;
 use crate::log::Log;
 use crate::manifest::Manifest;
+use crate::outgoing::{ErasDisk, Outgoing};
 use crate::packs::Packs;
 use crate::patience::Overdue;
 use crate::recent::Recent;
@@ -55,6 +57,9 @@ pub struct Options {
     pub stagger: Stagger,
     /// After how long a running node [gives up](crate::patience) on a read of an old block.
     pub longest_read: Option<Duration>,
+    pub eras_disk: ErasDisk,
+    /// Without any, the only validator of a chain never goes back where that would lose what a repaired disk could give.
+    pub has_upstreams: bool,
 }
 
 impl Default for Options {
@@ -69,6 +74,8 @@ impl Default for Options {
             segment_record_bytes: 2 << 20,
             stagger: Stagger::NONE,
             longest_read: None,
+            eras_disk: ErasDisk::Same,
+            has_upstreams: true,
         }
     }
 }
@@ -87,6 +94,7 @@ pub struct Store {
 pub(crate) struct Workers {
     pub folding: Background,
     pub saving: Background,
+    pub moving: Background,
     pub index: Index,
     pub statements: OnceLock<Statements>,
 }
@@ -104,6 +112,7 @@ pub(crate) struct Shared {
     pub packs: Packs,
     pub snapshots: Snapshots,
     pub overdue: Overdue,
+    pub outgoing: Outgoing,
     /// Nobody waits for the disk while holding it.
     pub recent: RwLock<Recent>,
     pub writer: Mutex<Writer>,
@@ -127,13 +136,19 @@ impl Store {
     }
 
     /// The same for a node that is about to run, which [heals](Options::heals).
-    pub fn open_healing(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
+    pub fn open_healing(
+        path: &Path,
+        beside: &Path,
+        chain: &Chain,
+        eras_disk: ErasDisk,
+        has_upstreams: bool,
+    ) -> Result<Self, StoreError> {
         let (stagger, longest_read) = (Stagger::random(), Some(LONGEST_READ));
         Self::open_beside(
             path,
             beside,
             chain,
-            Options { heals: true, stagger, longest_read, ..Options::default() },
+            Options { heals: true, stagger, longest_read, eras_disk, has_upstreams, ..Options::default() },
         )
     }
 
@@ -155,7 +170,7 @@ impl Store {
         guards: Option<(&Path, &Chain)>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let folder = Folder { fs, path: path.into() };
+        let mut folder = Folder { fs, path: path.into() };
         let lock = lock(&folder)?;
         let fs = Arc::clone(&folder.fs);
         let noted = guards.map(|(beside, _)| Confirmed::read(&*fs, beside, chain)).transpose()?;
@@ -163,12 +178,23 @@ impl Store {
         migration::run(&folder, chain, noted.frame)?;
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
+        if options.heals {
+            let is_alone = || {
+                let handovers = Manifest::read(&folder, chain.id()).ok()??.epochs.handovers;
+                Some(evidence::follow(chain, &handovers).ok()?.size() == 1)
+            };
+            folder.fs =
+                Arc::new(Watched::over(&folder, || options.has_upstreams || is_alone() == Some(false))?);
+        }
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
         let (evidence, handovers) = file.join(&*fs, &store, chain)?;
         *store.shared.guarded_handovers.lock() = handovers.into();
+        if options.heals {
+            store.go_back_before_lost_packs(chain)?;
+        }
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
         writer.guards =
@@ -191,10 +217,17 @@ impl Store {
         options: Options,
     ) -> Result<Self, StoreError> {
         let found = Manifest::read(&folder, chain)?;
-        for inner in [LOG, PACKS, ERAS, SNAPSHOTS].map(|name| folder.path.join(name)) {
-            folder.fs.create_folder(&inner)?;
-            if_found(folder.fs.sync_folder(&inner))?.ok_or(StoreError::Unmounted(inner))?;
-        }
+        [LOG, PACKS, SNAPSHOTS].into_iter().try_for_each(|name| prepare(&folder.inner(name)))?;
+        let (overdue, eras) = (Overdue::default(), folder.inner(ERAS));
+        let is_unchecked = options.eras_disk == ErasDisk::Unchecked;
+        let list = move || {
+            if is_unchecked { Ok(eras.numbers()?) } else { prepare(&eras).and_then(|()| Ok(eras.numbers()?)) }
+        };
+        let longest = if is_unchecked { Some(Duration::ZERO) } else { options.longest_read };
+        let eras = match overdue.within(longest, &folder, list) {
+            Err(StoreError::Hung(_)) => None,
+            eras => Some(eras?).filter(|_| !is_unchecked),
+        };
         // A process may have been killed between the manifest's renaming and that sync.
         folder.fs.sync_folder(&folder.path)?;
         let manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
@@ -209,11 +242,15 @@ impl Store {
             Err(StoreError::Damaged(cause)) if options.heals => heal::set_aside(&folder, &log, next, &cause)?,
             read => read?,
         }
-        recent.lose_eras_but(&folder.inner(ERAS).numbers()?);
+        let outgoing = Outgoing::open(&folder, &recent.manifest, options.eras_disk)?;
+        eras.into_iter().for_each(|eras| recent.lose_eras_but(&outgoing.and_eras(eras)));
 
         let (fs, held, is_threaded) =
             (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
+        let mut moving = Background::new("move", is_threaded && options.eras_disk != ErasDisk::Same)?;
+        moving.patience = options.longest_read;
         let workers = Workers {
+            moving,
             folding: Background::staggered("fold", is_threaded, options.stagger, LONGEST_FOLD_PAUSE)?,
             saving: Background::staggered("snapshot", is_threaded, options.stagger, LONGEST_SNAPSHOT_PAUSE)?,
             index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded, options.stagger)?,
@@ -227,7 +264,8 @@ impl Store {
             log,
             recent: RwLock::new(recent),
             writer: Mutex::new(Writer::before(next)),
-            overdue: Overdue::default(),
+            overdue,
+            outgoing,
             folding: Mutex::default(),
             unsaved: Default::default(),
             guarded_handovers: Mutex::default(),
@@ -285,6 +323,11 @@ impl Store {
     }
 }
 
+fn prepare(Folder { fs, path }: &Folder) -> Result<(), StoreError> {
+    fs.create_folder(path)?;
+    if_found(fs.sync_folder(path))?.ok_or_else(|| StoreError::Unmounted(path.clone()))
+}
+
 pub(crate) fn lock(folder: &Folder) -> Result<Box<dyn Send + Sync>, StoreError> {
     folder.fs.create_folder(&folder.path)?;
     folder.fs.lock(&folder.path).map_err(|error| StoreError::of_lock(&folder.path, error))
@@ -309,6 +352,8 @@ impl Options {
         segment_record_bytes: 8_000,
         stagger: Stagger::NONE,
         longest_read: None,
+        eras_disk: ErasDisk::Same,
+        has_upstreams: true,
     };
 }
 

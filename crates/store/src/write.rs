@@ -15,7 +15,7 @@ use crate::log::Segment;
 use crate::record::Record;
 use crate::snapshot::{KEPT, Purpose};
 use crate::transaction::Transaction;
-use crate::{Batch, Store, StoreError};
+use crate::{Batch, ErasDisk, Store, StoreError};
 
 /// What writes share. They take turns.
 pub(crate) struct Writer {
@@ -57,6 +57,7 @@ impl Store {
         let workers = self.workers()?;
         workers.folding.check()?;
         workers.saving.check()?;
+        workers.moving.check()?;
         let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, Vec::new());
         for step in &batch.0 {
             match step {
@@ -109,6 +110,11 @@ impl Store {
         }
         writer.is_fold_due |= !pruned.is_empty();
         self.start_folding(writer)?;
+        if self.shared.outgoing.is_due.swap(false, Relaxed) && self.shared.options.eras_disk != ErasDisk::Same
+        {
+            let store = self.detached();
+            workers.moving.run(move || store.move_out().map_err(|error| store.in_eras(error)))?;
+        }
         turn.map_or(Ok(()), |_turn| self.remove_spent_layers())?;
         foothold.map_or(Ok(()), |(height, state)| self.start_saving(Purpose::Foothold, height, state))?;
         Ok(saved)

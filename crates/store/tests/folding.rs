@@ -529,17 +529,6 @@ fn b252_the_headers_of_a_pack_that_is_beyond_repair_can_be_filled_in_again() {
 }
 
 #[test]
-fn known_b252_a_lost_pack_from_after_the_last_state_is_not_fetched_again() {
-    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
-    anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..9_000));
-    drop(open(&world, &disk, Options::SMALL));
-    disk.remove(&files_in(&disk, "store/headers")[0].0).unwrap();
-    let store = open(&world, &disk, Options { heals: true, ..Options::SMALL });
-    assert!(matches!(store.final_headers(Height(1)..=Height(8_999)), Err(StoreError::Damaged(_))));
-    assert_eq!(store.last_hole(), None, "B252 seems to be mended");
-}
-
-#[test]
 fn an_era_of_which_only_empty_bodies_came_back_is_not_taken_for_lost() {
     let (world, disk, mut blocks) = (World::new(100), Arc::new(MemoryFs::default()), Vec::new());
     (1..=12).for_each(|height| blocks.push(world.block(blocks.last(), height, height % 2)));

@@ -129,11 +129,14 @@ fn b747_a_registry_outlasts_a_flipped_bit_in_each_of_its_files_in_turn() {
     }
 }
 
+/// No operation leads to this one, as if a body were lost too.
 #[test]
-fn known_b747_a_registry_whose_files_are_both_damaged_is_not_worked_out_again() {
-    let (disk, registry) = with_a_registry();
+fn b747_a_lone_validator_that_cannot_work_its_registry_out_says_so_and_does_not_start() {
+    let (disk, _) = with_a_registry();
     files_in(&disk, "store/registries").iter().for_each(|(path, _)| flip(&disk, path, 72));
-    assert_eq!(start(&disk, HEALING).registry(registry.hash()), None, "B747 seems to be mended");
+    let (world, options) = (&CHAIN.0, Options { has_upstreams: false, ..HEALING });
+    let store = Store::open_on(disk, "store".as_ref(), world.chain.id(), None, options).unwrap();
+    assert!(matches!(world.load(&store), Err(tessel_store::StoreError::NoRegistry)));
 }
 
 /// Whatever has happened, no search passes over a block in silence, and each block is either held or known to be lost.

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use common::{Block, World, content, count, files_in, find, flip, write};
 use tessel_protocol::{BodyRef, Evidence, Header, Height, Offence, fixture};
 use tessel_store::fs::{Call, Fs};
-use tessel_store::{MemoryFs, Options, Store, StoreError};
+use tessel_store::{ErasDisk, MemoryFs, Options, Store, StoreError};
 
 const CONFIRMED: &str = "data/confirmed";
 const EVIDENCE: &str = "data/evidence";
@@ -554,14 +555,36 @@ fn b762_a_pack_that_cannot_be_mended_in_place_is_written_anew() {
     assert!(content(&data.disk, &pack) == whole);
 }
 
-/// Peers have those blocks, but a read that fails is never a reason to go back.
 #[test]
-fn known_b768_a_bad_sector_in_the_log_fails_every_start() {
-    let data = Data::with(3);
-    data.commit(3..4);
-    let segment = data.segment();
-    data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path == segment);
-    assert!((0..5).all(|_| data.open_with(HEALING).is_err()));
+fn b768_the_third_start_goes_back_before_a_bad_sector_unless_nobody_could_give_the_rest() {
+    let cases = ["data/store/log", "data/store/eras", "data/store/snapshots", "data/store/headers"];
+    for (folder, has_upstreams) in cases.map(|it| (it, true)).into_iter().chain([(cases[0], false)]) {
+        let data = Data::with(6);
+        data.commit(6..7);
+        let bad = files_in(&data.disk, folder).pop().unwrap().0;
+        let (disk, first) = (Arc::downgrade(&data.disk), bad.with_added_extension("draft"));
+        data.disk.set_hook(move |call, path| match call {
+            Call::Read(_) if path == bad => Err(io::Error::from_raw_os_error(EIO)),
+            // A new file has other sectors.
+            Call::Write(_) if path == first => {
+                disk.upgrade().unwrap().set_hook(|_, _| Ok(()));
+                Ok(())
+            }
+            _ => Ok(()),
+        });
+        let start = || {
+            let store = data.open_with(Options { has_upstreams, ..HEALING })?;
+            data.world.load(&store).and_then(|_| write(&store, |_| ()))
+        };
+        assert_eq!([(); 3].map(|()| start().is_ok()), [false, false, has_upstreams], "{folder}");
+        data.disk.set_hook(|_, _| Ok(()));
+        let (applied, confirmed) = data.heights();
+        // Without its snapshot it executes every block again.
+        let goes_back = has_upstreams && folder != cases[2];
+        assert_eq!((applied < 7, confirmed), (goes_back, Height(7)), "{folder}");
+        data.commit(applied..8);
+        assert_eq!(data.heights(), (8, Height(8)));
+    }
 }
 
 #[test]
@@ -576,8 +599,81 @@ fn b764_a_segment_is_set_aside_even_if_an_earlier_healing_has_linked_it_there() 
 }
 
 #[test]
-fn known_b253_a_start_needs_the_disk_of_eras() {
-    let data = Data::with(3);
-    data.fail_always(|_, path| path.starts_with("data/store/eras"));
-    assert!(data.open_with(HEALING).is_err());
+fn b252_a_store_goes_back_before_a_lost_pack_from_after_its_last_state_and_keeps_the_older_bodies() {
+    for (pack, is_deleted) in [1, 2].into_iter().flat_map(|pack| [(pack, true), (pack, false)]) {
+        let mut data = Data { blocks: Vec::new(), ..Data::with(0) };
+        for round in (1..=9).chain(4_100..4_104).chain(8_200..8_202) {
+            data.blocks.push(data.world.block(data.blocks.last(), round, 5));
+        }
+        data.commit(0..15);
+        write(&data.open().unwrap(), |_| ()).unwrap();
+        let path = files_in(&data.disk, "data/store/headers").remove(pack).0;
+        match is_deleted {
+            true => data.disk.remove(&path).unwrap(),
+            false => data.disk.edit(&path, |bytes| bytes.fill(0)),
+        }
+        let start = |has_upstreams| {
+            data.open_with(Options { has_upstreams, ..HEALING }).and_then(|store| data.world.load(&store))
+        };
+        assert!(start(false).is_err() && start(false).is_err());
+        start(true).unwrap();
+        let applied = [9, 13][pack - 1];
+        assert_eq!(data.heights(), (applied, Height(15)));
+        data.commit(applied..15);
+        assert_eq!(data.heights(), (15, Height(15)));
+        assert_eq!(data.open().unwrap().history_start().unwrap(), Height(7));
+    }
+}
+
+#[test]
+fn b253_a_store_starts_and_folds_its_log_while_its_disk_of_eras_hangs() {
+    let data =
+        Data { blocks: World::new(100).blocks(5).take(39).collect(), disk: Arc::default(), ..Data::with(0) };
+    let far = Options { eras_disk: ErasDisk::Other, is_threaded: true, ..HEALING };
+    let commit = |store: &Store, blocks: Range<usize>| {
+        data.blocks[blocks].iter().for_each(|block| data.world.commit(store, block, 99).unwrap())
+    };
+    let unthreaded = || data.open_with(Options { is_threaded: false, ..far }).unwrap();
+    commit(&unthreaded(), 0..18);
+    write(&unthreaded(), |_| ()).unwrap();
+
+    let gate = Arc::new(std::sync::RwLock::new(()));
+    let (closed, passed) = (gate.write().unwrap(), Arc::clone(&gate));
+    data.disk.set_hook(move |_, path| {
+        drop(path.starts_with("data/store/eras").then(|| passed.read()));
+        Ok(())
+    });
+    let store = data.open_with(Options { longest_read: Some(Duration::from_millis(50)), ..far }).unwrap();
+    assert_eq!(data.world.load(&store).unwrap().summary(), data.blocks[17].state.summary());
+    commit(&store, 18..39);
+    let mut tries = std::iter::repeat_with(|| thread::sleep(Duration::from_millis(10))).take(30_000);
+    assert!(tries.any(|()| files_in(&data.disk, "data/store/log").len() == 1));
+    assert!(matches!(store.reads_back(Height(1)), Err(StoreError::Hung(_))));
+
+    drop(closed);
+    let is_moved = || files_in(&data.disk, "data/store/outgoing").len() <= 3 && store.check_eras().is_ok();
+    assert!(tries.any(|()| write(&store, |_| ()).is_ok() && is_moved()));
+    drop(store);
+    assert_eq!(data.heights(), (39, Height(39)));
+    assert_eq!(data.open().unwrap().history_start().unwrap(), Height(1));
+}
+
+#[test]
+fn a_power_cut_at_any_call_costs_no_body_on_its_way_to_the_disk_of_eras() {
+    let mut data =
+        Data { blocks: World::new(100).blocks(5).take(18).collect(), disk: Arc::default(), ..Data::with(0) };
+    let (frames, far) = (common::film(&data.disk), Options { eras_disk: ErasDisk::Other, ..HEALING });
+    let go_on = |data: &Data| {
+        let store = data.open_with(far).unwrap();
+        let applied = data.world.audit(&store, &data.blocks).unwrap();
+        data.blocks[applied..].iter().for_each(|block| data.world.commit(&store, block, 99).unwrap());
+        assert!((1..=18).all(|height| store.reads_back(Height(height)).unwrap()));
+    };
+    go_on(&data);
+    assert!(!files_in(&data.disk, "data/store/eras").is_empty());
+    let frames = std::mem::take(&mut *frames.lock().unwrap());
+    for (seed, frame) in (0..).zip(frames) {
+        data.disk = frame.after_power_cut(seed).into();
+        go_on(&data);
+    }
 }

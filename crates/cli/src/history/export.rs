@@ -37,7 +37,12 @@ impl Stopped {
             "this store has no body in those eras; `tessel history list` shows what it has"
         );
         Ok(Printout::new(
-            format!("{} has {} of this store's eras.", folder.display(), files.len()),
+            format!(
+                "{} has {} of this store's eras.{}",
+                folder.display(),
+                files.len(),
+                self.warning_if_short()
+            ),
             json!({ "files": files }),
         ))
     }

@@ -157,27 +157,40 @@ impl Stopped {
             text += &format!("\nWarning: the blocks of {} are damaged or missing.", describe(&damaged));
         }
         let reported = self.store.confirmed_height();
-        if self.last < reported {
-            text += &format!(
-                "\nWarning: it is cut short, or an old copy: the node had reported height {reported}."
-            );
-        }
+        text += &self.warning_if_short();
         text.extend(
             state_error.iter().map(|error| format!("\nWarning: its balances cannot be read: {error}.")),
         );
+        let mut flaws = Vec::from_iter(self.config.imported().err().map(|error| error.to_string()));
+        let guards = self.store.damaged_guards(&self.config.data);
+        flaws.extend(guards.iter().map(|file| format!("{} is damaged", file.display())));
+        if matches!(self.store.applied(), Ok(Some(tip)) if self.store.registry(tip.registry()).is_none()) {
+            flaws.push("its registry of seats, in store/registries, is damaged or missing".into());
+        }
+        text.extend(flaws.iter().map(|flaw| format!("\nWarning: {flaw}.")));
         if let Some(folder) = &borrowed {
             text += &format!(
                 "\nWarning: this copy has only a link to the original's old blocks, in {}. Copy with `cp -RL`.",
                 folder.display()
             );
         }
+        let is_whole = damaged.is_empty() && state_error.is_none() && flaws.is_empty();
         Ok(Printout::new(
             text,
             json!({
                 "height": self.last, "held": runs(&held), "forgotten_below": forgotten, "damaged": runs(&damaged),
-                "is_sound": damaged.is_empty() && state_error.is_none() && borrowed.is_none() && self.last >= reported,
+                "is_sound": is_whole && borrowed.is_none() && self.last >= reported,
             }),
         ))
+    }
+
+    fn warning_if_short(&self) -> String {
+        match self.store.confirmed_height() {
+            reported if reported <= self.last => String::new(),
+            reported => format!(
+                "\nWarning: it is cut short, or an old copy: the node had reported height {reported}."
+            ),
+        }
     }
 
     /// The heights whose header or body the store should have, and cannot give.

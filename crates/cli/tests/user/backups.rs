@@ -222,3 +222,17 @@ fn b778_a_backup_whose_log_was_cut_short_is_not_sound() {
     segments.for_each(|later| fs::remove_file(later).unwrap());
     assert_eq!(paid.shell.json("history list --home backup")["is_sound"], false);
 }
+
+#[test]
+fn b922_a_backup_with_a_damaged_file_that_a_start_reads_is_not_sound_and_a_lost_list_of_imports_stops_no_node()
+ {
+    let paid = Paid::new(8);
+    for (home, file) in [("a", "evidence"), ("b", "confirmed"), ("c", "store/imported")] {
+        paid.copy("-RL", home);
+        fs::write(paid.shell.path(home).join("data").join(file), [0; 64]).unwrap();
+        assert_eq!(paid.shell.json(&format!("history list --home {home}"))["is_sound"], false, "{file}");
+    }
+    fs::write(paid.shell.path("v0/data/store/imported"), "").unwrap();
+    drop(paid.run_until(|_| true));
+    assert!(fs::read_to_string(paid.shell.path("v0/data/store/imported")).unwrap().starts_with("[[1,"));
+}

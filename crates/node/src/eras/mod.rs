@@ -4,23 +4,27 @@
 //! Until the link is in place the old folder is the true one, so a crash at any moment loses nothing.
 //! A store writes to and removes only a folder of which it is the [`owner`].
 
+mod copying;
+mod mounts;
 mod orders;
 mod owner;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tessel_store::StoreError;
 use tessel_store::fs::{Fs, OsFs, if_found};
+use tessel_store::{ErasDisk, StoreError};
 
+use self::copying::{Copy, copy, link_or_copy};
 use self::owner::Owner;
 use crate::{Config, files};
 
@@ -28,8 +32,12 @@ const ERAS: &str = "eras";
 /// A link to where they are being copied, and what `eras` was until the copy was whole.
 const NEXT: &str = "eras.next";
 const PREVIOUS: &str = "eras.previous";
+/// It is in a new folder that lacks some of the old one, until the move is done.
+const INCOMPLETE: &str = "incomplete";
+/// The chain may be waiting for this start.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// Enough for a disk to spin up, or to be mounted on demand.
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const LONGEST_WAIT_TO_MOVE: Duration = Duration::from_secs(30);
 
 impl Config {
     /// Moves the eras to where the config says, and finishes or undoes any move that was cut short. With no setting they
@@ -45,7 +53,7 @@ impl Config {
         }
         let (disk, linked) = (self.disk_of_eras()?, linked_folder(&eras)?);
         if let Some(theirs) = self.borrowed_eras()? {
-            return move_to(&store, disk.as_deref().unwrap_or(files::folder_of(&theirs))).with_context(|| {
+            return move_to(&store, disk.as_deref().unwrap_or(files::folder_of(&theirs)), copy).with_context(|| {
                 format!(
                     "this store is a copy, and cannot copy the eras in {}, which are the original's. Set `eras` to a \
                      disk with room for them. Or, only if the original is gone for good, make {} an empty file",
@@ -55,11 +63,27 @@ impl Config {
             });
         }
         // An operator may have made the link by hand.
-        let is_on =
-            |disk: &Path| linked.as_ref().is_some_and(|it| it.parent() == Some(disk) || disk.starts_with(it));
-        if let Some(disk) = disk.filter(|disk| !is_on(disk)) {
-            return move_to(&store, &disk)
+        let by_hand =
+            linked.as_deref().map(|it| if owner::is_made_by_a_store(it) { files::folder_of(it) } else { it });
+        let is_on = |disk: &Path| {
+            let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+            linked.as_ref().is_some_and(|it| it.parent() == Some(disk) || disk.starts_with(it))
+                || by_hand.is_some_and(|it| it.parent() == Some(disk) && device(it) == device(disk))
+        };
+        if let Some(disk) = disk.clone().filter(|disk| !is_on(disk)) {
+            return move_to(&store, &disk, copy)
                 .with_context(|| format!("cannot move the eras to {}", disk.display()));
+        }
+        if let Some(folder) = self.unowned_eras()? {
+            let beside = by_hand.unwrap_or(&folder);
+            return move_to(&store, disk.as_deref().filter(|it| it.starts_with(beside)).unwrap_or(beside), link_or_copy).with_context(|| {
+                format!(
+                    "another store may use the eras in {}, and this one cannot make its own folder of them. If no other \
+                     does, make {} an empty file",
+                    folder.display(),
+                    folder.join(owner::FILE).display()
+                )
+            });
         }
         // A disk that is full must not keep the node from the start that would prune it.
         if let Some(Err(error)) = linked.map(|_| owner::claim(&eras)) {
@@ -68,13 +92,41 @@ impl Config {
         Ok(())
     }
 
-    /// A start cannot do without the disk of eras. If that hangs, the node ends with an error that names it.
-    pub(crate) fn wait_for_eras(&self) -> Result<()> {
-        let folders = [self.store_path().join(ERAS)].into_iter().filter(|it| it.is_symlink());
+    /// Places the eras, unless a disk hangs. The node then runs without that, and a later start makes any move.
+    pub(crate) fn prepare_eras(&self) -> Result<ErasDisk> {
+        let eras = self.store_path().join(ERAS);
         // No cache answers this call. What follows reports any error of it.
-        folders
-            .chain(self.eras.clone())
-            .try_for_each(|folder| within(LONGEST_WAIT, folder, |it| _ = OsFs.room(it)))
+        let answers = |folder: &PathBuf, longest| {
+            let answer = within(longest, folder.clone(), |it| _ = OsFs.room(it));
+            answer.inspect_err(|error| tracing::warn!("{error}; the node starts without it")).is_ok()
+        };
+        if eras.is_symlink() && !answers(&eras, LONGEST_WAIT) {
+            return Ok(ErasDisk::Unchecked);
+        }
+        match self.eras.iter().all(|disk| answers(disk, LONGEST_WAIT_TO_MOVE)) {
+            true => self.place_eras()?,
+            false => self.check_eras_are_own()?,
+        }
+        Ok(if eras.is_symlink() { ErasDisk::Other } else { ErasDisk::Same })
+    }
+
+    /// Sets the switch once the disk answers again, if the folder there is this store's.
+    pub(crate) fn allow_eras_once_checked(&self, switch: Arc<AtomicBool>) -> io::Result<()> {
+        let (eras, switch) = (self.store_path().join(ERAS), Arc::downgrade(&switch));
+        let check = move || {
+            while switch.strong_count() > 0 {
+                match owner::of(&eras) {
+                    Ok(Owner::This) => return switch.upgrade().iter().for_each(|it| it.store(true, Relaxed)),
+                    Ok(_) => {
+                        return tracing::warn!(
+                            "the folder of eras is not this store's: restart the node, which makes its own"
+                        );
+                    }
+                    Err(_) => thread::sleep(LONGEST_WAIT),
+                }
+            }
+        };
+        thread::Builder::new().name("eras".into()).spawn(check).map(drop)
     }
 
     fn disk_of_eras(&self) -> Result<Option<PathBuf>> {
@@ -86,6 +138,13 @@ impl Config {
         );
         let (disk, store) = (fs::canonicalize(disk)?, fs::canonicalize(self.store_path())?);
         ensure!(!disk.starts_with(&store), "`eras` in the config must be outside the store");
+        if let Some(point) = mounts::missing_under(&disk) {
+            bail!(
+                "`eras` is {}, and the disk that belongs at {} is not mounted: mount it",
+                disk.display(),
+                point.display()
+            );
+        }
         if disk.metadata()?.dev() == store.metadata()?.dev() {
             tracing::warn!(
                 "`eras` is {}, which is on the store's own disk: is the other mounted?",
@@ -97,9 +156,17 @@ impl Config {
 
     /// The folder that the store's link leads to, if that is another store's.
     pub fn borrowed_eras(&self) -> Result<Option<PathBuf>> {
+        self.eras_of(Owner::Another)
+    }
+
+    fn unowned_eras(&self) -> Result<Option<PathBuf>> {
+        self.eras_of(Owner::Unknown)
+    }
+
+    fn eras_of(&self, owner: Owner) -> Result<Option<PathBuf>> {
         let eras = self.store_path().join(ERAS);
         let Some(folder) = linked_folder(&eras)? else { return Ok(None) };
-        Ok((owner::of(&eras)? == Owner::Another).then_some(folder))
+        Ok((owner::of(&eras)? == owner).then_some(folder))
     }
 
     /// Between the two renames that end a move, a store would seem to have lost every era.
@@ -117,6 +184,13 @@ impl Config {
             bail!(
                 "this store is a copy, and the eras in {} are the original's: start the node once, which copies them",
                 theirs.display()
+            );
+        }
+        if let Some(folder) = self.unowned_eras()? {
+            bail!(
+                "another store may use the eras in {}: start the node once, or if none does, make {} an empty file",
+                folder.display(),
+                folder.join(owner::FILE).display()
             );
         }
         self.check_eras_are_in_place()
@@ -139,7 +213,7 @@ fn linked_folder(link: &Path) -> io::Result<Option<PathBuf>> {
 
 /// Each store gets a folder of its own there. So a disk that is not mounted shows as a broken link and not as lost eras,
 /// and a new store never touches those of an old one.
-fn move_to(store: &Path, disk: &Path) -> Result<()> {
+fn move_to(store: &Path, disk: &Path, copy: Copy) -> Result<()> {
     let (eras, next) = (store.join(ERAS), store.join(NEXT));
     let target = disk.join(format!("{}{:016x}", owner::PREFIX, rand::random::<u64>()));
     let fill = || {
@@ -153,7 +227,11 @@ fn move_to(store: &Path, disk: &Path) -> Result<()> {
         names.retain(|name| !name.starts_with(owner::PREFIX) && !target.starts_with(source.join(name)));
         for (done, name) in names.iter().enumerate() {
             tracing::info!(done, of = names.len(), "moving the eras to {}", target.display());
-            copy(&eras.join(name), &target.join(name))?;
+            let from = source.join(name);
+            if !copy(&from, &target.join(name)).with_context(|| format!("cannot copy {}", from.display()))? {
+                tracing::warn!("some of {} cannot be read, and will be fetched again", from.display());
+                OsFs.create(&target.join(INCOMPLETE))?;
+            }
         }
         anyhow::Ok(OsFs.sync_folder(&target)?)
     };
@@ -173,7 +251,16 @@ fn switch(store: &Path) -> io::Result<()> {
     OsFs.sync_folder(store)?;
     // The old ones go only while the new ones can be seen.
     OsFs.sync_folder(&store.join(ERAS))?;
-    discard(&previous)
+    let mark = store.join(ERAS).join(INCOMPLETE);
+    if !mark.try_exists()? {
+        return discard(&previous);
+    }
+    // The old disk may yet give the rest, and that may be the last copy.
+    let kept =
+        fs::read_link(&previous).unwrap_or(store.with_extension(format!("eras-{:x}", rand::random::<u32>())));
+    if previous.is_symlink() { fs::remove_file(&previous) } else { fs::rename(&previous, &kept) }?;
+    tracing::warn!("{} is no longer used: delete it once the node lacks no block", kept.display());
+    OsFs.sync_folder(store).and_then(|()| OsFs.remove(&mark))
 }
 
 /// Removes a copy that was never finished. A backup would take it along, or fail on its link.
@@ -197,14 +284,4 @@ fn discard(name: &Path) -> io::Result<()> {
     }
     OsFs.remove_folder(name)?;
     files::sync_name(name)
-}
-
-fn copy(from: &Path, to: &Path) -> io::Result<()> {
-    if from.is_dir() {
-        fs::create_dir(to)?;
-        OsFs.list(from)?.iter().try_for_each(|name| copy(&from.join(name), &to.join(name)))?;
-    } else {
-        fs::copy(from, to)?;
-    }
-    File::open(to)?.sync_all()
 }

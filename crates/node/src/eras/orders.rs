@@ -79,7 +79,7 @@ impl Config {
             return Ok(Heights::new());
         }
         let runs: Vec<[Height; 2]> = serde_json::from_slice(&files::read(&path)?).with_context(|| {
-            format!("{} is damaged: delete it, and import those eras again", path.display())
+            format!("{} is damaged: start the node, which then keeps all that it holds", path.display())
         })?;
         Ok(runs.into_iter().map(|[first, last]| first..last + 1).filter(|run| !run.is_empty()).collect())
     }
@@ -87,12 +87,26 @@ impl Config {
     pub fn keep_imported(&self, heights: &Heights) -> Result<()> {
         let before = self.imported()?;
         let after = &before | heights;
-        let runs = Vec::from_iter(after.iter().map(|run| [run.start, run.end - 1]));
-        if after == before {
-            Ok(())
-        } else {
-            files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs)?)
+        if after == before { Ok(()) } else { self.note_imported(&after) }
+    }
+
+    /// If the list is damaged, any body may have been on it.
+    pub(crate) fn mend_imported(&self, store: &Store) -> Result<()> {
+        match self.imported() {
+            Err(error) if error.is::<serde_json::Error>() => {
+                tracing::warn!(
+                    "{} is damaged, so all that the store holds is kept",
+                    self.imported_path().display()
+                );
+                self.note_imported(&all_in(store))
+            }
+            read => read.map(drop),
         }
+    }
+
+    fn note_imported(&self, heights: &Heights) -> Result<()> {
+        let runs = Vec::from_iter(heights.iter().map(|run| [run.start, run.end - 1]));
+        files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs)?)
     }
 
     /// Others may have pruned on the proofs of the key that last ran on this store. So if that has had a seat, and the
@@ -116,8 +130,7 @@ impl Config {
             None => key.is_none() && self.record_path().try_exists()?,
         };
         if has_kept {
-            let Inventory { held, lost } = store.inventory();
-            self.keep_imported(&(&held | &lost))?;
+            self.keep_imported(&all_in(store))?;
         }
         // A disk that is full must not keep the node from the start that would prune it.
         if let Err(error) = files::overwrite(&path, &note) {
@@ -134,6 +147,11 @@ impl Config {
     fn imported_path(&self) -> PathBuf {
         self.store_path().join("imported")
     }
+}
+
+fn all_in(store: &Store) -> Heights {
+    let Inventory { held, lost } = store.inventory();
+    &held | &lost
 }
 
 /// Returns the end of the last era that went.

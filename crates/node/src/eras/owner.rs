@@ -24,8 +24,10 @@ pub(super) const FILE: &str = "owner";
 pub(super) enum Owner {
     This,
     Another,
-    /// The folder may be taken, and is never removed.
+    /// The operator has emptied the file, so the folder may be taken.
     Nobody,
+    /// Nothing tells a store from its copy, so neither may change the folder.
+    Unknown,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -75,11 +77,11 @@ pub(super) fn of(link: &Path) -> io::Result<Owner> {
         Some(claim) if ours.is_by_the_store_of(&claim) => Ok(Owner::This),
         Some(claim) if claim.folder == ours.folder => Ok(Owner::Another),
         // A claim on some other folder came along in a backup.
-        _ if !is_made_by_a_store(&ours.folder) => Ok(Owner::Nobody),
+        _ if !is_made_by_a_store(&ours.folder) => Ok(Owner::Unknown),
         // Earlier releases left no claim. But a store makes its link before the folder, and a copy's link comes after.
         _ => Ok(match (link.symlink_metadata()?.created(), link.metadata()?.created()) {
             (Ok(linked), Ok(made)) => judge(linked <= made),
-            _ => Owner::Nobody,
+            _ => Owner::Unknown,
         }),
     }
 }

@@ -1,5 +1,6 @@
 //! Moves of the eras, and copies of a store that has moved them.
 
+use std::fs::File;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -43,7 +44,7 @@ fn a_move_that_was_cut_short_at_any_step_loses_nothing_with_the_setting_or_witho
         let (store, target) = (config.store_path(), disk.join("tessel-eras-1"));
         let all: [&dyn Fn() -> io::Result<()>; 4] = [
             &|| symlink(&target, store.join(NEXT)),
-            &|| copy(&store.join(ERAS), &target).map(|()| owner::claim(&store.join(NEXT)).unwrap()),
+            &|| copy(&store.join(ERAS), &target).map(|_| owner::claim(&store.join(NEXT)).unwrap()),
             &|| fs::rename(store.join(ERAS), store.join(PREVIOUS)),
             &|| fs::rename(store.join(NEXT), store.join(ERAS)),
         ];
@@ -61,7 +62,8 @@ fn a_folder_that_the_operator_has_linked_is_never_removed() {
     let (_folder, config, [first, second]) = home();
     let eras = config.store_path().join(ERAS);
     fs::rename(&eras, &first).and_then(|()| symlink(&first, &eras)).unwrap();
-    let before = place(&config, Some(&first)).unwrap();
+    let before = fs::canonicalize(config.store_path().join(BODY)).unwrap();
+    place(&config, Some(&first)).unwrap();
     assert!(place(&config, Some(&second)).unwrap().starts_with(&second) && before.exists());
 }
 
@@ -96,8 +98,8 @@ fn b631_a_copy_of_a_store_neither_shares_nor_removes_the_eras_of_the_original() 
         }
         let can_tell = has_claim || original.metadata().unwrap().created().is_ok();
         let copy = copied(&config, "-a");
-        assert_eq!(copy.check_eras_are_own().is_err(), can_tell);
-        assert_eq!(place(&copy, setting.map(|disk| &disks[disk])).unwrap() != original, can_tell);
+        assert!(copy.check_eras_are_own().is_err());
+        assert_ne!(place(&copy, setting.map(|disk| &disks[disk])).unwrap(), original);
         assert!(original.exists());
         assert_eq!(place(&config, Some(&disks[0])).unwrap() == original, can_tell);
     }
@@ -136,11 +138,16 @@ fn eras_that_are_restored_from_a_backup_and_linked_by_hand_are_not_copied_again(
 }
 
 #[test]
-fn known_b631_a_copy_takes_eras_that_were_linked_by_hand_if_it_starts_first() {
+fn b631_a_copy_that_starts_first_and_prunes_takes_nothing_from_eras_that_were_linked_by_hand() {
     let (_folder, config, [disk, _]) = home();
     let (eras, linked) = (config.store_path().join(ERAS), disk.join(ERAS));
     fs::rename(&eras, &linked).and_then(|()| symlink(&linked, &eras)).unwrap();
-    assert!(place(&copied(&config, "-a"), None).unwrap().starts_with(&linked), "B631 seems to be mended");
+    let copy = copied(&config, "-a");
+    assert!(copy.check_eras_are_own().is_err());
+    let body = place(&copy, None).unwrap();
+    assert_eq!(body.metadata().unwrap().nlink(), 2, "it takes no room");
+    fs::remove_dir_all(body.parent().unwrap()).unwrap();
+    assert_eq!(place(&config, Some(&disk)).unwrap(), place(&config, Some(&disk)).unwrap());
 }
 
 #[test]
@@ -188,7 +195,7 @@ fn b775_an_old_folder_that_cannot_be_read_or_removed_holds_up_no_start() {
 }
 
 #[test]
-fn known_b760_a_mount_point_with_no_disk_on_it_is_taken() {
+fn known_b760_a_mount_point_that_the_system_does_not_know_of_is_taken() {
     let (_folder, config, [bare, _]) = home();
     assert_eq!(bare.metadata().unwrap().dev(), config.data.metadata().unwrap().dev());
     assert!(place(&config, Some(&bare)).unwrap().starts_with(&bare));
@@ -202,4 +209,13 @@ fn b779_a_copy_whose_link_leads_to_the_whole_disk_does_not_copy_its_own_folder()
     let (original, copy) = (place(&config, Some(&disk)).unwrap(), copied(&config, "-a"));
     assert!(place(&copy, Some(&disk)).unwrap() != original && original.exists());
     assert_eq!(OsFs.list(&copy.store_path().join(ERAS)).unwrap(), ["000000000001", owner::FILE]);
+}
+
+#[test]
+fn b923_a_move_that_cannot_read_everything_goes_through_and_leaves_the_old_folder() {
+    let (_folder, config, [first, second]) = home();
+    let old = place(&config, Some(&first)).unwrap();
+    move_to(&config.store_path(), &second, |from, to| copy(from, to).map(|_| false)).unwrap();
+    assert!(place(&config, Some(&second)).unwrap().starts_with(&second) && old.exists());
+    assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
 }

@@ -5,10 +5,10 @@ use tessel_store::Batch;
 
 use crate::{FOUNDERS, Network, until};
 
-#[test]
-fn b632_validators_fetch_what_only_a_leaver_holds_though_no_upstream_is_up() {
+/// Node 4 has taken the place of node 0.
+fn with_a_newcomer() -> (tokio::runtime::Runtime, Network) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let mut network = Network::found();
+    let network = Network::found();
     runtime.block_on(async {
         network.claim(0).await;
         network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, 4) }).await;
@@ -18,11 +18,22 @@ fn b632_validators_fetch_what_only_a_leaver_holds_though_no_upstream_is_up() {
         until("it has left", async || (leaver.status().validator.is_none() && is_whole()).then_some(()))
             .await;
     });
+    (runtime, network)
+}
+
+/// Each is left with only its last upstream, which stays off.
+fn switch_all_off(network: &mut Network) {
     network.nodes.clear();
+    let followers = network.configs.iter_mut().flat_map(|config| &mut config.follower);
+    followers.for_each(|it| it.upstreams = Vec::from_iter(it.upstreams.pop()));
+}
+
+#[test]
+fn b632_validators_fetch_what_only_a_leaver_holds_though_no_upstream_is_up() {
+    let (runtime, mut network) = with_a_newcomer();
+    switch_all_off(&mut network);
     for node in 0..=FOUNDERS {
-        let (config, chain) = (&mut network.configs[usize::from(node)], &network.devnet.chain);
-        // Only the last is left, which stays switched off.
-        config.follower.iter_mut().for_each(|it| it.upstreams = Vec::from_iter(it.upstreams.pop()));
+        let (config, chain) = (&network.configs[usize::from(node)], &network.devnet.chain);
         let (store, mut saving) = (config.open_store(chain).unwrap(), Batch::default());
         saving.snapshot(store.applied().unwrap().unwrap().height, config.load_state(chain, &store).unwrap());
         // Closing it waits for the snapshot.
@@ -36,4 +47,27 @@ fn b632_validators_fetch_what_only_a_leaver_holds_though_no_upstream_is_up() {
     let are_whole =
         || network.nodes.values().all(|it| it.handle().store().history_start().unwrap() == Height(1));
     runtime.block_on(until("all have them again", async || are_whole().then_some(())));
+}
+
+#[test]
+fn b774_a_newcomer_that_has_lost_its_store_comes_back_though_no_upstream_is_up() {
+    let (runtime, mut network) = with_a_newcomer();
+    let checkpoint = network.configs[4].data.join("checkpoint.json");
+    runtime.block_on(until("it has saved a checkpoint", async || checkpoint.exists().then_some(())));
+    switch_all_off(&mut network);
+    std::fs::remove_dir_all(network.configs[4].store_path()).unwrap();
+    (1..=FOUNDERS).for_each(|node| network.start(node));
+    runtime.block_on(network.await_voting(4));
+}
+
+#[test]
+fn b747_a_chain_goes_on_though_every_node_has_lost_every_registry() {
+    let (runtime, mut network) = with_a_newcomer();
+    let epoch = network.nodes[&4].handle().chain().epoch().number;
+    switch_all_off(&mut network);
+    for node in 1..=FOUNDERS {
+        std::fs::remove_dir_all(network.configs[usize::from(node)].store_path().join("registries")).unwrap();
+        network.start(node);
+    }
+    runtime.block_on(network.await_epoch(4, epoch + 3));
 }

@@ -10,15 +10,18 @@ use crate::context::Context;
 use crate::interface::{Doubt, Step};
 
 impl Blocks {
-    /// Unless the store has that block as final, or began at a later checkpoint of the same epochs and has yet to fill it in.
+    /// Unless the store has that block as final, or is of the same epochs and has yet to fill it in, behind a later checkpoint
+    /// or after the loss of a file.
     pub fn bind(&mut self, chain: &Chain, trusted: &Verified<TrustedCheckpoint>) -> Step {
         let (header, epoch) = (&trusted.header, trusted.header.epoch());
-        let is_in_the_hole = self.hole().is_some_and(|newest| header.round <= newest)
-            && chain.of_round(header.round).epoch().number == epoch
-            && trusted.is_after(chain, epoch);
-        let is_reached = self.anchor.checkpoint == header.checkpoint()
-            || is_in_the_hole
-            || self.store.final_header(header.height)?.as_ref() == Some(header);
+        let stored = self.store.final_header(header.height)?;
+        let after = self.store.holes().get(&header.height).map(|hole| self.store.final_header(hole.end));
+        let is_in_a_hole =
+            after.transpose()?.flatten().is_some_and(|after| header.round <= after.parent.round)
+                && chain.of_round(header.round).epoch().number == epoch
+                && trusted.is_after(chain, epoch);
+        let is_reached =
+            self.anchor.checkpoint == header.checkpoint() || is_in_a_hole || stored.as_ref() == Some(header);
         self.trusted = (!is_reached).then(|| trusted.clone());
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! It validates while the key has a seat. The exception is a member that is epochs behind and gets nothing from its peers,
 //! since all whom it knows may have left. It then follows its upstreams, for as long as those bring it further.
+//! So does the only member of a chain, if its store has lost what it needs.
 
 use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
 use tessel_signer::Signer;
@@ -45,7 +46,9 @@ impl Standby {
         let is_stuck = height == self.progress.0
             && cx.now.distance_to(self.progress.1)
                 >= self.patience_slots(cx, blocks) * cx.chain.slot_duration();
-        let is_behind = self.upstreams > 0 && self.is_short_of_horizon(cx, blocks) && !blocks.is_halted();
+        let is_behind = self.upstreams > 0
+            && (self.is_short_of_horizon(cx, blocks) || has_lost_alone(cx, blocks))
+            && !blocks.is_halted();
         if height != self.progress.0 || (is_stuck && is_behind) {
             self.progress = (height, cx.now);
         }
@@ -81,4 +84,9 @@ impl Standby {
             _ => Ok(()),
         }
     }
+}
+
+fn has_lost_alone(cx: &Context, blocks: &Blocks) -> bool {
+    cx.chain.size() == 1
+        && (blocks.lost_height().is_some() || blocks.registry(blocks.root().header.as_deref()).is_none())
 }

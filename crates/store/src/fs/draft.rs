@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{File, Fs};
+use super::{File, Fs, read_around};
 
 /// A sync that votes wait for may queue behind one of a draft, so those are kept short.
 const SYNCED_BYTES: u64 = 1 << 20;
@@ -45,6 +45,16 @@ impl<'a> Draft<'a> {
         }
         self.size += piece.len() as u64;
         self.waiting.push(piece);
+        Ok(())
+    }
+
+    /// Adds a whole file, with zeros for each page that cannot be read.
+    pub fn push_file(&mut self, source: &dyn File) -> io::Result<()> {
+        let size = source.size()?;
+        for offset in (0..size).step_by(SYNCED_BYTES as usize) {
+            let length = SYNCED_BYTES.min(size - offset) as usize;
+            self.push(source.read(offset, length).or_else(|_| read_around(source, offset, length))?)?;
+        }
         Ok(())
     }
 

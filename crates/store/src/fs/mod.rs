@@ -19,6 +19,8 @@ pub use draft::Draft;
 pub use memory::{Call, MemoryFs};
 pub use os::OsFs;
 
+use crate::twice::PAGE_BYTES;
+
 pub const CHECKSUM_BYTES: usize = 8;
 
 pub trait Fs: Send + Sync {
@@ -76,6 +78,25 @@ pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// EIO, and what file systems with checksums return: EBADMSG and EUCLEAN.
+pub fn is_bad_read(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(5 | 74 | 117))
+}
+
+/// Reads page by page, with zeros for each that cannot be read.
+pub(crate) fn read_around(file: &dyn File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let at = offset + bytes.len() as u64;
+        let piece = (PAGE_BYTES - at as usize % PAGE_BYTES).min(length - bytes.len());
+        match file.read(at, piece) {
+            Err(error) if is_bad_read(&error) => bytes.resize(bytes.len() + piece, 0),
+            read => bytes.extend(read?),
+        }
+    }
+    Ok(bytes.into())
 }
 
 /// The content, and then its checksum.

@@ -90,6 +90,8 @@ fn import(old: &Engine, folder: &Folder, chain: ChainId) -> Result<(), StoreErro
     let mut new = begin()?;
     // The index is built only once the old store has gone, and is smaller than the old one's.
     let (bytes, free) = (old.live_bytes(), folder.fs.room(&folder.path)?);
+    // The eras may have a disk of their own, and bodies are nearly all of a store.
+    let free = free.min(folder.fs.room(&folder.path.join(crate::files::ERAS))?);
     let needed = bytes + bytes / 16 + (64 << 20);
     if free < needed {
         return Err(StoreError::NoRoom { needed_mb: needed.div_ceil(1_000_000), free_mb: free / 1_000_000 });

@@ -364,8 +364,9 @@ impl Fs for Failing {
         self.go_on()?.sync_folder(folder)
     }
 
-    fn room(&self, _: &Path) -> io::Result<u64> {
-        Ok(self.room)
+    /// If the eras are behind a link, only their disk is that small.
+    fn room(&self, folder: &Path) -> io::Result<u64> {
+        Ok(if folder.join("eras").is_symlink() { u64::MAX } else { self.room })
     }
 
     fn lock(&self, folder: &Path) -> io::Result<Box<dyn Send + Sync>> {
@@ -402,6 +403,17 @@ fn a_disk_that_is_too_small_is_refused_with_the_room_that_would_do() {
     };
     assert_eq!(files(&home.store().join(OLD)), before);
     assert_eq!(contents(&open(needed_mb * 1_000_000).unwrap()), expected);
+}
+
+#[test]
+fn b925_a_migration_asks_the_disk_of_eras_for_its_room() {
+    let home = Home::new("bc055182", "running/archive");
+    let disk = home.folder.path().join("disk");
+    fs::create_dir(&disk)
+        .and_then(|()| std::os::unix::fs::symlink(&disk, home.store().join("eras")))
+        .unwrap();
+    let opened = home.open_on(Arc::new(Failing { room: 5_000_000, left: u64::MAX.into() }));
+    assert!(matches!(opened, Err(StoreError::NoRoom { free_mb: 5, .. })));
 }
 
 #[test]

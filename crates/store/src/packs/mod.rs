@@ -82,6 +82,12 @@ impl Packs {
         Ok(pack)
     }
 
+    /// Reads every page, and returns the heights of the headers.
+    pub fn read_whole(&self, number: u64) -> Result<Option<Range<Height>>, StoreError> {
+        let pack = self.open(number)?;
+        (0..PAGES).try_for_each(|page| pack.read(page).map(drop)).map(|()| pack.heights())
+    }
+
     /// The open packs that the next fold should write anew.
     pub fn unmended(&self) -> impl Iterator<Item = u64> {
         let open = self.cache.lock().packs.clone().into_iter();
@@ -114,13 +120,12 @@ impl Packs {
         let mut items = change.items.into_iter().peekable();
         let page = |index| {
             let new = Vec::from_iter(std::iter::from_fn(|| items.next_if(|(key, _)| page_of(*key) == index)));
-            let mut page = match old
-                .as_ref()
-                .map(|old| (old, (change.thins_all || !new.is_empty()).then(|| old.read(index))))
-            {
+            let mut page = match old.as_ref().map(|old| {
+                (old, (change.thins_all || change.clears || !new.is_empty()).then(|| old.read(index)))
+            }) {
                 None => Page::new(),
                 Some((old, None)) => return old.unchanged(index),
-                Some((old, Some(Err(StoreError::Damaged(_))))) if new.is_empty() => {
+                Some((old, Some(Err(StoreError::Damaged(_))))) if new.is_empty() && !change.clears => {
                     return old.unchanged(index);
                 }
                 Some((_, Some(Err(StoreError::Damaged(_))))) if change.is_replaceable => Page::new(),
@@ -141,11 +146,14 @@ impl Packs {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Change {
     /// Whether the manifest lists the pack.
     pub exists: bool,
     /// Whether what is beyond repair may be written over, as it is being fetched again.
     pub is_replaceable: bool,
+    /// Whether that goes even where nothing takes its place.
+    pub clears: bool,
     /// In order.
     pub items: Vec<(Key, Item)>,
     pub is_thin: bool,
@@ -153,6 +161,13 @@ pub(crate) struct Change {
     pub thins_all: bool,
     /// In the latest epoch.
     pub chain: Option<Chain>,
+}
+
+impl Change {
+    /// It only empties the pages that are beyond repair.
+    pub fn clearing() -> Self {
+        Self { exists: true, is_replaceable: true, clears: true, ..Self::default() }
+    }
 }
 
 /// Each block is still covered by a certificate that stays: the last of its run, or a later one.

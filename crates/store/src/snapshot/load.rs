@@ -27,7 +27,7 @@ impl Store {
         };
         if self.shared.options.heals {
             self.drop_damaged_newest()?;
-            self.mend_registry()?;
+            self.mend_registry(chain, &state)?;
         }
         match self.look_for_lost(Height(1)..Height(u32::MAX)) {
             Err(StoreError::Hung(_)) => {}
@@ -82,23 +82,32 @@ impl Store {
         has_gone_forward: bool,
         genesis: impl FnOnce() -> Result<State, StoreError>,
     ) -> Result<State, StoreError> {
-        let heals = self.shared.options.heals;
-        let (start, state) = match self.load_newest(chain) {
-            Ok(Some(snapshot)) => snapshot,
-            Ok(None) => (Height(0), genesis()?),
-            Err(StoreError::Damaged(cause)) if heals => {
-                let state = genesis()?;
-                self.go_back(chain, Height(0), has_gone_forward, &cause)?;
-                (Height(0), state)
-            }
-            Err(error) => return Err(error),
+        let (heals, mut unread, mut first) = (self.shared.options.heals, Some(genesis), None);
+        let mut genesis = || {
+            first = unread.take().map(|read| read()).transpose()?.or(first.take());
+            first.clone().ok_or_else(|| damaged("state", Height(0), "is missing"))
         };
-        match self.replay_to_tip(chain, state.clone(), start) {
-            Err(StoreError::Damaged(cause)) if heals => {
-                self.go_back(chain, start, has_gone_forward, &cause)?;
-                self.replay_to_tip(chain, state, start)
+        loop {
+            let (start, state) = match self.load_newest(chain) {
+                Ok(Some(snapshot)) => snapshot,
+                Ok(None) => (Height(0), genesis()?),
+                Err(StoreError::Damaged(cause)) if heals => {
+                    let state = genesis()?;
+                    if self.go_back(chain, Height(0), has_gone_forward, &cause)? {
+                        continue;
+                    }
+                    (Height(0), state)
+                }
+                Err(error) => return Err(error),
+            };
+            match self.replay_to_tip(chain, state.clone(), start) {
+                Err(StoreError::Damaged(cause)) if heals => {
+                    if !self.go_back(chain, start, has_gone_forward, &cause)? {
+                        return self.replay_to_tip(chain, state, start);
+                    }
+                }
+                state => return state,
             }
-            state => state,
         }
     }
 
@@ -189,7 +198,7 @@ impl Store {
         state.map(Some).ok_or_else(|| damaged("state", height, "does not match its header"))
     }
 
-    fn applied_header(&self, height: Height) -> Result<Arc<Header>, StoreError> {
+    pub(crate) fn applied_header(&self, height: Height) -> Result<Arc<Header>, StoreError> {
         self.header_at(height)?.ok_or_else(|| damaged("header", height, "is missing"))
     }
 
@@ -199,7 +208,13 @@ impl Store {
     }
 
     /// From the state at height `start` to that at `end`.
-    fn replay(&self, chain: &Chain, state: State, start: Height, end: Height) -> Result<State, StoreError> {
+    pub(crate) fn replay(
+        &self,
+        chain: &Chain,
+        state: State,
+        start: Height,
+        end: Height,
+    ) -> Result<State, StoreError> {
         self.catch_up(chain, state, self.applied_between(start, end))
     }
 

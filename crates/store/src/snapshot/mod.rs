@@ -204,6 +204,7 @@ impl Store {
     /// The caller has the turn.
     pub(crate) fn remove_spent_layers(&self) -> Result<(), StoreError> {
         let (shelf, Snapshots { folder, layers, .. }) = (self.shelf(), &self.shared.snapshots);
+        self.shared.outgoing.is_due.store(true, Relaxed);
         layers.lock().retain(|layer| shelf.has_layer(layer.name.number));
         for name in folder.fs.list(&folder.path)? {
             if !name.parse().is_ok_and(|number| shelf.has_layer(number)) {

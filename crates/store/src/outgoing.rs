@@ -1,0 +1,148 @@
+//! Files of bodies on their way to eras that have a disk of their own, which may be slow or may hang.
+//!
+//! A fold then writes only to the store's disk, and another thread copies its files over. Each also stays here until the
+//! oldest snapshot has passed its bodies. So no fold, no start and no vote needs the other disk.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tessel_protocol::Height;
+
+use crate::files::{ERAS, Folder, OUTGOING};
+use crate::fs::{Draft, if_found};
+use crate::manifest::Manifest;
+use crate::record::Place;
+use crate::{Store, StoreError};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErasDisk {
+    /// The eras are on the store's.
+    Same,
+    Other,
+    /// Another that has not answered. It may belong to another store, so it is only read until it is [allowed](Store::eras_switch).
+    Unchecked,
+}
+
+pub(crate) struct Outgoing {
+    folder: Folder,
+    /// By era and segment.
+    files: Mutex<BTreeMap<(u64, u64), Waiting>>,
+    /// The eras that had a folder on the other disk after the last move.
+    moved: Mutex<Option<Vec<u64>>>,
+    pub is_due: AtomicBool,
+    is_allowed: Arc<AtomicBool>,
+}
+
+#[derive(Clone)]
+struct Waiting {
+    path: PathBuf,
+    /// The highest of its bodies.
+    last: Height,
+    is_copied: bool,
+}
+
+impl Outgoing {
+    /// Removes what a fold left that was not finished.
+    pub fn open(store: &Folder, manifest: &Manifest, disk: ErasDisk) -> io::Result<Self> {
+        let (folder, mut files) = (store.inner(OUTGOING), BTreeMap::new());
+        for name in folder.fs.list(&folder.path)? {
+            let (path, numbers) =
+                (folder.path.join(&name), Vec::from_iter(name.split('-').map(str::parse::<u64>)));
+            match numbers[..] {
+                [Ok(era), Ok(segment), Ok(last)] if segment < manifest.segment => {
+                    files.insert(
+                        (era, segment),
+                        Waiting { path, last: Height(last as u32), is_copied: false },
+                    );
+                }
+                _ => folder.fs.remove(&path).and_then(|()| folder.fs.sync_folder(&folder.path))?,
+            }
+        }
+        let is_allowed = Arc::new(AtomicBool::new(disk != ErasDisk::Unchecked));
+        Ok(Self { folder, files: files.into(), moved: Mutex::default(), is_due: false.into(), is_allowed })
+    }
+
+    /// Where a fold is to write. No place leads there until that fold is done.
+    pub fn add(&self, era: u64, segment: u64, last: Height) -> io::Result<PathBuf> {
+        self.folder.fs.create_folder(&self.folder.path)?;
+        let path = self.folder.path.join(format!("{era}-{segment}-{}", last.0));
+        self.files.lock().insert((era, segment), Waiting { path: path.clone(), last, is_copied: false });
+        Ok(path)
+    }
+
+    /// These eras, and those that have a file here. Lowest first.
+    pub fn and_eras(&self, mut eras: Vec<u64>) -> Vec<u64> {
+        eras.extend(self.files.lock().keys().map(|(era, _)| era));
+        eras.sort_unstable();
+        eras
+    }
+
+    /// The eras that have a file on either disk, if that is known.
+    pub fn eras_on_both(&self) -> Option<Vec<u64>> {
+        self.moved.lock().clone().map(|moved| self.and_eras(moved))
+    }
+}
+
+impl Store {
+    /// Setting it lets the store write to a disk that was [unchecked](ErasDisk::Unchecked).
+    pub fn eras_switch(&self) -> Arc<AtomicBool> {
+        Arc::clone(&self.shared.outgoing.is_allowed)
+    }
+
+    /// The file on the store's own disk that a folded body is to be read from, if any.
+    pub(crate) fn outgoing_path(&self, place: &Place) -> Option<PathBuf> {
+        let (recent, outgoing) = (self.recent(), &self.shared.outgoing);
+        let (era, replayed) =
+            (recent.manifest.era_of(place.body.height), recent.manifest.shelf.first_replayed());
+        drop(recent);
+        let file = outgoing.files.lock().get(&(era, place.segment)).filter(|_| place.is_in_era)?.clone();
+        (!file.is_copied || place.body.height >= replayed).then_some(file.path)
+    }
+
+    /// Copies the new files to their eras, and removes the eras that are pruned. Nothing else may write there meanwhile.
+    pub(crate) fn move_out(&self) -> Result<(), StoreError> {
+        let (outgoing, folded) = (&self.shared.outgoing, self.recent().manifest.segment);
+        if !outgoing.is_allowed.load(Relaxed) {
+            return Ok(());
+        }
+        // First, since the copies may need the room.
+        self.remove_pruned_eras()?;
+        let (files, is_needed) = (outgoing.files.lock().clone(), |era| self.recent().manifest.needs(era));
+        let mut spent = Vec::new();
+        for ((era, segment), file) in files.into_iter().filter(|((_, segment), _)| *segment < folded) {
+            let is_copied = is_needed(era);
+            if is_copied {
+                self.copy_out(&file.path, era, segment)?;
+                outgoing.files.lock().insert((era, segment), Waiting { is_copied, ..file.clone() });
+            }
+            if !is_copied || file.last < self.recent().manifest.shelf.first_replayed() {
+                spent.push(((era, segment), file.path));
+            }
+        }
+        if self.shared.options.eras_disk != ErasDisk::Same {
+            let moved = self.shared.folder.inner(ERAS).numbers()?;
+            *outgoing.moved.lock() = Some(moved);
+        }
+        for (name, path) in spent {
+            outgoing.files.lock().remove(&name);
+            outgoing.folder.fs.remove(&path)?;
+        }
+        Ok(())
+    }
+
+    fn copy_out(&self, path: &Path, era: u64, segment: u64) -> Result<(), StoreError> {
+        let fs = &*self.shared.folder.fs;
+        let Some(source) = if_found(fs.open(path))? else { return Ok(()) };
+        let (size, copy) = (source.size()?, if_found(fs.open(&self.era_folder(era).numbered(segment)))?);
+        if copy.map(|copy| copy.size()).transpose()? != Some(size) {
+            let mut draft = Draft::new(fs, &self.make_way(era, segment)?)?;
+            draft.push_file(&*source)?;
+            draft.finish()?;
+        }
+        Ok(())
+    }
+}
