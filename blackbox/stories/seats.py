@@ -15,10 +15,10 @@ DEPOSIT = 5_000
 FIRST_OWNER, OWNERS = 1_000_000, 14
 
 
-async def open_chain(s: CrowdStage, size: int, seats: int) -> None:
+async def open_chain(s: CrowdStage, size: int, seats: int, rate: int = 200, slot_ms: int = 1000, **chain: int) -> None:
     s.net.is_relayed = False
     s.net.genesis_options = "--epoch-slots", 4, "--deposit", DEPOSIT, "--seats", seats
-    await s.open(rate=200, size=size, slot_ms=1000, followers=False)
+    await s.open(rate=rate, size=size, slot_ms=slot_ms, followers=False, **chain)
     for owner in range(OWNERS):
         s.crowd.allow(HOT, FIRST_OWNER + owner, 2 * DEPOSIT)
     rows = (f"{owner},dev:{FIRST_OWNER + owner},{2 * DEPOSIT}\n" for owner in range(OWNERS))
