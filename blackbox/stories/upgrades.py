@@ -50,6 +50,23 @@ async def new_wire(s):
     s.expect(s.crowd.status["v1"]["phase"] == "starting", "the old build read the new wire")
 
 
+@story(cores=0.5, needs=("earlier",))
+async def upgrade_beside_the_dead(s):
+    """Of four on an earlier release with the present wire, one is dead. The others upgrade in turn, and then reboot in turn."""
+    present, s.net.program = s.net.program, release("earlier")
+    await s.open(rate=20, size=4, extras=0, followers=False)
+    s.net.kill("v3")
+    await s.recover("one is dead", least=6)
+    for name in s.all[:3]:
+        await restart(s, name, present)
+        await s.recover(f"{name} is upgraded", least=3)
+    for name in s.all[:3]:
+        s.net.restart(name, harm=s.net.reboot)
+        await s.recover(f"{name} reboots")
+        await s.reach(lambda name=name: s.crowd.status[name].get("sure"), RETURN_S, f"{name} is sure")
+    await s.drain()
+
+
 def take_over(s, program):
     s.net.program = program
     for node in s.net.nodes.values():
