@@ -29,4 +29,8 @@ Where they do not settle it, with 14 bits or more, the journal notes the other e
 
 **What is left. Open:** after a guess, that backup can still give two orders the same receipt, though both are paid. `skip` and `closedBy` are still believed.
 
+**Why no fix exists.** The restored backup cannot tell, since it is also the backup of a history in which nothing was lost. So `reconcile` would have to give each lost transfer to the order that it was signed for.
+Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits. The queue promises one marker for a batch, which has 64, and a transfer's life of up to 8 slots could carry 3 more each. A remote signer's signatures carry none, and more could come only from burning higher fees.
+So two different batches leave the same chain, and any choice is wrong for one of them. `pay` must still return a receipt for each order.
+
 **Tests.** Two named B148 in `sdk/test/orders.test.ts`, seen to fail without the fix. `known_b148` shows the rest.

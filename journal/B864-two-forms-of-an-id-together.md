@@ -6,6 +6,8 @@
 
 **Fix.** The queue compares each arrival with those before it. `pay` also refuses two equal rows whose ids differ only in capitals.
 
+**Left.** Once the queue keeps only an order's id, it has no payee to compare. It then takes `7` for a new id though `007` was paid, as it must if the payees differ.
+
 **Test.** B864 in `sdk/test/orders.test.ts`, and `b700_ids_that_look_…` in the command line's `ambiguous`.
 
 **Found by** an independent test of the clients, by a model.
