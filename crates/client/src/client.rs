@@ -11,7 +11,7 @@ use tessel_protocol::{
 use tessel_protocol::{FinalityProof, Handover, Header, SignedTransfer, Transfer, TransferId};
 use tokio::time::timeout;
 
-use crate::endpoint::{PATIENCE, json};
+use crate::endpoint::PATIENCE;
 use crate::lookout::EVIDENCE_TIME;
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
 use crate::{ID_PREFIX_BYTES, Problem, TransferStatus, Verifier};
@@ -99,7 +99,11 @@ impl Client {
     /// Submits bytes that need not spell a transfer, to see what the node makes of them.
     pub async fn submit_raw(&self, body: Bytes) -> Result<Outcome, Error> {
         let request = self.waiting(Method::POST, "/v1/transfers", Duration::ZERO);
-        match json::<TransferStatus>(request.header(CONTENT_TYPE, "application/json").body(body)).await {
+        match self
+            .endpoint
+            .json::<TransferStatus>(request.header(CONTENT_TYPE, "application/json").body(body))
+            .await
+        {
             Ok(status) => self.check(status.id, status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
@@ -223,7 +227,9 @@ impl Client {
         let post = async |handovers: &[Handover]| {
             let evidence =
                 Evidence { handovers: handovers.into(), charges: evidence.charges.clone(), ..*evidence };
-            json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence)).await
+            self.endpoint
+                .json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence))
+                .await
         };
         // All the handovers could make the file too long. So a node gets only those that it lacks, if it says so.
         match post(&[]).await {
@@ -285,7 +291,7 @@ impl Client {
     /// A request on which a payment depends.
     async fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         self.check_unforked().await?;
-        let answer = self.heed(json(request).await).await;
+        let answer = self.heed(self.endpoint.json(request).await).await;
         self.check_unforked().await.and(answer)
     }
 

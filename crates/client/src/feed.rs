@@ -8,7 +8,7 @@ use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Height, 
 use tokio::time::timeout;
 
 use crate::branch::Mark;
-use crate::endpoint::{Lines, success};
+use crate::endpoint::Lines;
 use crate::lookout::{Lookout, grace};
 use crate::pacer::{Pacer, Turn};
 use crate::parting::{Partings, is_past_the_close};
@@ -392,7 +392,8 @@ impl Reading {
                 let path = format!("/v1/feed/stream?after={}", self.reader.cursor().height);
                 // A node opens a stream at once, even with no block for it.
                 let wait = self.if_there_is_another(self.circuits() * grace(node.chain()));
-                let opened = timeout(wait, success(node.endpoint().request(Method::GET, &path))).await;
+                let opened =
+                    timeout(wait, node.endpoint().success(node.endpoint().request(Method::GET, &path))).await;
                 let response = opened.map_err(|_| Error::Unreachable("it does not answer".into()))??;
                 Link { lines: Lines::new(response), cleared: 0, cleared_at: Instant::now() }
             }

@@ -6,11 +6,17 @@
 use std::fmt;
 use std::net::IpAddr;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper_util::client::proxy::matcher::Matcher;
+use percent_encoding::percent_decode_str;
 use reqwest::{Proxy, Url};
 use tessel_protocol::Hash;
 
 use crate::Error;
+
+/// Shorter parts of a URL are no secrets, and may well be words of a message.
+const LEAST_SECRET_BYTES: usize = 4;
+const LEAST_PATH_SECRET_BYTES: usize = 8;
 
 /// A node's URL. It has no `Debug`, and its `Display` leaves out all that may be secret.
 #[derive(Clone)]
@@ -41,6 +47,23 @@ impl Location {
         let query = format!("{}&{query}", self.0.query().unwrap_or_default());
         url.set_query(Some(query.trim_matches('&')).filter(|it| !it.is_empty()));
         url
+    }
+
+    /// A server's words, without what they repeat of this URL's secrets. The SDK has the same rule.
+    pub fn hide(&self, text: &str) -> String {
+        let decoded = |part: &str| percent_decode_str(part).decode_utf8_lossy().into_owned();
+        let (user, password) = (self.0.username(), self.0.password().unwrap_or_default());
+        let values =
+            self.0.query().unwrap_or_default().split('&').map(|it| it.split_once('=').map_or(it, |it| it.1));
+        let steps = self.0.path().split('/').filter(|it| it.len() >= LEAST_PATH_SECRET_BYTES);
+        let parts =
+            [user, password].into_iter().chain(values).chain(steps).flat_map(|it| [it.into(), decoded(it)]);
+        let login = (user, password) != ("", "");
+        let login = login.then(|| BASE64_STANDARD.encode(decoded(&format!("{user}:{password}"))));
+        let mut secrets = Vec::from_iter(parts.chain(login).filter(|it| it.len() >= LEAST_SECRET_BYTES));
+        // One may hold another.
+        secrets.sort_by_key(String::len);
+        secrets.iter().rev().fold(text.into(), |rest, secret| rest.replace(secret, "..."))
     }
 
     pub fn is_https(&self) -> bool {

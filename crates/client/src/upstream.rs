@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessel_protocol::{Evidence, Handover, SeatRequest, SignedTransfer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::endpoint::{PATIENCE, parse, problem};
+use crate::endpoint::{PATIENCE, parse};
 use crate::{Batch, Endpoint, Error, HandoverPage};
 
 /// For all the answers that are arriving from one node. Beside the longest, there is room to catch up.
@@ -126,7 +126,7 @@ impl Upstream {
             answer.charge.merge(self.charge(chunk.len())?);
             answer.bytes.extend_from_slice(&chunk);
         }
-        if status.is_success() { Ok(answer) } else { Err(problem(status, &answer.bytes)) }
+        if status.is_success() { Ok(answer) } else { Err(self.endpoint.problem(status, &answer.bytes)) }
     }
 
     fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {

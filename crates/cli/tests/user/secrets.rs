@@ -3,6 +3,8 @@
 //! The commands and their options are read from `--help`, so a new one is covered as soon as it exists.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 
 use crate::devnet::start;
 use crate::gateway::{Gateway, Scene};
@@ -197,6 +199,27 @@ fn b822_the_key_of_an_unpaid_wallet_does_not_reach_the_node_and_a_pending_id_is_
     let receipt =
         format!("receipt {} --node {node}", waiting.errors().split(' ').find(|it| it.len() == 64).unwrap());
     until(|| Shell::new().exits(1, &receipt).contains("Pending"));
+}
+
+#[test]
+fn b867_a_urls_key_is_not_printed_though_a_gateway_repeats_it() {
+    for (status, answer) in [
+        (429, r#"{"code":"quota","message":"no quota for TARGET","retry":false}"#),
+        (200, r#""no quota for TARGET""#),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/{KEY}?token={PASSWORD}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                let lines = BufReader::new(&client).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let body = answer.replace("TARGET", &head[0]);
+                _ = write!(client, "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}");
+            }
+        });
+        let printed = Shell::new().exits(1, &format!("balance dev:0 --node {url}"));
+        assert!(printed.contains("...") && TRACES.iter().all(|it| !printed.contains(it)), "{printed}");
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ use reqwest::{Body, Method, header::CONTENT_TYPE};
 use tessel_protocol::{FinalityProof, SignedTransfer};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::endpoint::{Lines, persist, success};
+use crate::endpoint::{Lines, persist};
 use crate::{Client, Error, Inclusion, Outcome, Problem, Update};
 
 const MAX_UNSETTLED_TRANSFERS: usize = 200_000;
@@ -203,7 +203,7 @@ impl Reader {
         self.client.check_unforked().await?;
         let request = self.client.endpoint().request(Method::POST, "/v1/transfers/stream");
         let request = request.header(CONTENT_TYPE, "application/x-ndjson").body(lines_of(queue));
-        let mut updates = Lines::new(success(request).await?);
+        let mut updates = Lines::new(self.client.endpoint().success(request).await?);
         loop {
             match updates.next().await? {
                 Update::Pending { lines } => self.accept(&lines),

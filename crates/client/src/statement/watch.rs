@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
 use crate::branch::Mark;
-use crate::endpoint::{Lines, success};
+use crate::endpoint::Lines;
 use crate::feed::{stall, stall_time};
 use crate::lookout::{Lookout, grace};
 use crate::resumable::Resumable;
@@ -239,7 +239,7 @@ impl Watching {
             Some(lines) => lines,
             None => {
                 let path = format!("/v1/feed/accounts?addresses={}&after={after}", list(&self.addresses));
-                Lines::new(success(node.endpoint().request(Method::GET, &path)).await?)
+                Lines::new(node.endpoint().success(node.endpoint().request(Method::GET, &path)).await?)
             }
         };
         let (mut audit, mut postings, mut heard) =
