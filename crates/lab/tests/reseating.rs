@@ -112,16 +112,13 @@ fn b491_a_follower_learns_of_a_fork_from_its_one_live_upstream() {
 }
 
 #[test]
-fn known_b492_a_node_that_is_forty_epochs_behind_gets_the_evidence_late() {
+fn b492_a_node_that_is_forty_epochs_behind_gets_the_evidence_in_time() {
     let fork = json!({"byzantine": [{"validators": [0, 1], "behaviour": "twins"}], "standby": 1, "network": "world",
         "drain_s": 60, "faults": [{"at_s": 0, "do": "kill", "validators": [4]}, {"at_s": 80, "do": "partition", "sides": [[2], [3]]},
             {"at_s": 95, "do": "kill", "validators": [0, 1]}, {"at_s": 95, "do": "heal"},
             {"at_s": 98, "do": "restart", "validators": [4]}]});
     let violations = with_run(&story(4, 98.0, fork), 1, |run| run.check().violations);
-    assert!(
-        matches!(&violations[..], [late] if late.detail.starts_with("validator 4 had evidence at")),
-        "if B492 is mended, take it out of docs/known-issues.md: {violations:?}"
-    );
+    assert!(violations.is_empty(), "{violations:?}");
 }
 
 #[test]

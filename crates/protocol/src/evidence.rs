@@ -5,6 +5,7 @@
 //! written the same way, with fewer signers.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,19 @@ impl Offence {
         let own = chain.in_epoch(epoch);
         let own = own.as_ref().unwrap_or(chain);
         self.is_fork(own) && !chain.is_spent(epoch, &self.culprits(own))
+    }
+
+    /// Whether it is no fork, and each of its culprits has left and is charged by one of these cases. A key that has nothing
+    /// more to lose could otherwise add an offence for every epoch in which it sat. `chain` is in a later epoch.
+    pub fn is_redundant(&self, epoch: u32, chain: &Chain, cases: &[Arc<Evidence>]) -> bool {
+        let Some(own) = chain.in_epoch(epoch) else { return false };
+        let is_charged = |culprit| {
+            let sits_in = |other: &Chain| other.members().get(culprit) == own.members().get(culprit);
+            let naming = cases.iter().filter(|it| it.charges.iter().any(|it| it.culprits.contains(&culprit)));
+            !sits_in(chain)
+                && naming.filter_map(|it| chain.in_epoch(it.epoch_number())).any(|it| sits_in(&it))
+        };
+        !self.is_fork(&own) && self.culprits(&own).iter().all(is_charged)
     }
 
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, EvidenceError> {

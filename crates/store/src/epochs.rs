@@ -83,6 +83,11 @@ impl Store {
         })
     }
 
+    /// These are verified, and begin with all that it shows so far. They are saved only with the next evidence.
+    pub fn show_handovers(&self, handovers: Vec<Arc<Handover>>) {
+        *self.shared.guarded_handovers.lock() = handovers.into();
+    }
+
     /// The chain in the latest epoch, given the same in any. Each handover after that one's is verified.
     pub fn follow(&self, chain: &Chain) -> Result<Chain, StoreError> {
         let mut handovers = self.handovers(chain.epoch().number);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tessel_protocol::{Chain, Evidence, Handover, Verified};
 
 use crate::epochs::Epochs;
+use crate::files::LATER_HANDOVERS;
 use crate::fs::{Draft, Fs};
 use crate::twice::{half, read_copies};
 use crate::{Store, StoreError};
@@ -29,7 +30,10 @@ impl EvidenceFile {
     /// What the store must be given to hold all that it or the file does, and the handovers that came with the file.
     pub fn join(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
         let (stored, own) = (store.cases(), Vec::from_iter(store.handovers(0)));
-        let (filed, handovers) = self.read(fs, chain)?;
+        let ((filed, mut handovers), later) = (self.read(fs, chain)?, store.later_handovers()?);
+        if !stored.is_empty() && begins_with(&later, &own) && begins_with(&later, &handovers) {
+            handovers = later;
+        }
         if filed.is_empty() || filed == stored {
             return Ok((stored.last().cloned().into_iter().collect(), handovers));
         }
@@ -94,8 +98,29 @@ impl Store {
     /// The evidence of every epoch that has any.
     pub fn cases(&self) -> Cases {
         let manifest = &self.recent().manifest;
-        manifest.epochs.evidence.values().chain(&manifest.evidence).cloned().collect()
+        let last = manifest.evidence.as_ref().map(|it| it.epoch_number());
+        let earlier = manifest.epochs.evidence.values().filter(|it| Some(it.epoch_number()) != last);
+        earlier.chain(&manifest.evidence).cloned().collect()
     }
+
+    /// The log has only the store's own handovers, and the file `evidence` may be lost.
+    pub(crate) fn save_later_handovers(&self, handovers: &Handovers) -> io::Result<()> {
+        if handovers.len() <= self.recent().manifest.epochs.handovers.len() {
+            return Ok(());
+        }
+        let (folder, content) = (&self.shared.folder, half(crate::guards::VERSION, self.chain, handovers));
+        Draft::replace(&*folder.fs, &folder.path.join(LATER_HANDOVERS), content.repeat(2).into()).map(drop)
+    }
+
+    fn later_handovers(&self) -> Result<Handovers, StoreError> {
+        let (folder, version) = (&self.shared.folder, crate::guards::VERSION);
+        let copies = read_copies(&*folder.fs, &folder.path.join(LATER_HANDOVERS), version, self.chain)?;
+        Ok(copies.into_iter().flatten().next().unwrap_or_default())
+    }
+}
+
+fn begins_with(all: &Handovers, first: &Handovers) -> bool {
+    all.len() >= first.len() && all.iter().zip(first).all(|(a, b)| a.finality.header == b.finality.header)
 }
 
 fn by_epoch(cases: impl Iterator<Item = Arc<Evidence>>) -> BTreeMap<u32, Arc<Evidence>> {

@@ -16,6 +16,10 @@ use crate::StoreError;
 use crate::fs::{File, Fs};
 
 pub(crate) const MANIFEST: &str = "manifest";
+/// The manifest's evidence of earlier epochs, which few folds change.
+pub(crate) const OLD_EVIDENCE: &str = "old-evidence";
+/// The handovers that the evidence is judged by, if they went beyond the store's own when it was written.
+pub(crate) const LATER_HANDOVERS: &str = "later-handovers";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PACKS: &str = "headers";
 pub(crate) const ERAS: &str = "eras";

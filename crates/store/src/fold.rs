@@ -67,6 +67,7 @@ impl Store {
         let eras = eras.filter(|era| may_be_there(*era) || manifest.needs(*era));
         manifest.eras = eras.map(|era| era..era + 1).collect();
         manifest.segment = next;
+        manifest.put_evidence_away(folder, self.chain)?;
         manifest.write(folder, self.chain)?;
 
         let mut recent = self.shared.recent.write();

@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round, SkipCertificate};
 
 use crate::epochs::Epochs;
-use crate::files::{Folder, LOG, MANIFEST, PACKS};
+use crate::files::{Folder, LOG, MANIFEST, OLD_EVIDENCE, PACKS};
 use crate::fs::Draft;
 use crate::packs::pack_of;
 use crate::record::{Kind, Place, Tip, Tips};
@@ -82,6 +82,25 @@ impl Manifest {
             None => Err(damaged("missing")),
             Some(mut copies) => copies.pop().map(Some).ok_or_else(|| damaged("broken")),
         }
+    }
+
+    /// Moves the evidence of earlier epochs into a file of its own, so that later folds do not write it again.
+    pub fn put_evidence_away(&mut self, folder: &Folder, chain: ChainId) -> Result<(), StoreError> {
+        if !self.epochs.evidence.is_empty() {
+            self.take_evidence_back(folder, chain)?;
+            let content = half(VERSION, chain, &std::mem::take(&mut self.epochs.evidence));
+            Draft::replace(&*folder.fs, &folder.path.join(OLD_EVIDENCE), content.repeat(2).into())?;
+        }
+        Ok(())
+    }
+
+    /// If the file is lost or broken, a node's start fills it again from the guard `evidence`.
+    pub fn take_evidence_back(&mut self, folder: &Folder, chain: ChainId) -> Result<(), StoreError> {
+        let copies = read_copies(&*folder.fs, &folder.path.join(OLD_EVIDENCE), VERSION, chain)?;
+        let mut all: BTreeMap<_, _> = copies.into_iter().flatten().next().unwrap_or_default();
+        all.append(&mut self.epochs.evidence);
+        self.epochs.evidence = all;
+        Ok(())
     }
 
     pub fn write(&self, folder: &Folder, chain: ChainId) -> io::Result<()> {

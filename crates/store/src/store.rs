@@ -230,7 +230,8 @@ impl Store {
         };
         // A process may have been killed between the manifest's renaming and that sync.
         folder.fs.sync_folder(&folder.path)?;
-        let manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
+        let mut manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
+        manifest.take_evidence_back(&folder, chain)?;
         let log = Log { folder: folder.inner(LOG), salt: manifest.salt };
         let (first, mut recent) = (manifest.segment, Recent::new(manifest));
         let mut next = first;

@@ -76,7 +76,8 @@ impl Store {
         let mut transaction = Transaction::new(self);
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
         if let Some((_, file)) = writer.guards.as_ref().filter(|_| !evidence.is_empty()) {
-            let handovers = self.handovers_to_show(0).collect();
+            let handovers = Vec::from_iter(self.handovers_to_show(0));
+            self.save_later_handovers(&handovers)?;
             file.save(&*self.shared.folder.fs, [self.cases(), evidence].concat(), handovers)?;
         }
         let (mut records, bodies) = transaction.finish();

@@ -97,7 +97,7 @@ fn b653_an_old_store_with_a_fork_by_retired_keys_does_not_hide_a_real_one() {
 
 /// Every fold writes the manifest anew.
 #[test]
-fn known_b668_one_offender_makes_the_manifest_grow_with_every_epoch() {
+fn b668_the_evidence_of_earlier_epochs_is_kept_outside_the_manifest() {
     let [one, many] = [1, 100].map(|epochs| {
         let node = Node::new();
         let first = node.convict(0, &[3]);
@@ -107,9 +107,13 @@ fn known_b668_one_offender_makes_the_manifest_grow_with_every_epoch() {
             node.open().write(batch).unwrap();
         }
         drop(node.open());
+        node.disk.remove("data/evidence".as_ref()).unwrap();
+        assert_eq!(node.open().cases().len(), epochs as usize);
+        node.disk.remove("data/store/old-evidence".as_ref()).unwrap();
+        assert_eq!(node.open().cases().len(), epochs as usize);
         node.disk.open("data/store/manifest".as_ref()).unwrap().size().unwrap()
     });
-    assert!(many > one + 99 * 200, "B668 seems to be mended: {many} bytes, for {one}");
+    assert_eq!(many, one);
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Gate {
         self.schedule.catch_up(&mut self.conditions, &mut self.faults_applied, clock::now());
         match input {
             // These do not say which upstream they are from.
-            Input::Horizon(_) | Input::Offence { .. } | Input::LaterFork { .. } => {
+            Input::Horizon(_) | Input::Way(_) | Input::Offence { .. } | Input::LaterFork { .. } => {
                 self.all().all(|upstream| self.reaches(upstream))
             }
             &Input::Message { from, .. } => !self.is_following || self.reaches(from),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tessel_node::api::withholds_answer;
 use tessel_protocol::{Newcomer, SeatRequest, ValidatorId};
-use tessel_replica::{Input, Lookout, Message, Phase, Question, Recipients, Request, serve_follower};
+use tessel_replica::{Input, Lookout, Message, Phase, Question, Recipients, Request, Way, serve_follower};
 
 use super::node::Process;
 use super::{Happening, Place, Simulation, scheme};
@@ -126,8 +126,25 @@ impl Simulation<'_> {
             Ok(Some(Lookout::Found { epoch, offence })) => {
                 self.deliver(answer.from, Input::Offence { epoch, offence })
             }
-            Ok(None | Some(Lookout::Later { .. })) | Err(_) => {}
+            Ok(Some(Lookout::Later { epoch, offence })) => {
+                let way = self.way_by(answer.from, answer.upstream);
+                let chain = way.as_ref().and_then(|way| way.furthest().in_epoch(epoch));
+                if let Some((way, Ok(offence))) = way.zip(chain.map(|chain| offence.verify(&chain))) {
+                    self.deliver(answer.from, Input::LaterFork { way: way.into(), epoch, offence });
+                }
+            }
+            Ok(None) | Err(_) => {}
         }
+    }
+
+    /// The handovers that a node knows, and those that this upstream has after them. They cost no time on the link.
+    fn way_by(&self, at: Place, upstream: ValidatorId) -> Option<Way> {
+        let (instance, own) = (self.nodes[at as usize].as_deref()?.instance, self.serving(at)?);
+        let upstream = *self.upstreams[instance.validator.index()].get(upstream.index())?;
+        let theirs = &self.serving(self.place(self.conditions.route(instance, upstream)?))?.store;
+        let way = Way::known(&own.store, &own.machine.status().chain);
+        let later = theirs.handovers_to_show(way.furthest().epoch().number).map(|it| (*it).clone());
+        way.follow(later.collect()).ok()
     }
 
     fn dial(&mut self, at: Place, to: Recipients, message: &Arc<Message>, is_lookout: bool) {

@@ -170,7 +170,10 @@ async fn follow_to_fork(node: &Handle, upstream: &Upstream, epoch: u32, offence:
         if page.is_empty() {
             break;
         }
-        way = spawn_blocking(move || way.follow(page)).await??;
+        // Those of the other branch do not follow, and are not needed.
+        let known = way.clone();
+        let Ok(next) = spawn_blocking(move || known.follow(page)).await? else { break };
+        way = next;
     }
     let chain = way.furthest().in_epoch(epoch).context("its handovers do not lead to its fork")?;
     node.accuse_later(way, epoch, spawn_blocking(move || offence.verify(&chain)).await??);

@@ -10,18 +10,18 @@ use tessel_replica::Phase;
 
 use crate::{FOUNDERS, NODES, Network, code, until};
 
-const GATE: u16 = NODES - 1;
-const QUORUM: &[u16] = &[0, 1, 2];
+pub const GATE: u16 = NODES - 1;
+pub const QUORUM: &[u16] = &[0, 1, 2];
 
 impl Network {
     /// Only the founders run.
-    fn of_founders() -> Self {
+    pub fn of_founders() -> Self {
         let mut network = Self::found();
         (FOUNDERS..NODES).for_each(|follower| drop(network.nodes.remove(&follower)));
         network
     }
 
-    fn restart_behind(&mut self, follower: u16, upstream: u16) {
+    pub fn restart_behind(&mut self, follower: u16, upstream: u16) {
         self.nodes.remove(&follower);
         let url = format!("http://{}", self.addresses[usize::from(upstream)]);
         self.configs[usize::from(follower)].follower.as_mut().unwrap().upstreams = vec![url];
@@ -64,7 +64,7 @@ impl Network {
     }
 }
 
-fn run<T>(test: impl Future<Output = T>) -> T {
+pub fn run<T>(test: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test)
 }
 
@@ -182,8 +182,7 @@ fn b664_the_offenders_of_every_epoch_are_counted_and_shown() {
 }
 
 #[test]
-#[should_panic(expected = "the handovers are gone")]
-fn known_b794_the_handovers_of_a_later_fork_are_lost_with_the_file_of_evidence() {
+fn b794_the_handovers_of_a_later_fork_outlast_the_file_of_evidence() {
     let mut network = Network::of_founders();
     let epoch = network.leave_gate_behind();
     let fork = network.evidence_in(&run(network.await_epoch(0, epoch)), QUORUM);

@@ -2,6 +2,9 @@
 
 mod evidence;
 mod history;
+mod leavers;
+#[path = "../../../client/tests/serving/mod.rs"]
+mod serving;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};

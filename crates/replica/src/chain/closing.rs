@@ -34,6 +34,14 @@ impl Blocks {
         matches!(self.ending, Ending::Open)
     }
 
+    /// The next epoch, once this one's handover is on its way to the disk.
+    pub(super) fn closed_into(&self) -> Option<&Chain> {
+        match &self.ending {
+            Ending::Writing(next) | Ending::Synced(next, _) => Some(next),
+            Ending::Open | Ending::Unknown => None,
+        }
+    }
+
     /// Whether the next finalize certificate may close the epoch.
     pub fn is_about_to_close(&self) -> bool {
         let last = self.certificates.best().justified.as_ref().and_then(|it| self.get(&it.vote.target()));

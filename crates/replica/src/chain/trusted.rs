@@ -2,12 +2,14 @@
 //!
 //! It enters only the epochs that lead to the checkpoint, and in each it holds the checkpoint's certificates, so another
 //! branch gives evidence. It answers no client until its own final blocks have reached the checkpoint.
+//! E13: the handovers that it was shown while it was epochs behind hold it too.
 
 use tessel_protocol::{Chain, Checkpoint, Handover, TrustedCheckpoint, Verified};
 
 use super::Blocks;
 use crate::context::Context;
 use crate::interface::{Doubt, Step};
+use crate::way::Way;
 
 impl Blocks {
     /// Unless the store has that block as final, or is of the same epochs and has yet to fill it in, behind a later checkpoint
@@ -40,8 +42,25 @@ impl Blocks {
         trusted.certificates_in(epoch).try_for_each(|certificate| self.accept(cx, certificate))
     }
 
-    /// Whether the checkpoint can lie on one branch with this handover.
+    /// Unless it parts from the handovers that are known already. A halt is never judged again.
+    pub fn keep_to(&mut self, chain: &Chain, way: Way) {
+        let own = self.closed_into().unwrap_or(chain);
+        if !self.is_halted && way.passes(own) && way.passes(&self.store.furthest(chain)) {
+            self.destination = Some(way.furthest().clone());
+            self.store.show_handovers(way.handovers);
+        }
+    }
+
+    pub fn is_on_its_way(&self, chain: &Chain) -> bool {
+        self.destination.as_ref().is_some_and(|it| chain.epoch().number < it.epoch().number)
+    }
+
+    /// Whether the checkpoint and the destination can lie on one branch with this handover.
     pub(super) fn may_close_with(&self, handover: &Handover) -> bool {
+        let foreseen = self.destination.as_ref().and_then(|it| it.in_epoch(handover.terms.epoch));
+        if foreseen.is_some_and(|it| it.epoch().id() != handover.begins()) {
+            return false;
+        }
         let closing = &handover.finality.header;
         self.trusted.as_ref().is_none_or(|trusted| match trusted.handovers.get(closing.epoch() as usize) {
             Some(own) => own.finality.header == *closing,

@@ -121,7 +121,10 @@ impl Closed {
     pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
         let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
         let furthest = blocks.store().furthest(&cx.chain);
-        if !Arc::make_mut(&mut evidence).add(offence, &furthest) {
+        let cases = Vec::from_iter(blocks.store().cases().into_iter().chain(self.evidence.values().cloned()));
+        if offence.is_redundant(chain.epoch().number, &cx.chain, &cases)
+            || !Arc::make_mut(&mut evidence).add(offence, &furthest)
+        {
             return;
         }
         let is_fork = offence.halts(chain.epoch().number, &furthest);

@@ -25,6 +25,8 @@ const UNSYNCED: Rejection = Rejection::Busy("the evidence is not on its disk yet
 /// It verifies each offence that is news to it, at the caller's expense, and passes it on to its peers. It
 /// halts on proof of a fork, unless that is spent, since its culprits have left.
 /// If it has not reached the file's epoch, it takes only a fork, and only with the handovers that it lacks. Otherwise it says `catching_up`.
+/// It says that to any fork while it is catching up through old epochs.
+/// A key that has left is charged only once, unless it has signed a fork.
 /// The answer comes once all that is on its disk. Given in every phase.
 #[utoipa::path(post, path = "/v1/evidence", tag = "node", request_body = Evidence,
     responses((status = OK, body = EvidenceStatus, description = "The node holds all that the file proves.")))]
@@ -45,6 +47,9 @@ pub async fn hand_in(
     for offence in news.iter().cloned() {
         let (epoch, chain) = (chain.epoch().number, chain.clone());
         let verified = api.read(&caller, move |_, _| Ok(offence.verify(&chain)?)).await?;
+        if verified.halts(epoch, &api.node.furthest()) {
+            check_may_halt(&api)?;
+        }
         if !api.node.accuse(epoch, verified) {
             return Err(NO_ROOM);
         }
@@ -74,11 +79,18 @@ async fn halt_ahead(
     let fork = evidence.fork(&chain).filter(|_| evidence.halts(way.furthest())).ok_or(Refusal::CatchingUp)?;
     let (unverified, its_chain) = (fork.clone(), chain.clone());
     let verified = api.read(caller, move |_, _| Ok(unverified.verify(&its_chain)?)).await?;
+    check_may_halt(api)?;
     if !api.node.accuse_later(way, epoch, verified) {
         return Err(NO_ROOM);
     }
     let synced = once_held(api, &chain, std::slice::from_ref(fork));
     tokio::time::timeout(SYNC_TIME, synced).await.map_err(|_| UNSYNCED)
+}
+
+/// E13: anyone can post a fork by keys that have left, and a halt is for good. Such a node confirms nothing meanwhile.
+fn check_may_halt(api: &Api) -> Result<(), Refusal> {
+    let is_serving = api.node.status().phase.refusal().is_none();
+    if !is_serving && api.node.expects_handovers() { Err(Refusal::CatchingUp) } else { Ok(()) }
 }
 
 /// The evidence to serve. A node halts a sync before it has the proof on its disk, and must not deny it meanwhile.
@@ -127,7 +139,13 @@ async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus
             };
         }
         let furthest = api.node.furthest();
-        if !news.iter().any(|offence| held.would_grow(offence, &furthest)) {
+        let (own, cases) = (api.node.chain(), api.node.store().cases());
+        let others = cases.into_iter().filter(|it| it.epoch != held.epoch);
+        let cases = Vec::from_iter(others.chain([Arc::clone(&held)]));
+        let is_awaited = |offence: &Offence| {
+            held.would_grow(offence, &furthest) && !offence.is_redundant(chain.epoch().number, &own, &cases)
+        };
+        if !news.iter().any(is_awaited) {
             return EvidenceStatus { culprits: held.culprits(chain).count(), halted: held.halts(&furthest) };
         }
         tokio::time::sleep(SYNC_POLL_INTERVAL).await;
