@@ -16,7 +16,7 @@ pub struct Transfers {
     pub(crate) bytes: usize,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
-    /// Each transfer's, sorted.
+    /// Each transfer's, in the same order.
     pub(crate) senders: Arc<[AccountNumber]>,
     tree: merkle::Tree,
     /// Positions, sorted by id. Made on first use, since a vote does not wait for it.
@@ -30,9 +30,8 @@ impl Transfers {
         bytes: usize,
         mut list: Vec<Transfer>,
         ids: Vec<TransferId>,
-        mut senders: Vec<AccountNumber>,
+        senders: Vec<AccountNumber>,
     ) -> Self {
-        senders.sort_unstable();
         list.shrink_to_fit();
         let tree = merkle::Tree::new(merkle::leaves(&Vec::from_iter(ids.iter().map(|id| id.0))));
         Self { slot, stamp, bytes, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }

@@ -1,12 +1,10 @@
 //! Taking a transfer in, and making room for it.
 
-use std::cmp::Reverse;
-
 use tessel_protocol::{
     Account, AccountNumber, Address, SignedTransfer, Time, Transfer, TransferId, Verified,
 };
 
-use super::rank::{Bid, Gap, Means, Rank, Sender};
+use super::rank::{Gap, Means, Rank, Sender};
 use super::rooms::Room;
 use super::{Entry, Key, Origin, Pool};
 use crate::Refusal;
@@ -56,7 +54,7 @@ impl Pool {
         self.arrivals += 1;
         let newcomer = || {
             self.numbers.insert(transfer.from, number);
-            Sender::new(account.into(), self.progress_ms, self.credits.until(number, account.nonce))
+            Sender::new(account.into(), self.progress_ms, self.credits.of(number))
         };
         let sender = self.senders.entry(number).or_insert_with(newcomer);
         *sender.held.of(origin) += 1;
@@ -66,10 +64,13 @@ impl Pool {
         sender.is_stale |= transfer.nonce < sender.ahead.nonce;
         let rank = match sender.ahead.can_pay(&transfer) {
             true => Rank::Far { gap: Gap(0) },
-            false => sender.rank_waiting(&transfer, Bid { fee: Reverse(transfer.fee), since }),
+            false => sender.rank_waiting(&transfer, since, true),
         };
-        let earned = sender.has_earned(transfer.nonce);
-        self.insert(key, Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now });
+        let (earned, came_ms) = (sender.has_earned(transfer.nonce), self.progress_ms);
+        self.insert(
+            key,
+            Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now, came_ms },
+        );
         self.run_ahead(number);
         self.make_room(key, origin).inspect_err(|_| _ = self.give_up(key))?;
         if let Some(rival) = displaced {
@@ -101,6 +102,8 @@ impl Pool {
         }
         (entry.since, entry.offered) = (entry.since.min(since), now);
         if origin == Origin::Client {
+            entry.came_ms = self.progress_ms;
+            self.senders.get_mut(&key.sender)?.is_stale |= matches!(entry.rank, Rank::Resting { .. });
             self.hand_over(key, origin);
             let outcome = self.make_room(key, origin).inspect_err(|_| self.hand_over(key, holder));
             return Some(outcome.map(|()| self.begin_forwarding(key)));
@@ -221,7 +224,7 @@ impl Pool {
 
     fn begin_forwarding(&mut self, key: Key) {
         if let Some(entry) = self.entries.get(&key) {
-            self.outbox.push(key, entry);
+            self.outbox.push(key, entry, self.backing(key, entry.rank, entry.runnable));
             self.allowance.admitted(std::mem::take(&mut self.rooms.newly_due));
         }
     }

@@ -2,12 +2,14 @@
 //!
 //! The higher fee comes first, and then the longer wait. But a fee is only a claim until it is paid.
 //! So a transfer ranks no higher than the nonces before it, and one that cannot run is taken at its
-//! word only within its sender's credit.
+//! word only within its sender's credit, and up to the least fee that its sender has lately paid.
 
 use std::cmp::Reverse;
 
 use tessel_protocol::{Account, AccountNumber, Chain, Slot, Time, Transfer};
 
+use super::credit::Credit;
+use super::settle::IDLE_SLOTS;
 use super::{Entries, Key, Origin, Pool};
 use crate::compact;
 
@@ -55,7 +57,7 @@ pub(super) enum Rank {
     Far {
         gap: Gap,
     },
-    /// It cannot run, and its sender's account has not changed for long. It is not forwarded again.
+    /// It cannot run, it has been here for long, and its sender's account has not changed meanwhile. It is not forwarded again.
     Resting {
         gap: Gap,
     },
@@ -109,6 +111,7 @@ pub(super) struct Sender {
     pub moved_ms: u64,
     /// The last nonce at which its transfers are earned.
     pub earned_until: u64,
+    pub credit: Credit,
     /// The block that is being settled has paid some of them.
     pub was_paid: bool,
     /// None of its transfers has an earlier last valid slot.
@@ -124,14 +127,15 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(account: Means, moved_ms: u64, earned_until: u64) -> Self {
+    pub fn new(account: Means, moved_ms: u64, credit: Credit) -> Self {
         Self {
             held: Held::default(),
             account,
             ahead: account,
             floor: Bid::BEST,
             moved_ms,
-            earned_until,
+            earned_until: credit.until(account.nonce),
+            credit,
             was_paid: false,
             valid_until: Slot(u32::MAX),
             queued_us: 0,
@@ -154,13 +158,14 @@ impl Sender {
         nonce <= self.earned_until
     }
 
-    /// The rank of a transfer that is not runnable.
-    pub fn rank_waiting(&mut self, transfer: &Transfer, bid: Bid) -> Rank {
+    /// The rank of a transfer that is not runnable. One that `is_new` does not rest, since it may replace one that others hold.
+    pub fn rank_waiting(&mut self, transfer: &Transfer, since: Time, is_new: bool) -> Rank {
         let gap = Gap::about(transfer.nonce.saturating_sub(self.account.nonce));
-        if self.is_idle && !self.account.can_pay(transfer) {
+        if self.is_idle && !is_new && !self.account.can_pay(transfer) {
             return Rank::Resting { gap };
         }
         self.is_waiting = true;
+        let bid = Bid { fee: Reverse(transfer.fee.min(self.credit.least_fee)), since };
         let is_near = transfer.nonce > self.ahead.nonce && self.has_earned(transfer.nonce);
         if is_near && self.ahead.covers(transfer) { Rank::Due(bid) } else { Rank::Far { gap } }
     }
@@ -234,12 +239,14 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { held, account, moved_ms, earned_until, is_idle, queued_us, .. } = *sender;
-            *sender = Sender { held, is_idle, queued_us, ..Sender::new(account, moved_ms, earned_until) };
+            let Sender { held, account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
+            *sender = Sender { held, is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
             let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));
-                let rank = runs.map_or_else(|| sender.rank_waiting(transfer, entry.bid()), |(_, rank)| rank);
+                let is_new = self.progress_ms - entry.came_ms < IDLE_SLOTS * self.slot_ms;
+                let rank =
+                    runs.map_or_else(|| sender.rank_waiting(transfer, entry.since, is_new), |(_, rank)| rank);
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
                 self.rooms.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce));
             }

@@ -7,7 +7,7 @@ use super::{Entries, Key, Origin, Pool};
 use crate::{Executed, Refusal, State};
 
 /// A sender is idle once the chain has gone on for the time of this many slots, and not changed its account.
-const IDLE_SLOTS: u64 = 4;
+pub(super) const IDLE_SLOTS: u64 = 4;
 
 impl Pool {
     /// The next block is final. Drops what it paid and what it made impossible, and returns the
@@ -41,7 +41,7 @@ impl Pool {
         if slot > self.slot {
             self.progress_ms += self.slot_ms;
             self.allowance.next_slot();
-            self.market.next_slot();
+            self.market.next_slot(self.least_fee_left_out());
             self.credits.next_slot();
         }
         std::mem::replace(&mut self.slot, slot) != slot
@@ -73,10 +73,12 @@ impl Pool {
                 sender.moved_ms = self.progress_ms;
             }
             if has_moved || sender.earned_until > account.nonce {
-                sender.earned_until = self.credits.until(number, account.nonce);
+                sender.credit = self.credits.of(number);
+                sender.earned_until = sender.credit.until(account.nonce);
             }
             let is_idle = !has_moved && slots >= IDLE_SLOTS;
-            let is_due = is_idle != sender.is_idle || sender.valid_until <= self.slot;
+            let may_rest = is_idle && sender.is_waiting && is_new_slot;
+            let is_due = is_idle != sender.is_idle || may_rest || sender.valid_until <= self.slot;
             if !has_moved && !is_due && sender.earned_until == was_earned_until {
                 continue;
             }

@@ -189,12 +189,15 @@ fn forwarding_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent
     (0..500).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 1).unwrap());
     offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
     node.aim(1, &[ValidatorId(1)]);
-    node.send();
+    let first = Vec::from_iter(node.send().iter().flat_map(|it| it.offers.transfers()).map(|it| it.transfer));
+    let mut first = wallets(&first);
+    first.dedup();
+    assert_eq!(first, [2, 1, 2], "the second datagram is first for wallets' next nonces");
     offer(&mut node, Origin::Client, 3, 0, 2).unwrap();
-    for slot in [1, 2] {
+    for (slot, expected) in [(1, &[3, 2, 4][..]), (2, &[3, 2, 1, 2, 4])] {
         let mut order = wallets(&forwarded(&mut node, slot));
         order.dedup();
-        assert_eq!(order, [3, 2, 1, 4], "for slot {slot}");
+        assert_eq!(order, expected, "for slot {slot}");
     }
 }
 

@@ -3,7 +3,7 @@ use std::time::Duration;
 use tessel_ledger::{Forward, Offer, Offers, Origin, Turn};
 use tessel_protocol::{MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId};
 
-use crate::fixture::{Node, RICH_BALANCE, sign};
+use crate::fixture::{Node, RICH_BALANCE, address, sign};
 
 const FIRST: ValidatorId = ValidatorId(1);
 const SECOND: ValidatorId = ValidatorId(2);
@@ -365,49 +365,106 @@ fn known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large()
     assert!(sent[7] > 3 * 11, "B520 seems to be mended: {sent:?}");
 }
 
-/// Wallet 1 earns credit, and then parks transfers behind a missing nonce, with a fee that it never pays.
-#[test]
-fn known_b679_transfers_that_cannot_run_are_forwarded_before_one_that_can() {
-    let (mut node, mut elsewhere) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
-    (0..1_000).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
-    node.settle(&elsewhere.step().0);
-    let payable = Transfer { fee: 10, ..node.transfer(2, 0, 1, 0) };
-    node.admit(payable, Origin::Client).unwrap();
-    for nonce in 1_001..2_001 {
-        node.admit(Transfer { fee: 100, ..node.transfer(1, 0, 1, nonce) }, Origin::Client).unwrap();
+fn transfers(sent: &[Forward]) -> Vec<Transfer> {
+    sent.iter().flat_map(|it| it.offers.transfers()).map(|it| it.transfer).collect()
+}
+
+/// Wallets 1 and 2 have paid so many transfers elsewhere, each with this fee.
+fn after_paying(paid: [(u64, u64); 2]) -> Node {
+    let (mut node, mut elsewhere) = (Node::new(4, RICH_BALANCE), Node::new(4, RICH_BALANCE));
+    for (wallet, (count, fee)) in (1..).zip(paid) {
+        submit_all(&mut elsewhere, wallet, 0..count, fee);
     }
-    let sent = next_slot(&mut node);
-    let place = sent.iter().flat_map(|it| it.offers.transfers()).position(|it| it.transfer == payable);
-    assert_eq!(place, Some(1_000), "B679 seems to be mended");
+    node.settle(&elsewhere.step().0);
+    node
+}
+
+fn submit_all(node: &mut Node, wallet: u32, nonces: std::ops::Range<u64>, fee: u64) {
+    for nonce in nonces {
+        node.admit(Transfer { fee, ..node.transfer(wallet, 0, 1, nonce) }, Origin::Client).unwrap();
+    }
+}
+
+/// Wallet 1 claims fees that it need never pay: behind a missing nonce, or in a run that one rival can void.
+/// Wallet 2 is busy, and wallet 3 pays once. The lane has time for one burst.
+#[test]
+fn b679_claimed_fees_keep_nobody_out_of_a_lanes_first_burst() {
+    for (first_nonce, is_open) in [(1_001, false), (1_001, true), (1_000, false), (1_000, true)] {
+        let mut node = after_paying([(1_000, 2), (30, 1)]);
+        node.aim(2, if is_open { &[FIRST] } else { &[] });
+        submit_all(&mut node, 1, first_nonce..3_000, 1_000);
+        submit_all(&mut node, 2, 30..80, 1);
+        node.submit(3, 0).unwrap();
+        node.aim(2, &[FIRST]);
+        let sent = transfers(&node.send());
+        let counts = [2, 3].map(|wallet| sent.iter().filter(|it| it.from == address(wallet)).count());
+        assert_eq!(counts, [50, 1], "from nonce {first_nonce}");
+    }
+}
+
+/// Another node has its first nonce, and every transfer is useless until those before it have gone.
+#[test]
+fn b679_a_payroll_with_two_fees_is_forwarded_in_order_though_it_cannot_run_here() {
+    let mut node = after_paying([(1_000, 1), (0, 1)]);
+    (1_001..2_000).for_each(|nonce| submit_all(&mut node, 1, nonce..nonce + 1, 1 + nonce % 2 * 10));
+    assert!(transfers(&next_slot(&mut node)).iter().map(|it| it.nonce).eq(1_001..2_000));
 }
 
 #[test]
-fn known_b682_the_cancellation_of_a_transfer_that_has_waited_four_slots_goes_to_no_later_leader() {
-    let is_forwarded = [1, 5].map(|slots| {
+fn b682_a_cancellation_is_forwarded_for_four_slots_in_the_originals_place_however_long_that_has_waited() {
+    for (slots, is_held_for_a_peer) in [(1, false), (3, false), (5, false), (5, true)] {
         let mut node = Node::new(2, RICH_BALANCE);
-        node.submit(1, 1).unwrap();
-        (0..slots).for_each(|_| _ = node.step());
         let rival = Transfer { fee: 10, ..node.transfer(1, 1, 0, 1) };
+        node.submit(1, 1).unwrap();
+        if is_held_for_a_peer {
+            node.admit(rival, Origin::Peer(SECOND)).unwrap();
+        }
+        (0..slots).for_each(|_| _ = node.step());
         node.admit(rival, Origin::Client).unwrap();
-        next_slot(&mut node).iter().flat_map(|it| it.offers.transfers()).any(|it| it.transfer == rival)
-    });
-    assert_eq!(is_forwarded, [true, false], "B682 seems to be mended");
+        for slot in 0..6 {
+            let expected = Vec::from_iter((slot < 4).then_some(rival));
+            assert_eq!(transfers(&next_slot(&mut node)), expected, "slot {slot}, after {slots}");
+            node.step();
+        }
+    }
 }
 
-/// Slow leaders cut their blocks at a few transfers, all of which pay 7.
 #[test]
-fn known_b813_fee_now_stays_at_the_least_while_short_blocks_leave_that_fee_out() {
+fn a_transfer_is_forwarded_again_once_the_rival_that_outbid_it_turns_out_to_be_an_overdraft() {
+    let mut node = Node::new(2, 100);
+    node.submit(1, 1).unwrap();
+    node.admit(Transfer { fee: 10, ..node.transfer(1, 0, 90, 1) }, Origin::Client).unwrap();
+    node.submit(1, 0).unwrap();
+    assert_eq!(transfers(&next_slot(&mut node)), [0, 1].map(|nonce| node.transfer(1, 0, 1, nonce)));
+}
+
+/// Slow leaders cut their blocks at a few transfers, all of which pay 7. The `other` node only sees the blocks.
+fn behind_slow_leaders(other: &mut Node) -> Node {
     let mut node = Node::new(201, RICH_BALANCE);
     node.submit(0, 0).unwrap();
-    for wallet in 1..=200 {
-        node.admit(Transfer { fee: 7, ..node.transfer(wallet, 0, 1, 0) }, Origin::Client).unwrap();
-    }
+    (1..=200).for_each(|wallet| submit_all(&mut node, wallet, 0..1, 7));
     for _ in 0..5 {
         let block = node.build(2_000);
         assert_eq!(block.transfers.list().iter().map(|it| it.fee).min(), Some(7));
         node.settle(&block);
+        other.settle(&block);
     }
-    assert_eq!(node.pool.fee_now(), 1, "B813 seems to be mended");
+    node
+}
+
+#[test]
+fn b813_fee_now_outbids_short_blocks_for_as_long_as_they_leave_a_clients_transfer_out() {
+    let mut node = behind_slow_leaders(&mut Node::new(201, RICH_BALANCE));
+    assert_eq!(node.pool.fee_now(), 8);
+    (0..2).for_each(|_| _ = node.step());
+    assert_eq!(node.pool.fee_now(), 1);
+}
+
+#[test]
+fn known_b813_fee_now_stays_at_the_least_at_a_node_that_holds_nothing_which_short_blocks_left_out() {
+    let mut other = Node::new(201, RICH_BALANCE);
+    behind_slow_leaders(&mut other);
+    assert_eq!(other.pool.fee_now(), 1, "B813 seems to be mended");
 }
 
 /// This node led a round that was lost, and so holds a busy wallet's whole run. No other node has its last nonce.
