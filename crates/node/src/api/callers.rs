@@ -1,4 +1,4 @@
-//! Who is asking: each client's rate, and its way to the [quotas](super::quota).
+//! Who is asking: each client's rate, its turns on the threads, and its way to the [quotas](super::quota).
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use tessel_protocol::Chain;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::address::client_of;
 use super::quota::{Claim, Holder, Quota, Resource};
@@ -19,7 +20,9 @@ use crate::cpu::cpu_time;
 
 /// How far a client may run ahead of its rate.
 const BURST_TIME: Duration = Duration::from_secs(4);
-const BYTES_PER_POINT: usize = 4_000;
+const BYTES_PER_POINT: u32 = 4_000;
+/// A piece of a body is charged as at least so many bytes, since each takes a pass through the server.
+const LEAST_CHUNK_BYTES: usize = 100;
 const WORK_PER_POINT: Duration = Duration::from_micros(50);
 /// Beyond this limit, clients without a connection are forgotten, debts and all.
 const REMEMBERED_CLIENTS: usize = 16_384;
@@ -36,20 +39,27 @@ pub struct Callers {
     limits: Limits,
     transfers_per_point: AtomicU32,
     next_holder: AtomicU64,
-    /// When all that each client has spent will have been earned back.
-    solvent_at: Mutex<HashMap<IpAddr, Arc<Mutex<Instant>>>>,
+    accounts: Mutex<HashMap<IpAddr, Arc<Account>>>,
     pub connections: Arc<Quota>,
     pub seats: Arc<Quota>,
     pub bytes: Arc<Quota>,
+}
+
+/// What all of a client's connections share.
+struct Account {
+    /// When all that it has spent will have been earned back.
+    solvent_at: Mutex<Instant>,
+    turns: Arc<Semaphore>,
 }
 
 /// One client on one connection.
 pub struct Caller {
     all: Arc<Callers>,
     holder: Arc<Holder>,
-    solvent_at: Arc<Mutex<Instant>>,
+    account: Arc<Account>,
     /// What its present request prefers. A connection has one request at a time.
     is_brief: AtomicBool,
+    reads_late: AtomicBool,
 }
 
 /// An open connection. It counts against the client of its latest request, and before that against its peer.
@@ -71,7 +81,7 @@ impl Callers {
             limits: limits.clone(),
             transfers_per_point: AtomicU32::new(1),
             next_holder: AtomicU64::new(0),
-            solvent_at: Mutex::default(),
+            accounts: Mutex::default(),
             connections: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
             seats: Quota::new(Resource::Seats, 0, 0),
             bytes: Quota::new(Resource::Bytes, 1_000_000 * usize::from(limits.buffer_megabytes), usize::MAX),
@@ -93,16 +103,20 @@ impl Callers {
     }
 
     fn enter(self: &Arc<Self>, holder: Holder) -> (Arc<Caller>, Option<Claim>) {
-        let mut known = lock(&self.solvent_at);
+        let mut known = lock(&self.accounts);
         if known.len() >= REMEMBERED_CLIENTS + self.limits.connections {
-            known.retain(|_, time| Arc::strong_count(time) > 1);
+            known.retain(|_, account| Arc::strong_count(account) > 1);
         }
-        let solvent_at = known.entry(holder.client).or_insert_with(|| Mutex::new(Instant::now()).into());
+        let account = known.entry(holder.client).or_insert_with(|| {
+            let turns = Semaphore::new(self.limits.threads.get().div_ceil(2)).into();
+            Account { solvent_at: Mutex::new(Instant::now()), turns }.into()
+        });
         let caller = Caller {
             all: Arc::clone(self),
             holder: holder.into(),
-            solvent_at: solvent_at.clone(),
+            account: Arc::clone(account),
             is_brief: AtomicBool::new(false),
+            reads_late: AtomicBool::new(false),
         };
         drop(known);
         let place = self.connections.barge_in(&caller.holder);
@@ -123,7 +137,19 @@ impl Connection {
         }
         let (name, brief) = tessel_client::PREFER_BRIEF;
         current.0.is_brief.store(headers.get_all(name).iter().any(|value| value == brief), Relaxed);
+        current.0.reads_late.store(false, Relaxed);
         Arc::clone(&current.0)
+    }
+
+    /// Its turn on a thread. A client has turns for half of the threads, however many connections it has.
+    pub async fn turn(&self) -> Option<OwnedSemaphorePermit> {
+        let turns = Arc::clone(&lock(&self.current).0.account.turns);
+        turns.acquire_owned().await.ok()
+    }
+
+    /// Whose buffers pay for answers that wait in the kernel, if the latest request may leave them there.
+    pub fn late_reader(&self) -> Option<Arc<Caller>> {
+        Some(Arc::clone(&lock(&self.current).0)).filter(|caller| caller.reads_late.load(Relaxed))
     }
 
     pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {
@@ -157,6 +183,11 @@ impl Caller {
 
     pub fn reserve(&self, bytes: usize) -> Result<Claim, Rejection> {
         self.all.bytes.take(&self.holder, bytes, None)
+    }
+
+    /// Lets it write its present request to the end before it reads the answers.
+    pub fn allow_reading_late(&self) {
+        self.reads_late.store(true, Relaxed);
     }
 
     /// Whether it would rather fetch the long parts of a proof by itself.
@@ -194,7 +225,21 @@ impl Caller {
     }
 
     pub fn charge_bytes(&self, bytes: usize) {
-        self.charge((bytes / BYTES_PER_POINT).try_into().unwrap_or(u32::MAX));
+        self.owe(self.price_of(bytes));
+    }
+
+    /// Charges for a piece of a request's body.
+    pub fn charge_chunk(&self, chunk: &[u8]) {
+        self.charge_bytes(chunk.len().max(LEAST_CHUNK_BYTES));
+    }
+
+    /// Gives back the charge for bytes that are part of something with a price of its own.
+    pub fn refund_bytes(&self, bytes: usize) {
+        *lock(&self.account.solvent_at) -= self.price_of(bytes);
+    }
+
+    fn price_of(&self, bytes: usize) -> Duration {
+        self.point() * bytes.try_into().unwrap_or(u32::MAX) / BYTES_PER_POINT
     }
 
     /// Runs `work`, and charges for the processor time that it took.
@@ -218,7 +263,7 @@ impl Caller {
     }
 
     fn owe(&self, time: Duration) {
-        let mut solvent_at = lock(&self.solvent_at);
+        let mut solvent_at = lock(&self.account.solvent_at);
         *solvent_at = Instant::now().max(*solvent_at) + time;
     }
 
@@ -237,7 +282,7 @@ impl Caller {
 
     /// How long until the client is within its rate again.
     fn overdraft(&self) -> Duration {
-        lock(&self.solvent_at).saturating_duration_since(Instant::now() + BURST_TIME)
+        lock(&self.account.solvent_at).saturating_duration_since(Instant::now() + BURST_TIME)
     }
 }
 

@@ -7,7 +7,8 @@ use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
 use tessel_client::Batch;
 use tessel_protocol::{SignedTransfer, json};
 use tokio::time::{Instant, timeout_at};
@@ -50,6 +51,7 @@ pub async fn bytes(caller: &Caller, body: Body, limit: usize) -> Result<Bytes, R
     while let Some(chunk) = timeout_at(deadline, chunks.next()).await.map_err(too_slow)? {
         let chunk =
             chunk.map_err(|error| Rejection::Malformed(format!("the body could not be read: {error}")))?;
+        caller.charge_chunk(&chunk);
         let length = text.len() + chunk.len();
         if length > limit {
             return Err(Rejection::TooLarge(limit, "bytes"));
@@ -81,7 +83,17 @@ pub fn transfer(text: &[u8]) -> Result<SignedTransfer, Rejection> {
 }
 
 pub fn batch(text: &[u8]) -> Result<Batch, Rejection> {
-    json::read_plain(text, 1).map_err(explain)
+    #[derive(Deserialize)]
+    struct Texts<'a> {
+        #[serde(borrow)]
+        transfers: Vec<&'a RawValue>,
+    }
+    let batch = json::read_plain(text, 1).map_err(explain)?;
+    let Texts { transfers } = serde_json::from_slice(text).map_err(explain)?;
+    match transfers.iter().all(|text| text.get().len() <= MAX_TRANSFER_BYTES) {
+        true => Ok(batch),
+        false => Err(Rejection::TooLarge(MAX_TRANSFER_BYTES, "bytes in one transfer")),
+    }
 }
 
 /// Serde quotes what it could not read, which may be long.

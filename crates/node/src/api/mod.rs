@@ -14,6 +14,7 @@
 //!
 //! Clients are kept from harming each other in two ways. Whatever they hold is part of a [`quota`], and
 //! whatever they wait for is behind a fair [`queue`]. When either is full, whoever has most of it gives way.
+//! The threads themselves are shared in [`turns`].
 
 mod address;
 mod callers;
@@ -25,6 +26,7 @@ mod forecast;
 mod history;
 mod intake;
 mod judge;
+mod kernel;
 mod limits;
 mod mailbox;
 mod metrics;
@@ -39,6 +41,7 @@ mod statements;
 mod status;
 mod stretches;
 mod timeline;
+mod turns;
 mod waits;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

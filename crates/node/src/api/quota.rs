@@ -189,6 +189,19 @@ impl Quota {
 }
 
 impl Claim {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    /// Takes more or gives some back. Not for a lot.
+    pub fn resize(&mut self, amount: usize) -> Result<(), Rejection> {
+        if amount < self.amount {
+            lock(&self.quota.book).remove(&self.holder, self.amount - amount, None);
+            self.amount = amount;
+        }
+        self.grow(amount - self.amount)
+    }
+
     /// Takes more, which is given back with the rest. Not for a lot.
     pub fn grow(&mut self, by: usize) -> Result<(), Rejection> {
         self.amount += std::mem::take(&mut self.quota.take(&self.holder, by, None)?.amount);

@@ -1,7 +1,6 @@
 //! The API's threads and sockets.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::{io, time::Duration};
 
 use axum::Router;
@@ -16,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::callers::Connection;
 use super::socket::Socket;
+use super::turns::in_turns;
 use super::{Api, Limits, readers, routes};
 use crate::cpu::give_way;
 use crate::handle::Handle;
@@ -101,12 +101,12 @@ async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>) {
                 continue;
             }
         };
-        let served = serve(socket, api.callers.connect(peer.ip()), router.clone());
+        let served = serve(socket, api.callers.connect(peer.ip()).into(), router.clone());
         tokio::spawn(async { (served.await, file).0 });
     }
 }
 
-async fn serve(socket: TcpStream, connection: Connection, router: Router) {
+async fn serve(socket: TcpStream, connection: Arc<Connection>, router: Router) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         let caller = connection.caller(request.headers());
@@ -115,13 +115,11 @@ async fn serve(socket: TcpStream, connection: Connection, router: Router) {
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(Socket::new(socket)), service));
-    // An evicted connection is polled once more, in which its route says why. It gets no longer, since a
-    // client that does not read would then keep what was taken from it.
-    std::future::poll_fn(|cx| {
-        let evicted = connection.poll_evicted(cx).is_ready();
+    let mut socket = Socket::new(socket, Arc::clone(&connection));
+    let work = async {
         // Whatever ended the connection is the client's affair, and logging it would let anyone fill the log.
-        if served.as_mut().poll(cx).is_ready() || evicted { Poll::Ready(()) } else { Poll::Pending }
-    })
-    .await
+        drop(http.serve_connection(TokioIo::new(&mut socket), service).await);
+        socket.finish().await;
+    };
+    in_turns(&connection, work).await
 }

@@ -1,11 +1,15 @@
-//! A client's socket, which cuts the client off once it has stopped reading.
+//! A client's socket, which bounds what the kernel holds for the client, and cuts it off once it has stopped reading.
 //!
-//! Linux holds up to 4 MB for a client, and wakes a blocked writer only when a third of that has gone. So a long
+//! Linux would hold 4 MB for each client. Here it takes no more once a little is unsent, and the rest waits in the node,
+//! where it counts against the client's buffers. A client that may read late can leave more there, which counts too.
+//!
+//! The kernel wakes a blocked writer only when a good part of what it holds has gone. So a long
 //! wait does not show that a client takes nothing. But the kernel accepts a write as soon as it has any room, so a
 //! blocked write is tried again from time to time, without being woken.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,13 +18,24 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::callers::Connection;
+use super::kernel::{limit_unsent, unsent_bytes};
+use super::quota::Claim;
+
 /// A client that takes no byte for this long is cut off, which frees what was buffered for it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel begins no further packet, of up to 64 kB, while so much is unsent. What is on its way does not count.
+const FREE_UNSENT_BYTES: usize = 16 << 10;
+/// The same for a client that reads late.
+const MOST_UNSENT_BYTES: usize = 4 << 20;
 
 pub struct Socket {
     stream: TcpStream,
+    connection: Arc<Connection>,
     blocked: Option<Blocked>,
+    /// Room for what the kernel held beyond [`FREE_UNSENT_BYTES`] at the last write.
+    backlog: Option<Claim>,
 }
 
 struct Blocked {
@@ -29,13 +44,48 @@ struct Blocked {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
+    pub fn new(stream: TcpStream, connection: Arc<Connection>) -> Self {
         // Without this, a receipt could sit in the kernel until the last heartbeat is acknowledged.
         let _ = stream.set_nodelay(true);
-        Self { stream, blocked: None }
+        limit_unsent(&stream, FREE_UNSENT_BYTES);
+        Self { stream, connection, blocked: None, backlog: None }
+    }
+
+    /// Waits until all is sent, for as long as the client reads. Once a socket is closed, nothing counts what it holds.
+    pub async fn finish(&self) {
+        let mut moved = self.blocked.as_ref().map_or_else(Instant::now, |blocked| blocked.since);
+        let mut unsent = unsent_bytes(&self.stream);
+        while unsent > 0 && moved.elapsed() < WRITE_TIMEOUT && self.stream.peer_addr().is_ok() {
+            sleep(RETRY_INTERVAL / 10).await;
+            if std::mem::replace(&mut unsent, unsent_bytes(&self.stream)) > unsent {
+                moved = Instant::now();
+            }
+        }
+    }
+
+    /// Lets the kernel take so many more bytes from a client that reads late, if its buffers have room for them.
+    fn make_room(&mut self, bytes: usize) {
+        let caller = self.connection.late_reader();
+        if caller.is_none() && self.backlog.is_none() {
+            return;
+        }
+        let more = if caller.is_some() { bytes } else { 0 };
+        let needed =
+            (unsent_bytes(&self.stream) + more).min(MOST_UNSENT_BYTES).saturating_sub(FREE_UNSENT_BYTES);
+        let Some(mut backlog) = self.backlog.take().or_else(|| caller.as_ref()?.reserve(0).ok()) else {
+            return;
+        };
+        let had = backlog.amount();
+        // Without room it keeps what it has, and the write waits for the client to read.
+        drop(backlog.resize(if caller.is_some() { needed } else { needed.min(had) }));
+        if backlog.amount() != had {
+            limit_unsent(&self.stream, FREE_UNSENT_BYTES + backlog.amount());
+        }
+        self.backlog = Some(backlog).filter(|it| it.amount() > 0);
     }
 
     fn poll_send(&mut self, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.make_room(parts.iter().map(|part| part.len()).sum());
         if let Poll::Ready(sent) = Pin::new(&mut self.stream).poll_write_vectored(cx, parts) {
             return Poll::Ready(sent);
         }
@@ -50,6 +100,15 @@ impl Socket {
             retry.as_mut().reset(Instant::now() + RETRY_INTERVAL);
         }
         Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl Drop for Socket {
+    /// The kernel would otherwise keep what is unsent for minutes.
+    fn drop(&mut self) {
+        if unsent_bytes(&self.stream) > 0 {
+            let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        }
     }
 }
 
@@ -94,16 +153,25 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::api::{Limits, callers::Callers};
 
     static CHUNK: [u8; 32 * 1024] = [0; _];
 
     /// The node's end and the client's, which has little room of its own.
     async fn connect() -> (Socket, TcpStream) {
+        connect_to(&Callers::new(&Limits::default()), true).await
+    }
+
+    async fn connect_to(callers: &Arc<Callers>, reads_late: bool) -> (Socket, TcpStream) {
+        let connection = callers.connect([192, 0, 2, 1].into());
+        if reads_late {
+            connection.caller(&Default::default()).allow_reading_late();
+        }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpSocket::new_v4().unwrap();
         client.set_recv_buffer_size(32 * 1024).unwrap();
         let client = client.connect(listener.local_addr().unwrap()).await.unwrap();
-        (Socket::new(listener.accept().await.unwrap().0), client)
+        (Socket::new(listener.accept().await.unwrap().0, connection.into()), client)
     }
 
     /// Writes until even a second try finds no room. Returns how many bytes went.
@@ -125,11 +193,39 @@ mod tests {
         assert!(socket.blocked.is_none(), "its patience begins anew");
     }
 
-    /// Nothing counts these bytes against the client's buffers.
     #[tokio::test]
-    async fn known_b681_the_kernel_holds_over_a_megabyte_for_any_client_that_reads_nothing() {
-        let (mut socket, _client) = connect().await;
-        assert!(fill(&mut socket).await >= 1 << 20, "B681 seems to be mended");
+    async fn b681_the_kernel_holds_little_for_a_client_that_reads_nothing_and_nothing_once_it_is_cut_off() {
+        let (mut socket, mut client) = connect_to(&Callers::new(&Limits::default()), false).await;
+        let written = fill(&mut socket).await;
+        assert!(written < 200_000, "{written}");
+        drop(socket);
+        let error = client.read_to_end(&mut Vec::new()).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
+    }
+
+    #[tokio::test]
+    async fn b681_what_late_readers_leave_in_the_kernel_counts_against_the_buffers_until_they_read_it() {
+        let callers = Callers::new(&Limits { buffer_megabytes: 1, ..Limits::default() });
+        let (mut first, mut client) = connect_to(&callers, true).await;
+        let (mut second, _client) = connect_to(&callers, true).await;
+        let written = [fill(&mut first).await, fill(&mut second).await];
+        assert!((900_000..1_200_000).contains(&written[0]) && written[1] < 200_000, "{written:?}");
+        drop(second);
+        assert!(callers.bytes.used() > 900_000);
+        client.read_exact(&mut vec![0; written[0]]).await.unwrap();
+        first.write_all(&[0]).await.unwrap();
+        assert_eq!(callers.bytes.used(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_reads_only_after_its_answer_has_ended_gets_all_of_it() {
+        let (mut socket, mut client) = connect().await;
+        let (written, mut answer) = (fill(&mut socket).await, Vec::new());
+        let close = async move {
+            socket.finish().await;
+            drop(socket);
+        };
+        assert_eq!(tokio::join!(close, client.read_to_end(&mut answer)).1.unwrap(), written);
     }
 
     /// B153. A client of the transfers' stream may read only when it has written its whole request.

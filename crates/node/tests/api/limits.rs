@@ -125,25 +125,49 @@ fn a_client_over_its_rate_is_told_so() {
     });
 }
 
-/// The client has ten points a second, and the node reads 3 MB for it.
+/// The client has one point a second, and each of these costs over a hundred.
 #[test]
-fn known_b680_the_bytes_of_an_empty_batch_cost_no_points() {
-    let stage =
-        Stage::new(4, Limits { points_per_second: NonZeroU32::new(10).unwrap(), ..Limits::default() });
+fn b680_every_byte_that_a_client_sends_costs_points() {
     let padded = format!(r#"{{"transfers":[]{}}}"#, " ".repeat(750_000));
-    for _ in 0..4 {
-        let (status, answer) = stage.run(raw(&stage, "/v1/transfers/batch", Some(padded.clone().into())));
-        assert_eq!(status, 200, "B680 seems to be mended: {answer}");
+    let in_chunks = |route: &str, body: &str, bytes: usize| {
+        let chunks = body.as_bytes().chunks(bytes).map(|it| str::from_utf8(it).unwrap());
+        let chunks = Vec::from_iter(chunks.map(|it| format!("{:x}\r\n{it}\r\n", it.len()))).concat();
+        format!(
+            "POST /v1/{route} HTTP/1.1\r\nconnection: close\r\ntransfer-encoding: chunked\r\n\r\n{chunks}0\r\n\r\n"
+        )
+    };
+    for request in [
+        in_chunks("transfers/batch", &padded, 30_000),
+        in_chunks("transfers/batch", &padded, 3_999),
+        in_chunks("evidence", &padded, 30_000),
+        in_chunks("sync", &padded[..8_000], 1),
+    ] {
+        let stage = Stage::new(4, Limits { points_per_second: NonZeroU32::MIN, ..Limits::default() });
+        let mut client = TcpStream::connect(stage.url.trim_start_matches("http://")).unwrap();
+        client.write_all(request.as_bytes()).unwrap();
+        client.read_to_end(&mut Vec::new()).unwrap();
+        assert_eq!(stage.run(raw(&stage, "/v1/status", None)).0, 429, "{request:.100}");
     }
 }
 
 #[test]
-fn known_b831_a_batch_takes_a_transfer_of_over_2000_bytes() {
+fn b831_every_route_takes_a_transfer_of_2000_bytes_and_none_a_longer_one() {
     let stage = stage();
+    stage.run(stage.client.submit(&stage.payment(0, 0), NOW)).unwrap();
+    stage.core().finalize();
     let plain = serde_json::to_string(&stage.payment(0, 0)).unwrap();
-    let batch = format!(r#"{{"transfers":[{{{}{}]}}"#, " ".repeat(2_000), &plain[1..]);
-    let (_, answer) = stage.run(raw(&stage, "/v1/transfers/batch?wait_ms=0", Some(batch.into())));
-    assert!(answer.contains("pending"), "B831 seems to be mended: {answer}");
+    for (bytes, expected) in [(2_000, "finalized"), (2_001, "too_large")] {
+        let padded = format!("{{{}{}", " ".repeat(bytes - plain.len()), &plain[1..]);
+        for (route, body) in [
+            ("", padded.clone()),
+            ("/batch", format!(r#"{{"transfers":[ {padded} ]}}"#)),
+            ("/stream", format!("{padded}\n")),
+            ("/stream", format!("{padded}\r\n")),
+        ] {
+            let (_, answer) = stage.run(raw(&stage, &format!("/v1/transfers{route}"), Some(body.into())));
+            assert!(answer.contains(expected), "{route}, {bytes}: {answer}");
+        }
+    }
 }
 
 #[test]

@@ -20,7 +20,7 @@ mod upgrades;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::HeaderValue;
 use axum::http::header::{
@@ -47,6 +47,8 @@ const JSON_LINES: &str = "application/x-ndjson";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// These are answered even for a client that is over its limits, since a flooder may share its address.
 const HEALTH_CHECKS: [&str; 3] = ["/health", "/ready", "/metrics"];
+/// A request's own point covers so much of its head.
+const USUAL_HEAD_BYTES: usize = 1_000;
 
 type Shared = State<Arc<Api>>;
 type Called = Extension<Arc<Caller>>;
@@ -118,9 +120,10 @@ pub fn router(api: Arc<Api>) -> Router {
     describe_problems(&mut description);
     let parameters = Arc::new(screening::Parameters::of(&description));
     let description = Bytes::from(to_json(&description));
+    let files =
+        page::router().route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }));
     router
-        .merge(page::router())
-        .route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }))
+        .merge(files.route_layer(middleware::map_response(charge_for_file)))
         .fallback(page::unknown_route)
         .method_not_allowed_fallback(|| async { Rejection::Method })
         .layer(middleware::from_fn_with_state(parameters, screening::screen))
@@ -148,6 +151,9 @@ fn describe_problems(description: &mut utoipa::openapi::OpenApi) {
 async fn meter(State(api): Shared, Extension(caller): Called, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let head = fields.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    caller.charge_bytes(head.saturating_sub(USUAL_HEAD_BYTES));
     let answer = async {
         if let Err(rejection) = caller.spend(1).and_then(|()| caller.check_connections()) {
             // The pause keeps a client that ignores the answer from spinning the API's threads.
@@ -168,6 +174,11 @@ async fn meter(State(api): Shared, Extension(caller): Called, request: Request, 
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+async fn charge_for_file(Extension(caller): Called, response: Response) -> Response {
+    caller.charge_bytes(HttpBody::size_hint(response.body()).lower() as usize);
     response
 }
 

@@ -28,7 +28,8 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 /// Even a request that does not wait for finality waits this long to hear whether it was accepted.
 const ADMISSION_WAIT: Duration = Duration::from_secs(10);
 const MAX_BATCH_BYTES: usize = 1_000_000;
-const USUAL_TRANSFER_BYTES: usize = 400;
+/// A transfer's own price covers so many bytes of its request.
+const USUAL_TRANSFER_BYTES: usize = 500;
 const UNKNOWN: Rejection = Rejection::NotFound(
     "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
      paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
@@ -50,7 +51,10 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let signed = extract::transfer(&extract::bytes(&caller, body, MAX_TRANSFER_BYTES).await?)?;
+    let text = extract::bytes(&caller, body, MAX_TRANSFER_BYTES).await?;
+    let signed = extract::transfer(&text)?;
+    caller.refund_bytes(text.len().min(USUAL_TRANSFER_BYTES));
+    drop(text);
     let letter = submit_and_wait(&api, &caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
     respond(&caller, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
 }
@@ -69,9 +73,10 @@ pub async fn submit_batch(
     body: Body,
 ) -> Result<Response, Rejection> {
     let text = extract::bytes(&caller, body, MAX_BATCH_BYTES).await?;
-    let points = (text.len() / USUAL_TRANSFER_BYTES) as u32;
+    let (bytes, points) = (text.len(), (text.len() / USUAL_TRANSFER_BYTES) as u32);
     // Reading it is most of a batch's cost, so one that is turned down pays as if it had been taken.
     let (transfers, room) = read_batch(&caller, text).inspect_err(|_| caller.charge(points))?;
+    caller.refund_bytes(bytes.min(transfers.len() * USUAL_TRANSFER_BYTES));
 
     let ids: Vec<_> = transfers.iter().map(|signed| signed.transfer.id()).collect();
     let mut letters = submit_and_wait(&api, &caller, transfers, wait.or(DEFAULT_WAIT)).await?;
