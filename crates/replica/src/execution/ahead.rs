@@ -6,6 +6,7 @@ use tessel_protocol::{Round, Time};
 
 use crate::chain::{Block, Blocks};
 use crate::context::Context;
+use crate::message::Ahead;
 use crate::work::{Begun, Execution, Prefix, Task};
 
 /// For the rounds near the present one.
@@ -22,6 +23,8 @@ struct HeadStart {
     due: Option<Prefix>,
     begun: Option<Begun>,
     spent_ms: u64,
+    /// Of all the parts that have gone to a worker, whether or not the leader has given them up since.
+    spent_bytes: usize,
     /// The whole body has gone to a worker, or a part was invalid.
     is_over: bool,
 }
@@ -67,11 +70,17 @@ impl HeadStarts {
         let parent = blocks.newest_executed();
         let round = blocks.round().max(parent.round + 1);
         if let Some(start) = self.rounds.get_mut(&round).filter(|it| !it.is_over)
-            && let Some(prefix) = start.due.take_if(|it| it.parent == parent)
+            && let Some(mut prefix) = start.due.take_if(|it| it.parent == parent)
             && let Some(execution) = blocks.start_child(&cx.chain, parent, prefix.beat)
         {
             let execution = execution.after(start.begun.clone());
             let done = execution.parts_done(&prefix.parts);
+            // Only the join shows whether parts are the body's, so any beyond what a leader may send ahead wait for that.
+            let affordable = prefix.parts[done..].iter().take_while(|part| {
+                start.spent_bytes += part.name().size();
+                start.spent_bytes <= Ahead::MOST_BYTES
+            });
+            prefix.parts.truncate(done + affordable.count());
             if done < prefix.parts.len() {
                 start.spent_ms *= u64::from(done > 0);
                 (start.begun, self.running) = (None, Some((round, cx.now)));

@@ -197,3 +197,15 @@ fn work_on_parts_is_kept_only_if_the_block_has_them_in_that_slot_and_never_chang
         assert_eq!(valid_rounds(effects.run_jobs()), [1]);
     }
 }
+
+#[test]
+fn b819_no_more_of_a_rounds_parts_is_executed_than_a_leader_may_send_ahead() {
+    let (mut bench, mut starts) = (Bench::new(), HeadStarts::default());
+    let Header { round, parent, beat, .. } = bench.child(None, 1, &[]);
+    let part = |bytes| tessel_network::shards::Body::new(bench.cx.chain.rules(), vec![1; bytes].into());
+    let parts = vec![part(400_000), part(200_000), part(1_400_000)];
+    starts.on_prefix(Prefix { round, parent, beat, parts });
+    let effects = start_jobs(&mut bench, &mut starts);
+    let Some(Output::Work(job)) = effects.outputs.last() else { panic!("no part was executed") };
+    assert!(matches!(&job.task, Task::Begin { prefix, .. } if prefix.parts.len() == 2));
+}
