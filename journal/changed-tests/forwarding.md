@@ -1,5 +1,12 @@
-# A changed test of forwarding
+# Changed tests of forwarding and of passing states
+
+## Forwarding
 
 `forwarding_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent`, in `crates/ledger/tests/ledger/crowding.rs`, required that a lane send by rank alone. That order was the cause of [B679](../B679-a-starved-lane.md).
 
 Its workload is the same, and it still pins the whole order. The single payment of wallet 1 now goes in the second datagram, and no longer behind all 500 of wallet 2. The test also pins the first burst now, which it used to ignore.
+
+## Passing states
+
+`a_validator_with_far_more_bodies_than_state_tries_the_last_state_ever_more_seldom_while_the_chain_moves`, in `crates/replica/src/sync/tests.rs`, required each try to be at the last height.
+Since [B821](../B821-no-place-for-an-honest-askers-state.md), later tries are at a landmark. The test requires tries in the same slots as before, and now pins the height of each.

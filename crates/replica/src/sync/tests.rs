@@ -455,19 +455,20 @@ fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_
 }
 
 #[test]
-fn known_b821_peers_that_keep_asking_for_eight_states_leave_no_place_for_a_ninth() {
+fn b821_peers_that_keep_asking_for_every_state_leave_each_landmark_its_place() {
     let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
     let mut lent = Vec::new();
-    for round in 1..=16 {
+    for round in 1..=40 {
         let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
         bench.finalize(tip.insert(header));
         bench.sync();
         bench.at(0, 240 * u64::from(round));
         states.review(&bench.cx, &bench.blocks);
         let is_lent = |height: &u32| states.lend(&bench.cx, &bench.blocks, Height(*height)).is_some();
-        lent = Vec::from_iter((1..=round.min(9)).filter(is_lent));
+        // The first landmark is not asked for until the second is due.
+        lent = Vec::from_iter((1..=round.min(33)).filter(|&it| it != 16 || round > 30).filter(is_lent));
     }
-    assert_eq!(lent, Vec::from_iter(1..=8), "B821 seems to be mended");
+    assert_eq!(lent, Vec::from_iter((1..=8).chain([16, 32])));
 }
 
 #[test]
@@ -496,14 +497,18 @@ fn a_state_that_nobody_asks_for_any_more_gives_its_place_to_a_later_one() {
 fn a_validator_with_far_more_bodies_than_state_tries_the_last_state_ever_more_seldom_while_the_chain_moves() {
     let mut node = Behind::among_many();
     node.bench.cx.limits.backlog_bytes = 100;
-    let tries = Vec::from_iter((11..64).filter(|&slot| {
+    let tries = Vec::from_iter((11..64).filter_map(|slot| {
         node.bench.at(slot, 0);
         node.hear_of(slot, 1);
         let [_, aim, _, after_half_a_slot] = [0, 0, 2_001, 0].map(|ms| node.aim(ms));
         assert_eq!(after_half_a_slot.filter(|_| slot > 11), None);
-        aim == Some(slot)
+        aim.map(|height| (slot, height))
     }));
-    assert_eq!(tries, [11, 12, 13, 15, 19, 27, 43, 59]);
+    assert_eq!(
+        tries,
+        [(11, 11), (12, 12), (13, 13), (15, 15), (19, 16), (27, 16), (43, 32), (59, 48)],
+        "B821"
+    );
 }
 
 #[test]
