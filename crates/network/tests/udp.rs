@@ -268,6 +268,27 @@ fn b658_a_key_that_has_left_cannot_mute_the_next_holder_of_its_number() {
 }
 
 #[test]
+fn b817_a_validator_is_heard_under_a_variant_of_its_network_key_and_whoever_copied_the_key_is_not() {
+    let [first, ..] = reseating();
+    let mut terms = fixture::terms(&first, fixture::PARAMETERS, &[], &[3]);
+    let entry = &mut terms.seated[0].validator;
+    entry.network_key.0 = tessel_protocol::variants(secret(9).public().0, &entry.vote_key).nth(2).unwrap();
+    let chain = first.after(&fixture::handover(&first, fixture::header(&first, None, 1), terms, 0)).unwrap();
+    let [member, copier, newcomer] =
+        [(0, 0), (3, 8), (3, 9)].map(|(me, holder)| End::start(&chain, me, holder));
+    let send = |from: &End, to: &End, number, text: &'static str| {
+        from.transport.set_address(ValidatorId(number), to.socket.local_addr().unwrap());
+        from.transport.send(vec![ValidatorId(number)], Priority::Urgent, Purpose::Own, text.into());
+    };
+    send(&copier, &member, 0, "false");
+    for (from, to, number) in [(&newcomer, &member, 0), (&member, &newcomer, 3)] {
+        send(from, to, number, "true");
+        assert_eq!(to.deliveries.recv_timeout(PATIENCE).unwrap().message, "true");
+    }
+    assert!(member.deliveries.try_recv().is_err());
+}
+
+#[test]
 fn b667_the_address_that_a_validator_joined_with_is_soon_left_alone_unless_it_answers() {
     let [.., chain] = reseating();
     let [misled, other, newcomer] =

@@ -113,9 +113,10 @@ impl Keys {
 
     /// The validator that these keys belong to.
     pub fn validator(&self, chain: &Chain) -> Result<ValidatorId> {
-        let keys = (self.vote_key().public_key(), self.network_secret().public());
+        let (vote_key, network_key) = (self.vote_key().public_key(), self.network_secret().public());
         let mut listed = chain.members().iter();
-        let found = listed.find(|(_, entry)| (entry.vote_key, entry.network_key) == keys);
+        let found =
+            listed.find(|(_, entry)| entry.vote_key == vote_key && entry.variant_of(network_key).is_some());
         found
             .map(|(id, _)| id)
             .context("the genesis lists no validator with these keys; is it the right genesis? A key that joins later needs upstreams to follow")

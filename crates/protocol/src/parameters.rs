@@ -16,7 +16,8 @@ impl Rules {
     pub const V5: Self = Self(5);
     /// Validators join, leave and change their keys, and lose their seats for an offence or a long absence.
     pub const V6: Self = Self(6);
-    /// A deposit stays frozen for its count of epochs, however their length changes.
+    /// A deposit stays frozen for its count of epochs, however their length changes. A newcomer takes over a leaver's turns,
+    /// and no order is refused for a network key that a waiting candidate has named.
     pub const V7: Self = Self(7);
     /// The latest that this release can validate under. Verifiers follow any.
     pub const NEWEST: Self = Self::V7;

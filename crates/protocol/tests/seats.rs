@@ -6,7 +6,9 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Approval, Chain, Enactment, Evidence, Exit, Newcomer, Offence};
-use tessel_protocol::{Certificate, FinalityProof, Handover, NetworkKey, Signature, Vote};
+use tessel_protocol::{
+    Certificate, FinalityProof, Handover, Hash, NetworkKey, Places, Signature, Vote, variants,
+};
 use tessel_protocol::{
     Operation, Parameters, Registry, Role, Rules, SeatAction, SeatError, SeatOrder, SeatRequest,
 };
@@ -434,19 +436,76 @@ fn b665_a_deposit_stays_frozen_for_both_31_epochs_and_their_time() {
 
 #[test]
 fn known_b669_a_stolen_key_sits_for_one_more_epoch_for_each_colluder_that_has_queued_first() {
-    let mut world = World::new(13, 13);
+    let mut world = newest(13, 13);
     (0..4).for_each(|founder| order_rotation(&mut world, founder));
     (0..3).for_each(|_| world.close(&[]));
     assert!(world.members().contains(&3), "this part of B669 seems to be mended");
 }
 
+fn newest(founders: u16, seats: u16) -> World {
+    let parameters = fixture::PARAMETERS.with_seats(EPOCH_SLOTS, DEPOSIT, seats);
+    World::under(founders, Parameters { rules: Rules::V7, ..parameters })
+}
+
+/// The strangers take the key, and the variant that the rotation would get next.
 #[test]
-fn known_b817_a_stranger_blocks_a_rotation_by_taking_its_network_key() {
-    let mut world = World::new(4, 4);
-    let validator = ValidatorEntry { network_key: fixture::entry(10).network_key, ..fixture::entry(11) };
+fn b817_strangers_who_take_a_rotations_network_key_block_it_only_under_version_6() {
+    let own = fixture::entry(10);
+    for (mut world, expected) in [(World::new(4, 4), Err(SeatError::KeyTaken)), (newest(4, 4), Ok(Some(2)))] {
+        for (stranger, key) in (11..13).zip(variants(own.network_key.0, &own.vote_key)) {
+            let validator = ValidatorEntry { network_key: NetworkKey(key), ..fixture::entry(stranger) };
+            world
+                .order(stranger, SeatAction::Join { newcomer: Newcomer { validator, ..newcomer(stranger) } })
+                .unwrap();
+        }
+        let seated = world.order(0, claim(0)).and(world.order(0, rotate(10))).map(|()| {
+            world.close(&[]);
+            world.chain.members().get(ValidatorId(4))?.variant_of(own.network_key)
+        });
+        assert_eq!(seated, expected);
+    }
+}
+
+#[test]
+fn b669_a_change_of_seat_moves_only_the_turns_of_the_place_that_it_fills_or_empties() {
+    let turns = |world: &World| {
+        let (places, members) = (Places::of(&world.chain), world.chain.members().numbers());
+        let turns = Vec::from_iter((0..6_000).map(|lot: u32| places.draw(members, Hash::of("test", &lot)).0));
+        let shares =
+            members.iter().map(|it| turns.iter().filter(|&&holder| holder == it.0).count() * members.len());
+        assert!(shares.clone().all(|share| share.abs_diff(6_000) < 700), "{:?}", Vec::from_iter(shares));
+        turns
+    };
+    let mut world = newest(5, 7);
+    (0..3).for_each(|founder| world.order(founder, claim(founder)).unwrap());
+    for (owner, action, giver, taker) in [
+        (0, rotate(20), Some(0), Some(5)),
+        (1, SeatAction::Leave {}, Some(1), None),
+        (2, rotate(21), Some(2), Some(6)),
+        (22, join(22), None, Some(7)),
+        (23, join(23), None, Some(8)),
+        (24, join(24), None, Some(9)),
+        (23, rotate(25), Some(8), Some(10)),
+    ] {
+        let before = turns(&world);
+        world.order(owner, action).unwrap();
+        world.close(&[]);
+        let moved = Vec::from_iter(before.into_iter().zip(turns(&world)).filter(|(was, is)| was != is));
+        let is_right = |&(was, is): &_| giver.is_none_or(|it| it == was) && taker.is_none_or(|it| it == is);
+        assert!(!moved.is_empty() && moved.iter().all(is_right), "by owner {owner}");
+    }
+}
+
+#[test]
+fn known_b817_a_stranger_blocks_a_join_by_taking_its_name() {
+    let mut world = newest(4, 5);
+    let validator = ValidatorEntry { name: fixture::entry(10).name, ..fixture::entry(11) };
     let theft = world.order(11, SeatAction::Join { newcomer: Newcomer { validator, ..newcomer(11) } });
-    let rotation = world.order(0, claim(0)).and(world.order(0, rotate(10)));
-    assert_eq!((theft, rotation), (Ok(()), Err(SeatError::KeyTaken)), "B817 seems to be mended");
+    assert_eq!(
+        (theft, world.order(10, join(10))),
+        (Ok(()), Err(SeatError::NameTaken)),
+        "B817 seems to be mended"
+    );
 }
 
 #[test]

@@ -70,16 +70,20 @@ fn known_b162_a_resumer_does_not_finalize_a_head_that_a_skip_has_followed() {
     assert!(!finalizes(&["skipped 12"]), "B162 is mended");
 }
 
-/// The draw is known in advance, so colluders can choose who rotates by the turns that it brings the others.
+/// The draw is known in advance, so colluders could choose who rotates by the turns that it brings the others.
 #[test]
-fn known_b669_a_rotation_moves_turns_between_validators_that_stay() {
-    use tessel_protocol::{Chain, Round, fixture};
-    let genesis = fixture::genesis_with(30, fixture::PARAMETERS.with_seats(8, 100, 30));
-    let chain = Chain::with_scheme(genesis, Box::new(fixture::Credulous)).unwrap();
-    let terms = fixture::terms(&chain, *chain.parameters(), &[0], &[30]);
-    let next = chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 8), terms, 0)).unwrap();
-    let rosters = [&chain, &next].map(tessel_consensus::Roster::new);
-    let leaders = (100..200).map(|round| rosters.each_ref().map(|it| it.leader(Round(round)).0));
-    let moved = leaders.filter(|&[was, is]| was != is && was != 0 && is != 30).count();
-    assert!(moved > 50, "B669 seems to be mended: {moved} of 100 turns moved");
+fn b669_a_rotation_moves_turns_between_validators_that_stay_only_under_version_6() {
+    use tessel_protocol::{Chain, Parameters, Round, Rules, fixture};
+    let [before, now] = [Rules::V6, Rules::V7].map(|rules| {
+        let genesis =
+            fixture::genesis_with(30, Parameters { rules, ..fixture::PARAMETERS.with_seats(8, 100, 30) });
+        let chain = Chain::with_scheme(genesis, Box::new(fixture::Credulous)).unwrap();
+        let terms = fixture::terms(&chain, *chain.parameters(), &[0], &[30]);
+        let next =
+            chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 8), terms, 0)).unwrap();
+        let rosters = [&chain, &next].map(tessel_consensus::Roster::new);
+        let leaders = (100..200).map(|round| rosters.each_ref().map(|it| it.leader(Round(round)).0));
+        leaders.filter(|&[was, is]| is != if was == 0 { 30 } else { was }).count()
+    });
+    assert!(before > 50 && now == 0, "{before} and {now} of 100 turns moved");
 }

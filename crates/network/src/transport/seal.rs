@@ -18,7 +18,7 @@ use hkdf::Hkdf;
 use parking_lot::RwLock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
-use tessel_protocol::{Chain, NetworkKey, ValidatorId, encode};
+use tessel_protocol::{Chain, NetworkKey, ValidatorId, bls, encode, variants};
 
 use crate::{NetworkSecret, Versions};
 
@@ -43,6 +43,8 @@ pub struct Seals {
     run: [u8; 8],
     version: u8,
     secret: NetworkSecret,
+    /// This validator's vote key, and which of its network key's [`variants`] the chain knows it by.
+    variant: Option<(bls::PublicKey, usize)>,
     first_sequence: u64,
     links: RwLock<Vec<Option<Link>>>,
 }
@@ -72,11 +74,14 @@ impl Seals {
         is_peer: impl Fn(ValidatorId) -> bool,
     ) -> Self {
         let (run, version, secret) = (rand::random(), Versions::OWN.writes, secret.clone());
+        let variant =
+            chain.peers().get(me).and_then(|own| Some((own.vote_key, own.variant_of(secret.public())?)));
         let seals = Self {
             me,
             run,
             version,
             secret,
+            variant,
             first_sequence: clock_us.min(MAX_SKIP),
             links: RwLock::default(),
         };
@@ -107,7 +112,11 @@ impl Seals {
     }
 
     fn agree(&self, chain: &Chain, peer: ValidatorId, peers_key: NetworkKey) -> Option<Link> {
-        let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), self.secret.agree(&peers_key)?.as_bytes());
+        let mut shared = self.secret.agree(&peers_key)?.to_bytes();
+        if let Some((vote_key, variant)) = &self.variant {
+            shared = variants(shared, vote_key).nth(*variant)?;
+        }
+        let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), &shared);
         let derive = |from: ValidatorId, to: ValidatorId| {
             let mut key = [0; 32];
             keys.expand(&encode(&("tessel/datagram", from, to)), &mut key).ok()?;

@@ -2,8 +2,8 @@
 //!
 //! An owner can change the registry only a few times in an epoch, since every change is written to every node's disk.
 
-use super::{Candidate, Newcomer, Pending, Registry, SeatAction, SeatError, SeatOrder, escrow};
-use crate::{Account, Address, Chain, Slot, Transfer, ValidatorId};
+use super::{Candidate, Newcomer, Pending, Registry, SeatAction, SeatError, SeatOrder, escrow, variants};
+use crate::{Account, Address, Chain, NetworkKey, Rules, Slot, Transfer, ValidatorEntry, ValidatorId};
 
 impl SeatOrder {
     /// Whether it can be the escrow's next in a block of this slot.
@@ -120,10 +120,16 @@ impl Registry {
         replaces: Option<ValidatorId>,
     ) -> Result<Candidate, SeatError> {
         let (new, waiting) = (&newcomer.validator, || self.candidates().map(|it| &it.validator));
-        let mut known = chain.everyone_ever().chain(waiting());
-        if known.any(|it| it.vote_key == new.vote_key || it.network_key == new.network_key) {
+        let known = || chain.everyone_ever().chain(waiting());
+        let mut barring = chain.everyone_ever().chain(waiting().filter(|_| chain.rules() < Rules::V7));
+        if known().any(|it| it.vote_key == new.vote_key)
+            || barring.any(|it| it.network_key == new.network_key)
+        {
             return Err(SeatError::KeyTaken);
         }
+        let mut keys = variants(new.network_key.0, &new.vote_key).map(NetworkKey);
+        let network_key =
+            keys.find(|&key| known().all(|it| it.network_key != key)).ok_or(SeatError::KeyTaken)?;
         let staying =
             chain.members().iter().filter(|&(number, _)| Some(number) != replaces).map(|(_, it)| it);
         let rivals = self.queue.iter().filter(|it| replaces.is_none() || it.leaves != replaces);
@@ -132,7 +138,7 @@ impl Registry {
             return Err(SeatError::NameTaken);
         }
         Ok(Candidate {
-            validator: new.clone(),
+            validator: ValidatorEntry { network_key, ..new.clone() },
             address: newcomer.address,
             ready: false,
             missed: 0,
