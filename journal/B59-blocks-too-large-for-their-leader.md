@@ -48,6 +48,6 @@ The first 250 kB were attacked later, by reading only. Every validator that exec
 **With parts and lean timers,** `slow_leaders_cut_blocks_that_can_be_executed_in_time` and `leaders_fill_their_blocks_if_those_can_be_executed_in_time` broke `not_lost`. On seeds 1 to 8 of each, five runs of 16 did, and none at 1aeeb25c.
 One run lost 8 rounds of 27, and each loss shrank its leader's next blocks. Now a validator that needs over a second for 1 MB spreads no parts, and on quick links a lost block of up to 250 kB shrinks nothing.
 Both tests pass unchanged. **One of the 16 still fails:** the first test's scenario with seed 2. It is not traced.
-At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. The last is `known_b59_slow_leaders_leave_accepted_transfers_unpaid`.
+At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Since the fix of [B679](B679-a-starved-lane.md) only 2 does, which is `known_b59_slow_leaders_leave_accepted_transfers_unpaid`.
 
 **Found by** the audit of overload, at 1f00fe2.
