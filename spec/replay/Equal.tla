@@ -12,8 +12,9 @@ VARIABLES trace,     \* Which of the traces.
 ASSUME TLCSet(2, Traces) /\ TLCSet(3, DrawnLeaders) /\ TLCSet(4, DrawnSamples)
 Lines == TLCGet(2)[trace].lines
 Me    == TLCGet(2)[trace].me
-DrawnLeader(round) == TLCGet(3)[N][round]
-DrawnSample(beat)  == (CHOOSE row \in TLCGet(4)[N] : row[1] = beat)[2]
+DrawnLeader(round) == TLCGet(3)[<<>>, N][round]
+SampleAfter(sets, beat) == (CHOOSE row \in TLCGet(4)[sets, N] : row[1] = beat)[2]
+DrawnSample(beat)  == SampleAfter(<<>>, beat)
 
 (* After a handover, a line has the beats and bytes of its epoch, and any   *)
 (* other members than the founders. TLC lets no variable stand for a        *)
@@ -24,17 +25,17 @@ FoundedBytes == 2000000  \* A replay puts the genesis's in their place.
 OfEpoch(line, name, founded) == IF name \in DOMAIN line THEN line[name] ELSE founded
 SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes),
                                  OfEpoch(line, "members", [place \in 1 .. FoundedSize |-> place - 1]),
-                                 OfEpoch(line, "veterans", <<>>), OfEpoch(line, "veterans_lead_to", 0)>>)
+                                 OfEpoch(line, "veterans", <<>>), OfEpoch(line, "veterans_lead_to", 0), OfEpoch(line, "sets", <<>>)>>)
 TracedBeats == TLCGet(9)[1]
 TracedBytes == TLCGet(9)[2]
 TracedSize  == Len(TLCGet(9)[3])
 TracedSet   == Range(TLCGet(9)[3])
 
 (* The draw is of places among so many members. Newcomers lead none of an  *)
-(* epoch's first rounds.                                                    *)
+(* epoch's first rounds. From version 7 it goes by all the sets so far.     *)
 TracedLeader(round) == LET among == TLCGet(9)[IF round <= TLCGet(9)[5] THEN 4 ELSE 3]
-                       IN  among[TLCGet(3)[Len(among)][round] + 1]
-TracedSample(beat)  == LET drawn == DrawnSample(beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
+                       IN  among[TLCGet(3)[TLCGet(9)[6], Len(among)][round] + 1]
+TracedSample(beat)  == LET drawn == SampleAfter(TLCGet(9)[6], beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
 
 (* A condition that says its name when a line breaks it.                    *)
 Require(name, holds) ==

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Map, Value, json};
 use tessel_consensus::LONGEST_RUN;
-use tessel_protocol::{Genesis, Hash, Signers};
+use tessel_protocol::{Genesis, Hash, Rules, Signers};
 
 use super::run::name_of;
 
@@ -23,6 +23,12 @@ pub fn arrange(lines: Vec<(usize, Value)>, genesis: &Genesis) -> Vec<(usize, Val
             let mut epoch = particulars(entered, genesis);
             if let Some((_, before)) = epochs.range(..present).next_back() {
                 add_veterans(&mut epoch, present, before, genesis);
+            }
+            if entered["parameters"]["rules"].as_u64() >= json!(Rules::V7).as_u64() {
+                let all = epochs.range(..present).map(|(_, it)| it).chain([&epoch]);
+                let mut sets = Vec::from_iter(all.map(|it| members(it, genesis)));
+                sets.dedup();
+                epoch.insert("sets".into(), json!(sets[1..]));
             }
             epochs.insert(present, epoch);
         } else if opens {
@@ -76,14 +82,18 @@ fn particulars(entered: &Value, genesis: &Genesis) -> Map<String, Value> {
         .collect()
 }
 
-/// Where some have joined, the others alone lead the first rounds after the origin.
-fn add_veterans(epoch: &mut Map<String, Value>, origin: u64, before: &Map<String, Value>, genesis: &Genesis) {
-    let members = |epoch: &Map<String, Value>| match epoch.get("members") {
+fn members(epoch: &Map<String, Value>, genesis: &Genesis) -> Vec<Value> {
+    match epoch.get("members") {
         Some(Value::Array(members)) => members.clone(),
         _ => (0..genesis.validators.len()).map(Value::from).collect(),
-    };
-    let old = members(before);
-    let (veterans, newcomers): (Vec<_>, Vec<_>) = members(epoch).into_iter().partition(|it| old.contains(it));
+    }
+}
+
+/// Where some have joined, the others alone lead the first rounds after the origin.
+fn add_veterans(epoch: &mut Map<String, Value>, origin: u64, before: &Map<String, Value>, genesis: &Genesis) {
+    let old = members(before, genesis);
+    let (veterans, newcomers): (Vec<_>, Vec<_>) =
+        members(epoch, genesis).into_iter().partition(|it| old.contains(it));
     if !veterans.is_empty() && !newcomers.is_empty() {
         epoch.insert("veterans".into(), json!(veterans));
         epoch.insert("veterans_lead_to".into(), json!(origin + u64::from(LONGEST_RUN)));

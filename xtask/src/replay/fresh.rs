@@ -88,7 +88,7 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
     runs.extend(
-        ["leaping", "presuming", "quick", "epochs", "trailing", "seats", "changes"]
+        ["leaping", "presuming", "quick", "epochs", "trailing", "seats", "places", "changes"]
             .map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
     );
     let results = checker.each(&runs, |(runner, scenario)| {

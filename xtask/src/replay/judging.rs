@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use serde_json::Value;
 use tessel_consensus::{HELPED_BEATS, Roster};
-use tessel_protocol::{Chain, Genesis, Parameters, Round, Time, fixture, fixture::Credulous};
+use tessel_protocol::{
+    Chain, Genesis, Parameters, Round, Rules, Time, ValidatorId, fixture, fixture::Credulous,
+};
 
 use super::run::{Run, Trace, name_of};
 use super::spelling::Speller;
@@ -188,32 +190,55 @@ fn traced_size(event: &Value) -> Option<u16> {
     Some(event["members"].as_array()?.len() as u16)
 }
 
-/// L1, for each size of set, as tables of the rounds and beats that these traces come to.
+/// L1, as tables of ranks for the rounds and beats that these traces come to. There is one for each size of set, and from
+/// version 7 of the rules for each series of sets that led to it.
 fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous))?;
-    let founders = chain.size() as u16;
-    let events = || batch.iter().flat_map(|trace| trace.events());
-    let veterans = events().filter_map(|event| Some(event["veterans"].as_array()?.len() as u16));
-    let sizes = events().filter_map(traced_size).chain(veterans).chain([founders]);
+    let first = |size: usize| Vec::from_iter(0..size as u16);
+    let mut draws = BTreeSet::from([(Vec::<Vec<u16>>::new(), first(chain.size()))]);
+    for event in batch.iter().flat_map(|trace| trace.events()) {
+        let sets: Vec<Vec<u16>> = serde_json::from_value(event["sets"].clone()).unwrap_or_default();
+        let named = ["members", "veterans"]
+            .map(|name| serde_json::from_value::<Vec<u16>>(event.get(name)?.clone()).ok());
+        for among in named.into_iter().flatten().chain(sets.last().cloned()) {
+            draws.insert((sets.clone(), if sets.is_empty() { first(among.len()) } else { among }));
+        }
+    }
     let (mut leaders, mut samples) = (Vec::new(), Vec::new());
-    for size in BTreeSet::from_iter(sizes) {
-        let [left, seated] = [size..founders, founders..size].map(Vec::from_iter);
-        let terms = fixture::terms(&chain, chain.parameters().for_a_handover(), &left, &seated);
-        let resized = chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 1), terms, 0))?;
+    for (sets, among) in draws {
+        let rules = if sets.is_empty() { fixture::PARAMETERS.rules } else { Rules::V7 };
+        let mut settled = chain.clone();
         // One epoch later, none is a newcomer.
-        let settled = fixture::changed(&resized, fixture::header(&resized, None, 2), fixture::PARAMETERS);
+        for (round, set) in (1..).zip(sets.iter().chain([&among; 2])) {
+            let old = Vec::from_iter(settled.validators().map(|it| it.0));
+            let [left, seated] = [(&old, set), (set, &old)].map(|(these, others)| {
+                Vec::from_iter(these.iter().copied().filter(|it| !others.contains(it)))
+            });
+            let terms = fixture::terms(&settled, Parameters { rules, ..fixture::PARAMETERS }, &left, &seated);
+            settled = settled.after(&fixture::handover(
+                &settled,
+                fixture::header(&settled, None, round),
+                terms,
+                0,
+            ))?;
+        }
+        let founded = Parameters { rules: rules.max(Rules::V6), ..*chain.parameters() };
+        let sampling =
+            fixture::changed(&settled, fixture::header(&settled, None, sets.len() as u32 + 3), founded);
         let [its_leaders, its_samples] =
-            tables(&chain, &Roster::new(&settled), &Roster::new(&resized), batch);
-        leaders.push(format!("({size} :> <<{its_leaders}>>)"));
-        samples.push(format!("({size} :> {{{its_samples}}})"));
+            tables(&chain, &among, [&settled, &sampling].map(Roster::new), batch);
+        let key = format!("[{sets:?}, {}]", among.len()).replace('[', "<<").replace(']', ">>");
+        leaders.push(format!("({key} :> <<{its_leaders}>>)"));
+        samples.push(format!("({key} :> {{{its_samples}}})"));
     }
     Ok(format!("DrawnLeaders == {}\nDrawnSamples == {}\n", leaders.join(" @@ "), samples.join(" @@ ")))
 }
 
-fn tables(chain: &Chain, leading: &Roster, sampling: &Roster, batch: &[&Trace]) -> [String; 2] {
+fn tables(chain: &Chain, among: &[u16], [leading, sampling]: [Roster; 2], batch: &[&Trace]) -> [String; 2] {
+    let rank = |drawn: ValidatorId| among.partition_point(|&it| it < drawn.0).to_string();
     let events = || batch.iter().flat_map(|trace| trace.events());
     let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
-    let leaders = (1..last + DRAWN_AHEAD).map(|round| leading.leader(Round(round)).to_string());
+    let leaders = (1..last + DRAWN_AHEAD).map(|round| rank(leading.leader(Round(round))));
     let counting = |blocks_per_slot| {
         let parameters = Parameters { blocks_per_slot, ..fixture::PARAMETERS };
         (blocks_per_slot, fixture::changed(chain, fixture::header(chain, None, 1), parameters))
@@ -226,7 +251,7 @@ fn tables(chain: &Chain, leading: &Roster, sampling: &Roster, batch: &[&Trace]) 
     };
     let recent = |(beat, long_beat): (_, u32)| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
     let samples = BTreeSet::from_iter(events().filter_map(beat).flat_map(recent)).into_iter().map(|beat| {
-        let sample: Vec<_> = sampling.sample(beat).iter().map(ToString::to_string).collect();
+        let sample: Vec<_> = sampling.sample(beat).into_iter().map(rank).collect();
         format!("<<{beat}, <<{}>>>>", sample.join(", "))
     });
     [leaders.collect::<Vec<_>>(), samples.collect()].map(|rows| rows.join(",\n"))

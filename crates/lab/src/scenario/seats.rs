@@ -65,7 +65,8 @@ impl Scenario {
 
     pub(super) fn with_seats(&self, parameters: Parameters) -> Parameters {
         let epoch_slots = Some(parameters.epoch_slots).filter(|&slots| slots > 0).unwrap_or(EPOCH_SLOTS);
-        parameters.with_seats(epoch_slots, DEPOSIT, (self.validators + self.standby) as u16)
+        let seated = parameters.with_seats(epoch_slots, DEPOSIT, (self.validators + self.standby) as u16);
+        Parameters { rules: parameters.rules.max(seated.rules), ..seated }
     }
 
     /// Each wish in order of time, with its number.

@@ -168,7 +168,11 @@ impl Api {
     }
 
     /// Only this may lead to a `not_found` for a transfer's id.
-    fn look_up(&self, tip: &Tip, find: impl FnOnce(&History) -> Result<Option<mailbox::Proof>, Rejection>) -> Result<LookUp, Rejection> {
+    fn look_up(
+        &self,
+        tip: &Tip,
+        find: impl FnOnce(&History) -> Result<Option<mailbox::Proof>, Rejection>,
+    ) -> Result<LookUp, Rejection> {
         let is_searchable = || self.node.status().history.is_searchable(self.node.store(), tip.height);
         let was_searchable = is_searchable()?;
         if let Some(proof) = self.search(tip, find)? {

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
-use tessel_client::{ID_PREFIX_BYTES, Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
+use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, TransferStatus};
 use tessel_protocol::{Height, SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
@@ -153,7 +153,12 @@ async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> R
     }
 }
 
-async fn by_id(api: Arc<Api>, caller: Arc<Caller>, id: TransferId, wait: Duration) -> Result<Response, Rejection> {
+async fn by_id(
+    api: Arc<Api>,
+    caller: Arc<Caller>,
+    id: TransferId,
+    wait: Duration,
+) -> Result<Response, Rejection> {
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     let mut unknown = None;
@@ -184,11 +189,12 @@ async fn settled(
     caller: &Arc<Caller>,
     id: TransferId,
 ) -> Result<Result<Answer, Rejection>, Rejection> {
-    let unknown = match api.prove(caller, move |api, tip| api.look_up(tip, |history| history.find(tip, &id))).await? {
-        LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
-        LookUp::Absent => UNKNOWN,
-        LookUp::Unsure => FETCHING,
-    };
+    let unknown =
+        match api.prove(caller, move |api, tip| api.look_up(tip, |history| history.find(tip, &id))).await? {
+            LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
+            LookUp::Absent => UNKNOWN,
+            LookUp::Unsure => FETCHING,
+        };
     Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())).ok_or(unknown))
 }
 
