@@ -11,7 +11,7 @@ use tessel_node::{Keys, config::KEY_FILE};
 use tessel_protocol::{Account, Address, Chain, Enactment, Newcomer, Operation, Registry, Rules, SeatAction};
 use tessel_protocol::{SeatError, SeatOrder, SeatRequest, Slot, Transfer, WalletSignature, escrow};
 
-use super::papers::Draft;
+use super::papers::{Draft, Signed};
 use crate::keys::{ENTRY_FILE, Entry};
 use crate::send::present_slot;
 
@@ -72,8 +72,9 @@ impl Sight {
     fn try_out(&self, Draft { deposit, order }: &Draft) -> Result<()> {
         let (address, balance) =
             (order.transfer().from, self.held().saturating_add(deposit.map_or(0, |it| it.amount)));
+        let nonce = self.escrow.map_or(0, |it| it.nonce);
         let accounts = |it: &Address| {
-            if *it == address { Some(Account { address, balance, nonce: order.nonce }) } else { self.own }
+            if *it == address { Some(Account { address, balance, nonce }) } else { self.own }
         };
         let request = SeatRequest::Order { order: order.clone(), signature: WalletSignature([0; 64]) };
         let beat = self.chain.beat_at(self.chain.start_of(self.slot));
@@ -83,6 +84,21 @@ impl Sight {
             (deposit.map_or(0, |it| it.cost().unwrap_or(u64::MAX)), self.own.map_or(0, |it| it.balance));
         ensure!(cost <= funds, "the owner {} must pay {cost} for this, and holds {funds}", order.owner);
         Ok(())
+    }
+}
+
+impl Signed {
+    /// The chain may have changed since the order was drafted. Once its deposit is paid, a refusal costs nothing more.
+    pub async fn try_out(&self, nodes: &Nodes, deadline: Instant) -> Result<()> {
+        let Some(deposit) = self.deposit.as_ref().map(|it| it.transfer) else { return Ok(()) };
+        let sight = nodes.ask(deadline, |client| Sight::at(client, self.order.owner)).await?;
+        if sight.own.is_some_and(|it| deposit.nonce < it.nonce) {
+            return Ok(());
+        }
+        let order = self.order.clone();
+        SeatRequest::Order { order: order.clone(), signature: self.signature }
+            .verify(&sight.chain, &sight.registry)?;
+        sight.try_out(&Draft { deposit: Some(deposit), order })
     }
 }
 

@@ -14,7 +14,7 @@ use serde_json::json;
 use tessel_client::{Nodes, Outcome};
 use tessel_node::files::{SMALL, read_json};
 use tessel_node::founding::read_chain;
-use tessel_protocol::SeatAction;
+use tessel_protocol::{SeatAction, SeatOrder};
 
 use self::draft::Wish;
 pub use self::options::SeatOptions;
@@ -104,8 +104,17 @@ impl Command {
                 sign(&read_json(&unsigned, SMALL, "an unsigned order")?, &signing, &out)
             }
             Self::Submit { signed, sending } => {
-                let signed = read_json(&signed, SMALL, "a signed order")?;
+                let signed: Signed = read_json(&signed, SMALL, "a signed order")?;
                 let (nodes, deadline) = sending.connect().await?;
+                let SeatOrder { chain, owner, .. } = signed.order;
+                ensure!(
+                    chain == nodes.chain().id(),
+                    "nothing was sent: the order is for another chain, {chain}"
+                );
+                nodes.freshest_first(owner, deadline).await;
+                diagnose(signed.try_out(&nodes, deadline).await, nodes.home())
+                    .await
+                    .context("nothing was sent")?;
                 submit(&nodes, &signed, deadline, format).await
             }
         }
@@ -155,7 +164,6 @@ fn sign(draft: &Draft, signing: &Signing, out: &Path) -> Result<Printout> {
 async fn submit(nodes: &Nodes, signed: &Signed, deadline: Instant, format: Format) -> Result<Printout> {
     const AGAIN: &str = "it is safe to run the command again";
     let (Signed { deposit, order, signature }, chain) = (signed, nodes.chain());
-    ensure!(order.chain == chain.id(), "nothing was sent: the order is for another chain, {}", order.chain);
     if let Some(deposit) = deposit {
         format.progress(&format!("Paying {} into the owner's escrow...", deposit.transfer.amount));
         let sent =

@@ -49,7 +49,7 @@ fn departure(Departure { number, name, reason, convicted, epoch, thaws, owner, .
     let deposit = match (owner, convicted) {
         (None, _) => String::new(),
         (_, true) => "; its deposit is burned".into(),
-        _ => format!("; its deposit is frozen until slot {thaws}"),
+        _ => format!("; its deposit is frozen until slot {thaws} at least"),
     };
     format!("#{number} {name:?} before epoch {epoch}, since {why}{deposit}")
 }

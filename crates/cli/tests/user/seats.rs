@@ -91,7 +91,13 @@ fn validators_join_rotate_and_leave_a_chain_that_was_founded_without_seats() {
 
     nodes.push(all.start(4));
     let join = |node, owner| all.guide::<5>("Joining", node, owner)[3].clone();
+    shell.ok(&format!("{} --unsigned late.json", join(4, "doubter")));
+    shell.ok(
+        "validator sign late.json --genesis net/genesis.json --key doubter.key --out late-signed.json --yes",
+    );
     shell.ok(&join(4, "joiner"));
+    // B900: an order that was signed before its key was taken pays no deposit.
+    shell.fails(&format!("validator submit late-signed.json --node {}", all.url(3)), "nothing was sent");
     shell.fails(&join(4, "joiner"), "nothing was sent");
     shell.fails(&join(4, "doubter"), "one of these keys");
     nodes[4].wait_until(|| all.is_counted(4));
