@@ -88,6 +88,20 @@ fn culprits_cannot_bury_a_fork_by_changing_their_keys() {
     assert_eq!(json!(play(&story(7, 72.0, fork), 1).culprits), json!([0, 1, 2]));
 }
 
+/// Three colluders of four founders sign a fork of each epoch. Two leave, and the third shows everyone those forks.
+#[test]
+fn keys_that_have_left_halt_nobody_with_a_liar_who_has_stayed() {
+    let haunting = json!({"byzantine": [{"validators": ["0-2"], "behaviour": "haunt"}], "standby": 3,
+        "faults": [{"at_s": 0, "do": "join", "validators": ["4-6"]}, {"at_s": 10, "do": "leave", "validators": [0, 1]},
+            {"at_s": 30, "do": "kill", "validators": [4]}, {"at_s": 31, "do": "restart", "validators": [4]}]});
+    (0..8).into_par_iter().for_each(|seed| {
+        let report = play(&story(4, 40.0, haunting.clone()), seed);
+        assert_eq!(json!(report.culprits), json!([0, 1, 2]));
+        assert_eq!(json!(report.epochs.last().unwrap().members), json!([3, 4, 5, 6]));
+        assert!(report.epochs.len() >= 18, "the chain has stopped");
+    });
+}
+
 /// Node 7 sits down on one branch only. Validator 1 is its upstream, but neither knows its key nor calls it.
 #[test]
 fn b490_a_newcomer_and_a_founder_on_two_branches_find_the_fork() {

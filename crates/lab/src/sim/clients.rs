@@ -190,7 +190,9 @@ impl Simulation<'_> {
                 }
             }
             Output::Failed(failures) => failures.into_iter().for_each(|(id, why)| self.refuse(at, id, why)),
-            Output::Evidence(evidence) if evidence.proves_fork(&self.chain) => {
+            Output::Evidence(evidence)
+                if evidence.halts(&process.store.furthest(&process.machine.status().chain)) =>
+            {
                 let waiting: Vec<_> = desk.waiting.keys().copied().collect();
                 waiting.into_iter().for_each(|id| self.refuse(at, id, Refusal::Halted));
             }

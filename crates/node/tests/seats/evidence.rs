@@ -42,7 +42,7 @@ impl Network {
 
     /// Starts the gate from an old store, with a checkpoint that a quorum has signed off the chain. Its round is one that
     /// its epoch never reaches. Unless it `conflicts`, so are those that its certificates name.
-    fn give_gate_a_rival_checkpoint(&mut self, conflicts: bool) -> u32 {
+    fn give_gate_a_rival_checkpoint(&mut self, conflicts: bool, upstream: u16) -> u32 {
         let epoch = self.leave_gate_behind();
         let chain = run(self.await_epoch(0, epoch));
         let far = chain.origin().round.0 + 10_000;
@@ -59,7 +59,7 @@ impl Network {
         let config = &mut self.configs[usize::from(GATE)];
         let file = config.checkpoint.insert(config.data.with_file_name("checkpoint.json"));
         std::fs::write(file, serde_json::to_vec(&checkpoint).unwrap()).unwrap();
-        self.restart_behind(GATE, 3);
+        self.restart_behind(GATE, upstream);
         epoch
     }
 }
@@ -89,7 +89,7 @@ fn b650_a_client_can_have_evidence_that_does_not_grow_with_the_chains_age() {
 #[test]
 fn b651_a_checkpoint_is_compared_with_the_chain_once_the_node_reaches_its_epoch() {
     let mut network = Network::of_founders();
-    network.give_gate_a_rival_checkpoint(true);
+    network.give_gate_a_rival_checkpoint(true, 3);
     let gate = network.gate().handle();
     run(until("it halts", async || {
         assert_ne!(gate.status().phase, Phase::Running);
@@ -100,7 +100,7 @@ fn b651_a_checkpoint_is_compared_with_the_chain_once_the_node_reaches_its_epoch(
 #[test]
 fn b651_a_node_neither_passes_its_checkpoint_by_nor_confirms_a_block_before_it() {
     let mut network = Network::of_founders();
-    let epoch = network.give_gate_a_rival_checkpoint(false);
+    let epoch = network.give_gate_a_rival_checkpoint(false, 3);
     run(async {
         network.await_epoch(GATE, epoch).await;
         network.await_epoch(3, network.nodes[&3].handle().chain().epoch().number + 3).await;
@@ -110,6 +110,15 @@ fn b651_a_node_neither_passes_its_checkpoint_by_nor_confirms_a_block_before_it()
             network.client().endpoint().status().await.unwrap().detail.unwrap().contains("its checkpoint")
         );
     });
+}
+
+/// The gate's only upstream is gone.
+#[test]
+fn known_b815_nodes_that_hold_rival_blocks_and_do_not_know_of_each_other_prove_no_fork() {
+    let mut network = Network::of_founders();
+    let epoch = network.give_gate_a_rival_checkpoint(true, FOUNDERS);
+    run(network.await_epoch(3, epoch + 3));
+    assert!(network.nodes.values().all(|it| it.handle().evidence().is_none()), "B815 seems to be mended");
 }
 
 #[test]

@@ -283,8 +283,8 @@ fn b490_validators_halt_on_a_fork_that_only_an_upstream_holds() {
     });
 }
 
-#[test]
-fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
+/// Founder 3 is down and has no upstream, and the other three have changed their keys.
+fn with_a_stranded_founder() -> Network {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut network = Network::found();
     runtime.block_on(network.await_voting(3));
@@ -297,8 +297,23 @@ fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
         }
     });
     network.configs[3].follower = None;
+    network
+}
+
+#[test]
+fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
+    let mut network = with_a_stranded_founder();
     network.start(3);
-    runtime.block_on(network.await_voting(3));
+    evidence::run(network.await_voting(3));
+}
+
+#[test]
+fn known_b673_it_stays_behind_if_those_are_switched_off() {
+    let mut network = with_a_stranded_founder();
+    (0..3).for_each(|founder| drop(network.nodes.remove(&founder)));
+    network.start(3);
+    evidence::run(network.await_epoch(4, network.nodes[&4].handle().chain().epoch().number + 2));
+    assert_ne!(network.nodes[&3].handle().status().phase, Phase::Running, "B673 seems to be mended");
 }
 
 /// Only the certificates in the leaver's answer can show the fork to a validator of another branch.
