@@ -1,11 +1,9 @@
-# B924. The log said that no peer had bodies that one was offering
+# B924. The log said that no peer had bodies that were being fetched
 
 **Fixed.** Found by a model's reading of the store.
 
-**Seen.** The line came while fetching went on and succeeded.
+**Cause.** A validator logged a gap at its first census that brought nothing, which is just when its host begins to ask upstreams. Any node also logged bodies that were on offer, if their fetches had only not begun.
 
-**Cause.** A census that had brought no body logged all that the node lacked, even if its fetches had only not begun.
+**Fix.** It logs only what nobody offers. A validator also waits until its host has found nothing for 16 slots.
 
-**Fix.** It logs only what nobody offers.
-
-**Test.** `b924_it_does_not_log_that_nobody_has_what_a_peer_offers`.
+**Test.** `b924_a_validator_lets_its_host_seek_a_body_before_it_logs_that_nobody_has_it`.

@@ -13,7 +13,11 @@ const PATIENCE: Duration = Duration::from_secs(300);
 
 /// A lone validator. Its epochs are short, and each has a file of headers to itself.
 fn found(folder: &Path) -> Config {
-    let parameters = fixture::PARAMETERS.with_epoch_slots(8);
+    found_with(folder, 8)
+}
+
+fn found_with(folder: &Path, epoch_slots: u32) -> Config {
+    let parameters = fixture::PARAMETERS.with_epoch_slots(epoch_slots);
     let plan = Plan {
         seed: rand::random(),
         validators: 1,
@@ -129,11 +133,15 @@ fn b920_a_keeper_that_is_started_as_a_follower_prunes_none_of_what_it_held() {
 
 #[test]
 fn b252_a_lone_validator_that_has_lost_its_newest_pack_catches_up_from_its_upstream_and_goes_on() {
+    [8, 100_000].into_iter().for_each(lose_the_newest_pack);
+}
+
+fn lose_the_newest_pack(epoch_slots: u32) {
     let folder = tempfile::tempdir().unwrap();
-    let config = found(folder.path());
+    let config = found_with(folder.path(), epoch_slots);
     let validator = start(&config);
     let archive = Config { archive: true, ..follower(folder.path(), "archive", &validator) };
-    until("it has some epochs", || validator.handle().chain().epoch().number > 2);
+    until("it has some blocks", || validator.handle().tip().height > Height(80));
     let chain = validator.handle().chain().at_genesis().clone();
     drop(validator);
     // The first write after an opening folds the log.

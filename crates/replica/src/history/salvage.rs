@@ -29,6 +29,8 @@ pub(super) struct Seeking {
     /// Where the hole ends, and for how many slots it has.
     hole_end: Option<Height>,
     hole_age: u32,
+    /// Since the host last found a body.
+    pub idle_slots: u32,
 }
 
 impl Seeking {
@@ -36,6 +38,7 @@ impl Seeking {
     pub fn enter(&mut self, blocks: &Blocks, held: &Heights) {
         let is_same = std::mem::replace(&mut self.hole_end, blocks.hole_end()) == blocks.hole_end();
         self.hole_age = if is_same { self.hole_age.saturating_add(1) } else { 0 };
+        self.idle_slots = self.idle_slots.saturating_add(1);
         self.adopted = without(&self.adopted, held);
     }
 
@@ -69,6 +72,7 @@ impl History {
         if is_wanted && !self.jobs.contains_key(&height) && self.has_room(cx, false) {
             self.jobs
                 .insert(height, Job { header: Arc::clone(&block.header), fetch: None, is_errand: false });
+            self.seeking.idle_slots = 0;
             self.end_errands_for(cx, &block);
             cx.notify(Notice::Recovered(block));
         }

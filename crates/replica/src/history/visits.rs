@@ -22,6 +22,8 @@ const LONGEST_REST_SLOTS: u32 = 150;
 const CENSUS_SLOTS: u32 = 64;
 /// One era's copies are counted in so many slots.
 const COUNTING_SLOTS: u32 = 4;
+/// A validator's host has so long to find a body elsewhere, before the log says that nobody has it.
+const SEEKING_SLOTS: u32 = 16;
 const RECOUNTED_ERAS: usize = 4;
 
 /// An era that still has a body missing or to spare, after a census.
@@ -32,6 +34,8 @@ pub(super) struct Rest {
     waited: u32,
     /// How many the next census asks. That doubles too, while most keepers have the era and it still cannot be pruned.
     stand_ins: usize,
+    /// A census has brought nothing.
+    is_sought: bool,
     /// What has been logged as missing, and with how many peers unheard.
     told: Option<(Heights, usize)>,
     /// What every peer has said that it lacks, and none has offered since.
@@ -58,7 +62,7 @@ impl History {
         let status = Arc::make_mut(&mut self.status);
         status.era_blocks = cx.limits.era_blocks;
         status.kept = self.stock.kept(cx);
-        let tried = self.rests.iter().filter(|(_, rest)| rest.told.is_some()).map(|(era, _)| era.heights());
+        let tried = self.rests.iter().filter(|(_, rest)| rest.is_sought).map(|(era, _)| era.heights());
         status.sought = &(&Heights::from_iter(tried) & self.stock.lacking()) | &self.seeking.adopted;
         status.hole_end = self.seeking.hole_end();
         // A validator's census says nothing of its upstreams.
@@ -160,7 +164,9 @@ impl History {
             .told
             .as_ref()
             .is_none_or(|(told, before)| !without(&lacking, told).is_empty() || *before > unheard);
-        if is_news && !census.has_brought_any {
+        rest.is_sought |= !census.has_brought_any;
+        let is_hopeless = cx.peers.me().is_none() || rest.slots.min(self.seeking.idle_slots) >= SEEKING_SLOTS;
+        if is_news && !census.has_brought_any && is_hopeless {
             for run in lacking.iter() {
                 cx.output(Output::Lacking(Lack { heights: run.start..=run.end - 1, unheard }));
             }

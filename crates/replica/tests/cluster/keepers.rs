@@ -156,3 +156,18 @@ fn b744_a_validator_is_not_sure_of_a_search_until_it_has_the_eras_that_it_keeps(
     assert!(cluster.run_until(MINUTE_MS, |it| is_sure(it, keeper)));
     assert!(cluster.store(keeper).held().unwrap().contains(&height));
 }
+
+#[test]
+fn b924_a_validator_lets_its_host_seek_a_body_before_it_logs_that_nobody_has_it() {
+    let (mut cluster, height, other) = pruned();
+    let (keeper, mut batch) = ((other + 1) % 4, Batch::default());
+    batch.prune(height..height + 1);
+    (0..4).for_each(|me| cluster.store(me).write(batch.clone()).unwrap());
+    let seeks = |it: &Cluster, me: usize| it.status(me).history.sought.contains(&height);
+    assert!(cluster.run_until(MINUTE_MS, |it| seeks(it, keeper)));
+    assert!(!cluster.run_until(MINUTE_MS / 2, |it| it.nodes[keeper].has_logged_a_lack));
+    assert!(cluster.run_until(3 * MINUTE_MS, |it| it.nodes[keeper].has_logged_a_lack));
+    // One that is no keeper seeks it too after its next census, since an archive may follow only that one.
+    seek(&mut cluster, other, height);
+    assert!(cluster.run_until(MINUTE_MS, |it| seeks(it, other)));
+}
