@@ -11,6 +11,7 @@ They do not count for its bar, so it answers no client, and asks on, until a quo
 
 **Still open, after a reboot.** If one of the two has rebooted, as in a power cut of all, the chain still waits for the fourth. With no mirror its disk may be old, and it may be locked on the very block that the peer has lost, so it must not resume on that peer's word.
 `known_b122_the_chain_waits_for_the_fourth_if_the_others_have_rebooted` shows it.
+No rule can end that wait: the rebooted one, the one without a store and the absent one are a quorum, which may have finalized the lost block. [Vouching](330-waiting-for-witnesses.md) for the rebooted disks ends it at no risk, and the status advises that (`b122_vouching_…`).
 
 **Tried, and undone.** Such a starter repeated its record's votes, which made a lost justify certificate again in 24 runs of 24. Two slots later it also voted to skip, for a lost skip certificate.
 But after a cut the skip won the race in half of the runs, and the stall was back. It also stayed if the validator that is down had signed the lost certificate and a live one had not.
