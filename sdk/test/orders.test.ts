@@ -129,6 +129,16 @@ test("B864: of two such ids that are asked for together, the second is refused",
   assert.deepEqual(ledger.amounts, ["5", "5"]);
 });
 
+test("known_b864: such an id is paid once only the id of the other is left", async () => {
+  const [ledger, journal] = stage();
+  await (await ledger.open(journal)).pay(order("007"));
+  const books = new Books(journal, chain.genesis, () => 1);
+  await books.refresh();
+  await books.compact(1, { keptSlot: -Infinity, foldedSlot: Infinity });
+  await (await ledger.open(journal)).pay(order("7"));
+  assert.deepEqual(ledger.amounts, ["5", "5"]);
+});
+
 test("B723: an older journal's ids keep their outcomes in any spelling, also once only the ids are left", async () => {
   const [ledger, journal] = stage();
   await ledger.open(journal);
