@@ -65,8 +65,8 @@ enum End {
 #[derive(Default)]
 struct Rows {
     columns: Option<Columns>,
-    /// Whether a row above the first order looked like a header, and was not understood.
-    has_strange_header: bool,
+    /// The line of a row above the first order that has cells like a header or an order, and was read as neither.
+    strange: Option<usize>,
     /// With any empty ones at its end.
     header_cells: usize,
     /// The comments and titles since the last header or order, with their lines.
@@ -209,7 +209,9 @@ impl Table for Rows {
         if amount.is_none() && !row.iter().any(may_name_a_wallet) {
             let named = Columns::named_in(row)?;
             if self.rows.is_empty() && !cell(0).starts_with("# ") {
-                self.has_strange_header |= row.iter().filter(|cell| !cell.is_empty()).count() >= 3;
+                let has_cells =
+                    row.len() >= Self::LEAST_CELLS && row.iter().filter(|it| !it.is_empty()).count() > 1;
+                self.strange = has_cells.then_some(line).or(self.strange);
                 self.columns = named.or(self.columns);
                 self.header_cells = named.map_or(self.header_cells, |_| row.len());
             }
@@ -231,10 +233,12 @@ impl Table for Rows {
                 "line {remark} names other columns than this row would be read by; make that the header, with no #, or delete it"
             );
         }
-        ensure!(
-            self.columns.is_some() || !self.has_strange_header,
-            "no header above it names the columns id, to and amount; rename them"
-        );
+        if let (None, Some(strange)) = (self.columns, self.strange) {
+            bail!(
+                "no header above it names the columns id, to and amount, and line {strange} may be a payment or a header; \
+                 mend that line, or delete it"
+            );
+        }
         table::check_quotes(row)?;
         let first = (0..row.len()).find(|&column| !cell(column).is_empty()).unwrap_or(0);
         ensure!(first == columns.id || !is_marked(cell(first)), MARKED);

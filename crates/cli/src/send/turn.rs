@@ -25,15 +25,16 @@ impl Arguments {
         deadline: Instant,
         format: Format,
     ) -> Result<Turn> {
-        if self.id.is_some() && self.fee.is_some() && self.nonce.is_none() {
+        if self.id.is_some() && self.fee.is_some() {
             let owner = self.owner(journal, terms)?;
             resumed = journal.open_tries()?;
             resumed.retain(|it| it.owner == owner && Terms::of(&it.signed.transfer) == terms);
         }
+        let hurried =
+            resumed.iter().find(|it| Some(it.signed.transfer.fee) < self.fee).map(|it| it.owner.clone());
         if self.nonce.is_none() && journal.take_turn(Instant::now()).await.is_err() {
             // A payroll gives an id any nonce, so an id is hurried only while none runs.
-            if let Some(owner) =
-                resumed.iter().find(|it| Some(it.signed.transfer.fee) < self.fee).map(|it| it.owner.clone())
+            if let Some(owner) = hurried.clone()
                 && match owner {
                     Owner::Id(id) => journal.share_id(id, Instant::now()).await.is_ok(),
                     _ => true,
@@ -46,6 +47,11 @@ impl Arguments {
         }
         let owner = self.owner(journal, terms)?;
         if let Owner::Id(id) = owner {
+            if self.nonce.is_some() && hurried.is_some() {
+                journal.share_id(id, deadline).await?;
+                let is_held = journal.take_id(id, terms, Instant::now()).await.is_ok();
+                return Ok(Turn { owner, resumed, is_held });
+            }
             journal.take_id(id, terms, deadline).await?;
         }
         Ok(Turn { owner, resumed, is_held: true })

@@ -104,6 +104,17 @@ fn known_b832_a_file_that_is_cut_between_two_rows_is_taken() {
 }
 
 #[test]
+fn b868_a_first_row_with_no_payee_and_a_bad_amount_is_no_title() {
+    let scene = Scene::with_wallets(2);
+    for row in ["a,,\"2,500\"", "a,#N/A,", "a,Bob,12.50"] {
+        scene.refuses(&[(&format!("{row}\nb,dev:1,5\n"), "line 1 may be a payment")]);
+    }
+    for title in ["May,,", "Wages,May,\nid,to,amount"] {
+        assert_eq!(scene.reads(&format!("{title}\nb,dev:1,5\n")), "5");
+    }
+}
+
+#[test]
 fn b701_no_other_row_says_whether_a_comma_parts_an_amount_from_a_tag() {
     let words = "line 1: its last two cells may be an amount with a comma";
     Scene::with_wallets(2)

@@ -271,6 +271,18 @@ fn b866_the_look_up_that_a_send_advises_is_noted_though_no_home_lasts() {
 }
 
 #[test]
+fn b869_an_id_with_a_nonce_is_hurried_while_it_waits() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    let send = scene.send("--id a --nonce 0");
+    gateway.state().transfers = Transfers::Lost;
+    let mut first = shell.start(&format!("{send} --timeout 900"));
+    first.wait_until(|| scene.posts() > 0);
+    assert_eq!(shell.json(&format!("{send} --fee 9").replace(&gateway.url, node))["transfer"]["fee"], "9");
+    gateway.state().transfers = Transfers::Passed;
+    assert_eq!((first.end().code(), scene.payments()), (Some(0), 1));
+}
+
+#[test]
 fn b611_a_payment_that_was_looked_up_is_not_taken_for_the_next_in_a_journal_of_its_own() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     let send = scene.send("--journal books");
