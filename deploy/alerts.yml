@@ -28,7 +28,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot rule out old disks, and waits for {{ $value }} validators. Start them, or vouch for its disk if that was not restored."
+          summary: "{{ $labels.instance }} cannot rule out old disks, and waits for {{ $value }} validators. Start them, or vouch for its disk if that was not restored, wiped, replaced or given a history."
 
       - alert: TesselNotVoting
         expr: >-

@@ -8,7 +8,7 @@
 
 | Question | Choice | Rejected |
 |---|---|---|
-| How does an answer say "sure"? | `Moving` and `Stalled` are sure. The old `Rebooted` is `Unsure`, and always names a head. No byte on the wire changes, so validators upgrade one by one | Two new variants. Older builds drop them, and would wait for those validators for ever |
+| How does an answer say "sure"? | `Moving` and `Stalled` are sure. The old `Rebooted` is `Unsure`, and always names a head. No encoding changes, so validators upgrade one by one | Two new variants for every unsure answer. Older builds drop them, and would wait for those validators for ever. [B853](B853-a-lost-disk-counted-for-everyone.md) added one for a rare case |
 | How is "the same boot" known? | By the random number of the run, which every datagram's seal already bears | A field in the answer, for the same reason. A flag in the nonce: a delayed first question could pass a new run off as the old one |
 | What is "twice"? | A turn begins whenever an unsure answer comes from a new run. Only answers to a question of the present turn count | Comparing times. A step of the clock would then bear on safety |
 | Which heads make a validator sure? | Only those that leave the epoch open | Any held head. Rounds go on after a closing block, so a validator became sure though an earlier life had voted in the next epoch. `Witnesses.tla` has that counterexample, which the review's model could not show |

@@ -25,10 +25,11 @@ The tests are the `b01_` ones in the lab's `witnesses` and `old_disks` and in th
 
 | Case | Why |
 |---|---|
-| A quorum is restored at once, or lies, and everyone answers | No honest validator need have any trace of the block. All is as after a power cut before it, from which a chain must go on. `known_b01_a_quorum_of_images_loses_what_nobody_else_saw` shows it |
+| A quorum comes back at once as exact images, or lies, and everyone answers | No honest validator need have any trace of the block. All is as after a power cut before it, from which a chain must go on. `known_b01_a_quorum_of_images_loses_what_nobody_else_saw` shows it |
 | More than ⌊n/12⌋ validators lie, and with the images they make a third | Their answers are those of witnesses who were away. Allowing for all of a third would make one reboot stop any bare quorum, so this is a choice of slack, and not a proof |
 | A machine is rolled back with its memory, or its disk alone bit for bit after a run that could not reach the seal | Disk and memory are as after a pause or a kill |
 | An operator vouches falsely, or runs `init` on an emptied disk under a clock from before the genesis | The machine has only that word |
+| A key runs elsewhere with no export, and then in its first home again, which has not rebooted | Nothing on that machine has changed |
 | Peers still run bf61214a | They count as sure after any new block |
 
 **What was not done.** The inode's generation is not read, since that takes unsafe code. A container has a mirror that outlasts it only if the host mounts one.

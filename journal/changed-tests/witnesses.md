@@ -29,3 +29,4 @@ Each test in the first table kept its name and limits, and now has operators who
 | Both `known_b122_` tests count three validators in doubt, and not two | The one without a store has no mirror either, and now waits too |
 | `Restarts.tla` takes the risk | It shows what holds without the gate, which only adds a condition |
 | `any_number_of_wrong_clocks_costs_only_time` does not judge the wait | It never judged promise 5 |
+| A test in `no_case_left`, and transcripts, take `Behind` where they took `NoRecord` | Neither vouches for anything |

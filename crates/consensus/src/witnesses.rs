@@ -5,7 +5,7 @@
 //!
 //! - **Enough sure answers.** Every forgotten vote rests on a certificate, which all but n − q validators have signed. So of
 //!   n − q + 1 whose disks are known to be current, one has that certificate. Each one more allows for a liar.
-//! - **Everyone's.** One who is unsure must answer twice from the same run, the second time to a question of the present
+//! - **Everyone's,** each from a record, and a store that has its lock. One who is unsure must answer twice from the same run, the second time to a question of the present
 //!   *turn,* which began after all those runs had. Otherwise answers could add up that were never true together, while
 //!   the only current disk passed from one validator to the next.
 
@@ -51,7 +51,11 @@ impl Witnesses {
         } else {
             return false;
         };
-        let head = if standing == Standing::Moving { ANY_HEAD } else { standing.head().unwrap_or_default() };
+        let head = match standing {
+            Standing::Moving => ANY_HEAD,
+            Standing::Behind(lock) => lock,
+            _ => standing.head().unwrap_or_default(),
+        };
         let is_news = heads.get(&from).is_none_or(|&kept| head < kept);
         heads.extend(is_news.then_some((from, head)));
         is_news

@@ -91,6 +91,27 @@ fn b01_images_that_come_back_one_after_another_do_not_vouch_for_each_other() {
     loses_nothing(images(&[0, 1, 2], 7.0, &in_turn), &[0, 1, 2], 19);
 }
 
+#[test]
+fn b853_images_do_not_go_on_because_the_one_who_knew_better_is_back_without_its_disk() {
+    for form in ["no_reboot", "files", "empty"] {
+        let loss = match form {
+            "empty" => at(30.0, "wipe", &[2]),
+            form => vec![json!({"at_s": 30, "do": "restore_disk", "validators": [2], "form": form})],
+        };
+        let before =
+            [at(5.0, "kill", &[3]), at(7.0, "snapshot_disk", &[0, 1, 2]), at(19.0, "kill", &[2])].concat();
+        let faults = [
+            before,
+            restore(19.0, &[0, 1]),
+            at(21.0, "restart", &[3]),
+            loss,
+            at(31.0, "restart", &[2]),
+            at(90.0, "kill", &[2]),
+        ];
+        loses_nothing(story(4, &faults), &[0, 1], 20);
+    }
+}
+
 /// All five who knew of the blocks have forgotten them.
 #[test]
 fn known_b01_a_quorum_of_images_loses_what_nobody_else_saw() {

@@ -5,9 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Marks, Round};
+use tessel_protocol::{Marks, Round, Time};
 
 use crate::{Signer, SignerError};
+
+const FOUNDERS_GRACE_MS: u64 = 60_000;
 
 #[derive(
     Debug,
@@ -57,6 +59,21 @@ impl Signer {
         let history = *self.record.history()?;
         self.record.mirror.assurance = self.record.mirror.assurance.max(assurance);
         Ok(self.record.mirror.write(history)?)
+    }
+
+    /// If a founder starts well after the genesis and has signed nothing, a copy of its home may have run in its place.
+    pub fn doubt_a_late_founder(&mut self, now: Time) -> Result<(), SignerError> {
+        let is_late = now > self.chain.genesis().start + FOUNDERS_GRACE_MS;
+        if is_late
+            && self.assurance() == Assurance::Sure
+            && self.record_marks() == Some(Marks::default())
+            && self.record_epoch() == 0
+            && self.mirrored().is_none()
+        {
+            self.record.mirror.doubt();
+            self.assure(Assurance::Unsure)?;
+        }
+        Ok(())
     }
 
     /// The store keeps a held block of this round, with which the epoch is still open. If no earlier life can have got

@@ -353,6 +353,22 @@ fn a_founder_is_sure_until_a_reboot_a_restore_a_loss_or_an_import() {
     }
 }
 
+#[test]
+fn b854_a_founder_that_first_starts_long_after_the_genesis_is_unsure_unless_vouched_for() {
+    let machine = Machine { chain: credulous_chain(1), folder: tempfile::tempdir_in("/dev/shm").unwrap() };
+    let start_after = |ms| {
+        machine
+            .open(HERE)
+            .doubt_a_late_founder(machine.chain.genesis().start + Duration::from_millis(ms))
+            .unwrap();
+        machine.open(HERE).assurance()
+    };
+    machine.open(HERE).found().unwrap();
+    assert_eq!([60_000, 60_001, 0].map(start_after), [Assurance::Sure, Assurance::Unsure, Assurance::Unsure]);
+    machine.open(HERE).vouch(Assurance::Sure).unwrap();
+    assert_eq!(start_after(3_600_000), Assurance::Sure);
+}
+
 /// Its process ends once an entry has reached the file, and before the mirror has noted that.
 struct KilledInWrite(FileMedium, bool);
 

@@ -57,6 +57,8 @@ fn b01_rebooted_validators_wait_until_they_are_vouched_for_in_that_boot() {
         let config =
             shell.read("v1/config.toml").replace("[validator]", "[validator]\nnever_restored = true");
         shell.write("v1/config.toml", config);
+        shell.fails("signer init --home v1 --accept-risk", "never_restored");
+        shell.fails("signer import --home v1 history.json", "never_restored");
     });
     nodes[0].wait_until(|| (0..3).all(is_well));
 }

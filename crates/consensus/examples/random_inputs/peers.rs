@@ -210,6 +210,8 @@ impl Driver {
                 stalled[0],
                 stalled[1],
                 Standing::Unsure(head + 1),
+                Standing::Behind(head),
+                Standing::Behind(head + 1),
             ]);
             let standing = if self.chance(75) { usual } else { odd };
             let took_ms = self.rng.random_range(0..=self.chain.scaled(slowest_ms));

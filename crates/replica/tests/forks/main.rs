@@ -224,6 +224,8 @@ fn an_empty_disk_whose_clock_creeps_right_waits_on_a_stalled_chain() {
         (now, behind) = (now + SLOT_MS, behind.saturating_sub(SLOT_MS / 4));
     }
     assert_eq!(replicas[0].status().wait, Some(Wait::NoRecord));
+    let advice = replicas[0].status().explain_doubt().unwrap();
+    assert!(advice.split_once("signer init").unwrap().0.contains("first start every validator"), "{advice}");
 }
 
 /// Validator 0 has the certificate of a block of long ago, and validator 1 has that block on its disk.
