@@ -7,6 +7,8 @@ Running a waiting `send --again` with a higher fee also paid once more.
 
 **Fix.** It settles a try only if that has failed, or if a refusal has shown how it ended. With a higher fee than an unfinished `--again`, it is refused, since it could mean either payment.
 
+Two equal payments can then be open, and a repeat takes only the later. After the first fix it took both, and printed the earlier one's receipt without sending the later.
+
 **Test.** `b178_a_repeated_send_…` in the command line's `once`, and `b862_…` in `journals`.
 
 **Found by** an independent test of the clients, by a model.

@@ -5,6 +5,7 @@
 **Cause.** A broken pipe was no error, so the try was settled as if its receipt had been read.
 
 **Fix.** Nothing is noted as shown unless it was written. A `send` with no id then exits 1, since its repeat will print the same receipt.
+The text goes out in one write. With two, `| head -1` made one in ten count as unread.
 
 **Test.** `b863_…`, in the command line's `once`.
 

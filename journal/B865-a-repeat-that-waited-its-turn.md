@@ -4,7 +4,7 @@
 
 **Cause.** The repeat looked for its tries only once it had its turn, and the hurrier had settled them by then.
 
-**Fix.** [A command decides which payment it means when it starts.](336-which-payment-a-send-means.md)
+**Fix.** [A command decides which payment it means when it starts.](336-which-payment-a-send-means.md) It is seen to run until its try is settled. The first fix ended that before the receipt was printed, and an equal order then shared the receipt.
 
 **Test.** `b865_…`, in the command line's `journals`.
 

@@ -138,10 +138,12 @@ impl Printout {
 
     /// JSON is one line on standard output, whatever happened. A reader that has gone away is seldom an error.
     pub fn print(self, format: Format) -> ExitCode {
+        // In one write, since a reader such as `head -1` may leave after the first.
+        let show = |text: String| stdout().write_all((text + "\n").as_bytes());
         let written = match format {
             _ if self.is_nothing() => Ok(()),
-            Format::Json => writeln!(stdout(), "{}", self.json),
-            Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
+            Format::Json => show(self.json.to_string()),
+            Format::Text if !self.is_failure => show(printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
         };
         let Err(error) = written else {

@@ -25,6 +25,13 @@ impl Intent {
     }
 }
 
+/// A command shows one payment's end. Of equal ones it takes the latest, which is the one that may still need sending.
+pub fn keep_latest_payment(tries: &mut Vec<Try>) {
+    if let Some(latest) = tries.first().cloned() {
+        tries.retain(|it| it.is_for_same_payment(&latest));
+    }
+}
+
 impl Arguments {
     pub(super) fn intent(&self, wallet: Address, terms: Terms, key_file: Option<&Path>) -> Result<Intent> {
         if self.id.is_some() || self.nonce.is_some() {
@@ -36,6 +43,7 @@ impl Arguments {
         let open = || Journal::recent_plain_tries(wallet, terms, &parents);
         // A try that is open both before and after no command is seen to run has been left by its own.
         let (mut tries, others, later) = (open()?, running.others(), open()?);
+        keep_latest_payment(&mut tries);
         let signed = tries.iter().map(|it| (it.signed.transfer.fee, it.again));
         let mut outbid = signed.chain(others.iter().map(|it| (it.fee, it.again))).filter(|it| it.0 < bid.fee);
         if self.again {

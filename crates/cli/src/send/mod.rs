@@ -151,6 +151,7 @@ impl Arguments {
             owner,
             may_adopt: !self.again && resumed.is_empty() && intent.may_adopt(),
             resumed,
+            intent,
             has_turn: is_held,
             journal,
             nodes: nodes.clone(),

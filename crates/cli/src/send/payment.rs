@@ -10,6 +10,7 @@ use tessel_client::Nodes;
 use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
 
 use super::delivery::Sent;
+use super::intent::{Intent, keep_latest_payment};
 use super::{Arguments, present_slot};
 use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, outside_advice};
 use crate::printout::{Format, Printout};
@@ -25,6 +26,7 @@ pub struct Payment<'a> {
     pub resumed: Vec<Try>,
     /// Without an id: whether it repeats an equal command that has ended undecided while this one waited.
     pub may_adopt: bool,
+    pub intent: Intent,
     pub has_turn: bool,
     pub journal: Journal,
     pub nodes: Nodes,
@@ -77,8 +79,11 @@ impl Payment<'_> {
             Terms::of(&it.signed.transfer) == self.terms
                 && self.resumed.iter().all(|own| own.signed != it.signed)
         });
-        let (mut own, others): (Vec<_>, Vec<_>) = equal.into_iter().partition(|it| self.is_own(it));
+        let (mut own, mut others): (Vec<_>, Vec<_>) = equal.into_iter().partition(|it| self.is_own(it));
         own.extend(self.resumed.iter().cloned());
+        keep_latest_payment(&mut own);
+        // An equal payment beside its own was ordered with --again, so its user has told them apart.
+        others.retain(|it| own.is_empty() || it.owner != self.owner);
         self.settle_others(others).await?;
         let given = self.arguments.nonce;
         if own.is_empty() { self.try_anew(given, own).await } else { self.resume(own).await }
@@ -303,10 +308,10 @@ impl Payment<'_> {
         let (transfer, delivery) = (receipt.transfer, &self.arguments.delivery);
         self.journal.keep(&receipt, &self.owner).with_context(|| explain::paid(transfer.id()))?;
         let printout = delivery.paid(receipt, self.nodes.home().verifier(), sent.map(|it| it.waited))?;
-        let journal = self.journal;
-        Ok(printout
-            .must_be_read(self.owner == Owner::Plain)
-            .once_printed(move || journal.settle_nonce(&transfer)))
+        let (journal, intent) = (self.journal, self.intent);
+        // Until then it must be seen to run, or an equal order would take its try for an abandoned one.
+        let settle = move || journal.settle_nonce(&transfer).map(|()| drop(intent));
+        Ok(printout.must_be_read(self.owner == Owner::Plain).once_printed(settle))
     }
 
     fn report(&self, sent: Sent) -> Result<Printout> {

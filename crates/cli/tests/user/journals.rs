@@ -283,6 +283,32 @@ fn b869_an_id_with_a_nonce_is_hurried_while_it_waits() {
 }
 
 #[test]
+fn b862_the_repeat_of_a_command_that_had_again_finishes_its_own_payment() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Unanswered, &scene.send(""));
+    scene.interrupt(Transfers::Lost, &scene.send("--again"));
+    for nonce in ["1", "0"] {
+        assert_eq!(
+            (shell.json(&scene.send(""))["transfer"]["nonce"].as_str(), scene.payments()),
+            (Some(nonce), 2)
+        );
+    }
+}
+
+#[test]
+fn b865_an_equal_order_is_paid_though_the_first_is_slow_to_print_its_receipt() {
+    let (scene @ Scene { shell, .. }, (mut reader, pipe)) = (&Scene::with_payer(), std::io::pipe().unwrap());
+    let mut filler = pipe.try_clone().unwrap();
+    std::thread::spawn(move || std::io::Write::write_all(&mut filler, &vec![0; 4 << 20]));
+    let mut first = shell.start_into(&scene.send("--json --journal books"), pipe);
+    first.wait_until(|| scene.payments() == 1 && scene.place("books").join("spent").exists());
+    let second = shell.start(&scene.send("--journal books"));
+    until(|| second.errors().contains("Waiting for another command"));
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    assert_eq!((first.end().code(), second.end().code(), scene.payments()), (Some(0), Some(0), 2));
+}
+
+#[test]
 fn b611_a_payment_that_was_looked_up_is_not_taken_for_the_next_in_a_journal_of_its_own() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     let send = scene.send("--journal books");
