@@ -6,7 +6,7 @@
 
 **Fix.** Each change is listed in both directions, and a test runs every pair both ways. Every rounded id is looked up. A file for which that would take over 30 million hashes is refused, at the line where it passes that.
 
-**Cost.** Of ids that count up beyond 15 digits, two within the same ten are refused if they have the same payee, amount and tag.
+**Cost.** A long file of exact ids that all look rounded, such as milliseconds written as nanoseconds, needs a word before each once the journal has other ids.
 
 **Test.** `b861_…` and `b718_…`, in the command line's `ambiguous`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A new id was compared with the journal, and not with the others that were being saved. `tessel pay` compared a file's rows by zeros, and not by capitals.
 
-**Fix.** The queue compares each arrival with those before it. `pay` also refuses two equal rows whose ids differ only in capitals.
+**Fix.** The queue compares each arrival with those before it. `pay` compares a file's rows with each other by the same changes, and leaves them out when it searches the journal. So a kill does not change the verdict on a file, as it did after the first fix.
 
 **Left.** Once the queue keeps only an order's id, it has no payee to compare. It then takes `7` for a new id though `007` was paid, as it must if the payees differ.
 

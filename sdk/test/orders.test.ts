@@ -129,6 +129,15 @@ test("B864: of two such ids that are asked for together, the second is refused",
   assert.deepEqual(ledger.amounts, ["5", "5"]);
 });
 
+test("B718: ids that count up are all paid, and one with an exponent is not", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  const ids = Array.from({ length: 30 }, (_, at) => [`7.${at + 1}`, `${10n ** 17n + BigInt(at)}`]).flat();
+  await Promise.all(ids.map((id) => queue.pay(order(id))));
+  await assert.rejects(queue.pay(order("1.23457E+11")), Invalid);
+  assert.equal(ledger.amounts.length, ids.length);
+});
+
 test("known_b864: such an id is paid once only the id of the other is left", async () => {
   const [ledger, journal] = stage();
   await (await ledger.open(journal)).pay(order("007"));

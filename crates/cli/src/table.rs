@@ -122,6 +122,10 @@ pub fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
 }
 
+pub fn has_exponent(cell: &str) -> bool {
+    cell.contains(['+', '.']) && cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
+}
+
 pub fn may_be_rounded(cell: &str) -> bool {
     is_digits(cell)
         && cell.len() > SPREADSHEET_DIGITS

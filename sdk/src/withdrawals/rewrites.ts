@@ -29,15 +29,21 @@ const MIDNIGHT = /[ T](0?0:00(:00)?|12:00:00 AM)$/;
 /** A date in a cell for numbers shows as its days since 30 December 1899. These are those of 2020 to 2049. */
 const SERIALS = { first: 43_831, end: 54_789 };
 /** A spreadsheet turns a number's later digits into zeros. */
-const KEPT_DIGITS = 15;
+export const KEPT_DIGITS = 15;
 
 const partsOf = (form: string): string[] => form.split(/[-/. ,年月日]/).filter(Boolean);
+
+/** The id before this one, if they count up. After `7.9` comes `7.10`, which is then no form of `7.1`. */
+export function predecessorOf(form: string): string | undefined {
+  const [, stem = "", number] = /^([0-9]+[.,])?([1-9][0-9]{1,19})$/.exec(form) ?? [];
+  return number && `${stem}${BigInt(number) - 1n}`;
+}
 
 /** `form` is an id's plain form. */
 export function valuesOf(form: string): Values {
   const same = [...numbersOf(form), ...timesOf(form)];
   const values = { own: same, sought: [...same] };
-  if (form.length > KEPT_DIGITS && /^[0-9]{1,20}$/.test(form)) {
+  if (form.length > KEPT_DIGITS && /^[1-9][0-9]{1,19}$/.test(form)) {
     const [number, unit] = [BigInt(form), 10n ** BigInt(form.length - KEPT_DIGITS)];
     const rounded = [number, number + unit / 2n].map((each) => String(each - (each % unit)));
     values.own.push(...rounded.map((each) => `rounds to ${each}`));
@@ -58,7 +64,8 @@ export function valuesOf(form: string): Values {
 /** 01/02/2027 and 02/01/2027 are two days to whoever writes both. */
 export function areSwapped(one: string, other: string): boolean {
   const [[a, b], [c, d]] = [partsOf(one).map(Number), partsOf(other).map(Number)];
-  return a !== b && a === d && b === c;
+  const isDated = Math.max(a!, b!) > 12 && /[0-9]{4}/.test(`${one} ${other}`);
+  return !isDated && a !== b && a === d && b === c;
 }
 
 function numbersOf(form: string): string[] {
@@ -71,9 +78,12 @@ function numbersOf(form: string): string[] {
 }
 
 function timesOf(form: string): string[] {
-  const [, hour, minute, half] = /^([0-9]{1,2}):([0-9]{1,2})(?::00)?(?: ([AP])M)?$/.exec(form) ?? [];
+  const [, hour, minute, second = 0, half] =
+    /^([0-9]{1,2}):([0-9]{1,2})(?::([0-9]{1,2}))?(?: ([AP])M)?$/.exec(form) ?? [];
   if (!hour) return [];
-  return [`time ${half ? (Number(hour) % 12) + (half === "P" ? 12 : 0) : Number(hour)} ${Number(minute)}`];
+  return [
+    `time ${half ? (Number(hour) % 12) + (half === "P" ? 12 : 0) : Number(hour)} ${Number(minute)} ${Number(second)}`,
+  ];
 }
 
 type Day = [year: number | undefined, month: number, day: number | undefined];

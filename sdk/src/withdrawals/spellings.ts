@@ -2,7 +2,7 @@
 
 import { plain } from "./looks.js";
 import { type Terms, termsOf } from "./marks.js";
-import { areSwapped, valuesOf } from "./rewrites.js";
+import { KEPT_DIGITS, areSwapped, predecessorOf, valuesOf } from "./rewrites.js";
 
 /** A plain form without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
 const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
@@ -32,7 +32,8 @@ export class Spellings {
       /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
         ? other.to === order.to
         : termsOf(other) === termsOf(order) && !areSwapped(form, plain(other.id));
-    const ids = [loose(form), ...valuesOf(form).sought].flatMap((key) => this.#under(key));
+    const isCounted = orderOf(predecessorOf(form) ?? "") && (/[.,]/.test(form) || form.length > KEPT_DIGITS);
+    const ids = [loose(form), ...(isCounted ? [] : valuesOf(form).sought)].flatMap((key) => this.#under(key));
     return ids.flatMap((id) => orderOf(id) ?? []).find(isLikely);
   }
 

@@ -14,7 +14,7 @@ use tessel_protocol::{Chain, Hash};
 
 use super::columns::Columns;
 use crate::journal::{self, Journal, Terms, Wanted};
-use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, may_name_a_wallet, whole_number};
+use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number};
 use crate::wallet::{self, Named};
 
 const MOST_ORDERS: usize = 1_000_000;
@@ -126,23 +126,9 @@ pub fn identify(
     if is_open_ended && let Some((last, (_, false))) = orders.last().zip(ids.last()) {
         bail!("{}: it has no end, {CUT_SHORT}", at(path, last.line));
     }
-    let mut alike = HashMap::new();
-    for (order @ Order { line, name, terms, .. }, &(_, is_known)) in orders.iter().zip(&ids) {
-        ensure!(is_known || !is_marked(name), place(order));
-        let name = journal::plain(name).to_lowercase();
-        let (key, difference) = match table::is_digits(&name) {
-            true => ((name.trim_start_matches('0').into(), &terms.to, None), "zeros"),
-            false => ((name, &terms.to, Some(terms)), "capitals"),
-        };
-        if let Some((first, was_known)) = alike.insert(key, (line, is_known)) {
-            ensure!(
-                is_known && was_known,
-                "{}: line {first} has this payee and this id too, but for its {difference}; give each payment its own",
-                at(path, *line)
-            );
-        }
+    for (order, &(_, is_known)) in orders.iter().zip(&ids) {
+        ensure!(is_known || !is_marked(&order.name), place(order));
     }
-    drop(alike);
     let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
     Ok(orders.into_iter().zip(ids).map(order).collect())
 }
@@ -193,10 +179,6 @@ fn read_tag(cell: &str) -> Result<Option<u64>> {
     );
     let bad_tag = || format!("the tag is not a whole number below 2^64; {PLAIN_DIGITS}, or leave it empty");
     whole_number(cell).with_context(bad_tag).map(Some)
-}
-
-fn has_exponent(cell: &str) -> bool {
-    cell.contains(['+', '.']) && cell.contains(['e', 'E']) && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
 impl Table for Rows {

@@ -137,7 +137,10 @@ fn b700_ids_that_look_the_same_are_one_and_those_that_saving_changed_are_refused
     shell.fails(&file(&["x\u{e9}", "xe\u{301}"]), "line 1 has this id too");
     shell.fails(&file(&["08", "8"]), "but for its zeros");
     // B864
-    shell.fails(&file(&["9f1c", "9F1C"]), "but for its capitals");
+    for pair in [["9f1c", "9F1C"], ["2028-01/17", "1/17/28"], ["223456789012346000", "223456789012345678"]] {
+        shell.fails(&file(&pair), "line 2: this id may be");
+    }
+    shell.fails(&scene.line("send --to dev:1 --amount 5 --id 1.23457E+11"), "a spreadsheet has rounded");
     shell.ok(&file(&["2027-01/18", "01/02/2027", "70"]));
     shell.ok(&file(&["2027-02/17", "02/01/2027"]));
     assert_eq!(scene.paid(), [(5, 13)].into());
@@ -201,6 +204,26 @@ fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_firs
     }
     shell.ok(&scene.pay_file("2027.11,dev:1,5\nFeb-29,dev:1,5\n2028.10,dev:1,6\n"));
     assert_eq!(scene.paid(), [(5, 7), (6, 1)].into());
+}
+
+#[test]
+fn b718_ids_that_count_up_or_all_end_in_zeros_are_paid_though_a_run_stops_among_them() {
+    let scene = &Scene::with_wallets(2);
+    let series: [fn(u64) -> String; 3] =
+        [|it| format!("9{it:014}00000"), |it| format!("7.{it}"), |it| (10_u64.pow(17) + it - 1).to_string()];
+    for (id, rows) in series.iter().flat_map(|id| [(id, 9), (id, 300)]) {
+        scene.shell.ok(&scene.pay_file(&String::from_iter((1..=rows).map(|it| id(it) + ",dev:1,5\n"))));
+    }
+    assert_eq!(scene.paid(), [(5, 900)].into());
+}
+
+#[test]
+fn known_b718_a_date_with_a_time_of_day_is_a_new_id_in_another_form() {
+    let scene = &Scene::with_wallets(2);
+    for id in ["2027-01-17 09:30:15", "1/17/2027 9:30"] {
+        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
+    }
+    assert_eq!(scene.paid(), [(5, 2)].into(), "B718 seems to be mended");
 }
 
 #[test]

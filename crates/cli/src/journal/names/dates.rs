@@ -46,7 +46,8 @@ pub fn other_forms(name: &str) -> Vec<String> {
     // 01/02/2027 and 02/01/2027 are two days to whoever writes both.
     let start = |text: &str| parts(text).map_while(|it| it.parse::<i8>().ok()).next_tuple::<(_, _)>();
     if let Some((first, second)) = start(name).filter(|(first, second)| first != second) {
-        forms.retain(|it| start(it) != Some((second, first)));
+        let is_dated = |text: &str| first.max(second) > 12 && parts(text).any(|it| it.len() == 4);
+        forms.retain(|it| start(it) != Some((second, first)) || is_dated(name) || is_dated(it));
     }
     forms.extend(other_times(name).unwrap_or_default());
     forms
@@ -160,7 +161,11 @@ fn other_times(name: &str) -> Option<Vec<String>> {
     let (clock, half) = name.split_once(' ').unwrap_or((name, ""));
     let numbers: Vec<i8> =
         clock.split(':').map(|it| number(it, 1..3).map(|it| it as i8)).collect::<Option<_>>()?;
-    let ([hour, minute] | [hour, minute, 0]) = numbers[..] else { return None };
+    let (hour, minute, seconds) = match numbers[..] {
+        [hour, minute] | [hour, minute, 0] => (hour, minute, vec![String::new(), ":00".into()]),
+        [hour, minute, second] => (hour, minute, widths(second).iter().map(|it| format!(":{it}")).collect()),
+        _ => return None,
+    };
     let hour = match half {
         "" => hour,
         "AM" => hour % 12,
@@ -169,7 +174,8 @@ fn other_times(name: &str) -> Option<Vec<String>> {
     };
     let clocks = [(hour, ""), ((hour + 11) % 12 + 1, if hour < 12 { " AM" } else { " PM" })];
     let write = |(hour, half)| {
-        iproduct!(widths(hour), widths(minute), ["", ":00"]).map(move |(h, m, s)| format!("{h}:{m}{s}{half}"))
+        iproduct!(widths(hour), widths(minute), seconds.clone())
+            .map(move |(h, m, s)| format!("{h}:{m}{s}{half}"))
     };
     Some(clocks.into_iter().flat_map(write).collect())
 }

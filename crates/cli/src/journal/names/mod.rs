@@ -17,6 +17,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::batches::start_of;
 use super::{Journal, Terms};
+use crate::table;
 pub use looks::plain;
 use rewrites::Shared;
 
@@ -31,6 +32,9 @@ pub struct Wanted<'a> {
     pub name: &'a str,
     pub terms: Terms,
 }
+
+/// The index of each payment that a command names, by its plain name.
+type Rows = HashMap<String, usize>;
 
 fn hash(spelling: &str) -> Hash {
     Hash::of("tessel/payment-id", &spelling)
@@ -47,7 +51,9 @@ impl Journal {
         apart: &[String],
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
-        let ids = self.identify_here(all, &at)?;
+        let rows = Rows::from_iter(all.iter().enumerate().map(|(index, it)| (plain(it.name), index)));
+        let ids = self.identify_here(all, &rows, &at)?;
+        check_apart(all, &rows, &ids, &at)?;
         let new = ids.iter().positions(|(_, is_known)| !is_known).collect_vec();
         for (chain, folders) in self.places.on_other_chains(&self.folders)? {
             if apart.contains(&chain) {
@@ -55,7 +61,7 @@ impl Journal {
             }
             let (other, wanted) =
                 (Self::in_folders(self.places, folders), new.iter().map(|&it| all[it]).collect_vec());
-            let there = other.identify_here(&wanted, |index| at(new[index]));
+            let there = other.identify_here(&wanted, &rows, |index| at(new[index]));
             let used = there.and_then(|there| match there.iter().position(|(_, is_known)| *is_known) {
                 Some(index) => bail!("{}: the wallet has used this id there", at(new[index])),
                 None => Ok(()),
@@ -70,7 +76,12 @@ impl Journal {
         Ok(ids)
     }
 
-    fn identify_here(&self, all: &[Wanted], at: impl Fn(usize) -> String) -> Result<Vec<(Hash, bool)>> {
+    fn identify_here(
+        &self,
+        all: &[Wanted],
+        rows: &Rows,
+        at: impl Fn(usize) -> String,
+    ) -> Result<Vec<(Hash, bool)>> {
         // A million rows have too many spellings to keep.
         let starts = (all.len() > 1).then(|| self.starts()).transpose()?;
         let may_know = |id: &Hash| starts.as_ref().is_none_or(|it| it.contains(&start_of(id)));
@@ -80,13 +91,20 @@ impl Journal {
             *count += if may_be_respelt(it) { rewrites::count_unrounded(it.name) } else { 0 };
             Some(*count)
         });
-        if let Some(index) = counts.position(|count| count > MOST_UNROUNDED) {
+        let has_others =
+            starts.as_ref().is_none_or(|it| it.len() > all.iter().filter(|it| !may_be_respelt(it)).count());
+        if let Some(index) = counts.position(|count| count > MOST_UNROUNDED)
+            && has_others
+        {
             bail!(
                 "{}: this id and many above it end in zeros, like long numbers that a spreadsheet has rounded; fill that \
-                 column again from its source, or if they are exact, pay the rows above this one first",
+                 column again from its source, or if they are exact, put a word before each that is not paid yet",
                 at(index)
             );
         }
+        let before =
+            rows.keys().filter_map(|it| rewrites::predecessor(it)).filter(|it| !rows.contains_key(it));
+        let counted = self.terms_of(&before.map(|it| hash(&it)).filter(may_know).collect())?;
         // For each payment, the spellings that may be in the journal, its own first.
         let spellings = |wanted: &Wanted| {
             let name = plain(wanted.name);
@@ -104,8 +122,14 @@ impl Journal {
                 .into_iter()
                 .chain(looks::disguises(&name, all.len() <= THOROUGH_ROWS))
                 .map(|it| (it, Shared::Payee));
-            let all =
-                own.chain(rewrites::other_forms(&name)).dedup().map(|(it, shared)| (hash(&it), it, shared));
+            let is_counted = rewrites::predecessor(&name)
+                .is_some_and(|it| rows.contains_key(&it) || counted.contains_key(&hash(&it)));
+            // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
+            let others = has_others.then(|| rewrites::other_forms(&name, is_counted));
+            let all = own
+                .chain(others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0)))
+                .dedup()
+                .map(|(it, shared)| (hash(&it), it, shared));
             Vec::from_iter(all.filter(|it| may_know(&it.0)).map(|(id, it, shared)| (id, plain(&it), shared)))
         };
         let spellings: Vec<_> = all.par_iter().map(spellings).collect();
@@ -115,6 +139,30 @@ impl Journal {
         };
         all.iter().zip(&spellings).enumerate().map(identify).collect()
     }
+}
+
+/// Fails if two of a command's own names are alike, unless the journal has both.
+fn check_apart(
+    all: &[Wanted],
+    rows: &Rows,
+    ids: &[(Hash, bool)],
+    at: impl Fn(usize) -> String,
+) -> Result<()> {
+    let pair = |(name, &index): (&String, &usize)| {
+        let is_counted = rewrites::predecessor(name).is_some_and(|it| rows.contains_key(&it));
+        rewrites::forward_forms(name, is_counted).find_map(|(form, shared)| {
+            let other =
+                *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;
+            shared.is_in(all[index].terms, all[other].terms).then_some((index.max(other), index.min(other)))
+        })
+    };
+    let Some((later, first)) = rows.par_iter().filter_map(pair).min() else { return Ok(()) };
+    bail!(
+        "{}: this id may be {:?}, which an earlier row has for the same payee, but for its zeros, capitals or form; give \
+         each payment its own",
+        at(later),
+        all[first].name
+    )
 }
 
 fn identify(
@@ -129,12 +177,8 @@ fn identify(
         if *other == name {
             return Ok((*id, true));
         }
-        let is_suspect = match shared {
-            Shared::Payee => terms.to == wanted.terms.to,
-            Shared::Terms => *terms == wanted.terms,
-        };
         ensure!(
-            !is_suspect,
+            !shared.is_in(*terms, wanted.terms),
             "this id may be {other:?}, changed in typing or saving, which the journal has for the same payee. If it is \
              that payment, spell it so. If not, give it an id that is unlike that"
         );
@@ -144,5 +188,9 @@ fn identify(
         "the id has lost a letter, which was not in UTF-8; save its file as UTF-8"
     );
     ensure!(!name.contains(char::is_control), "the id has a control character; take that out");
+    ensure!(
+        !table::has_exponent(&name),
+        "the id looks like a long number that a spreadsheet has rounded; give all its digits"
+    );
     Ok((hash(&name), false))
 }

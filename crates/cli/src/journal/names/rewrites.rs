@@ -5,6 +5,7 @@
 use itertools::{Itertools, iproduct};
 
 use super::dates;
+use crate::journal::Terms;
 use crate::table::{self, SPREADSHEET_DIGITS};
 
 const LONGEST_NUMBER: usize = 20;
@@ -21,8 +22,27 @@ pub enum Shared {
     Terms,
 }
 
-/// `name` is in its plain form, and may be among the result.
-pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
+impl Shared {
+    pub fn is_in(self, one: Terms, other: Terms) -> bool {
+        if self == Self::Payee { one.to == other.to } else { one == other }
+    }
+}
+
+/// `name` is in its plain form, and may be among the result. One that `is_counted` has a [`predecessor`].
+pub fn other_forms(name: &str, is_counted: bool) -> impl Iterator<Item = (String, Shared)> {
+    let longer =
+        other_numbers(name).into_iter().filter(|it| it.len() > name.len()).map(|it| (it, Shared::Terms));
+    forward_forms(name, is_counted).chain(longer).chain(unrounded(name).map(|it| (it, Shared::Payee)))
+}
+
+/// The name before this one, if they count up. After `7.9` comes `7.10`, which is then no form of `7.1`.
+pub fn predecessor(name: &str) -> Option<String> {
+    let (stem, number) = name.split_at(name.trim_end_matches(|it: char| it.is_ascii_digit()).len());
+    Some(format!("{stem}{}", number.parse::<u128>().ok()?.checked_sub(1)?))
+}
+
+/// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
+pub fn forward_forms(name: &str, is_counted: bool) -> impl Iterator<Item = (String, Shared)> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
     let mut sure = vec![unmarked.into(), format!("#{name}")];
     let mut weak = other_cases(name);
@@ -30,11 +50,11 @@ pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
         let number = name.trim_start_matches('0');
         sure.extend((number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}")));
         sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
-        sure.extend(unrounded(name));
-        weak.extend(rounded(number));
+        weak.extend(rounded(number).into_iter().filter(|_| !is_counted));
         weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
     }
-    weak.extend(other_numbers(name));
+    let is_likely = |form: &String| form.len() == name.len() || form.len() < name.len() && !is_counted;
+    weak.extend(other_numbers(name).into_iter().filter(is_likely));
     // Two numbers, or one, are less surely a date than three.
     let is_whole_date = |text: &str| text.split(['-', '/', '.']).count() >= 3;
     for form in dates::other_forms(name) {
@@ -101,7 +121,9 @@ fn other_numbers(name: &str) -> Vec<String> {
     let (whole, decimals) = name.split_once(['.', ',']).unwrap_or((name, ""));
     let before = if decimals.is_empty() { 0 } else { MOST_ZEROS };
     let (whole, decimals) = (whole.trim_start_matches('0'), decimals.trim_end_matches('0'));
-    for (before, point, after) in iproduct!(0..=before, ['.', ','], 0..=MOST_ZEROS) {
+    for (before, point, after) in
+        iproduct!(0..=before, ['.', ','], 0..=MOST_ZEROS).filter(|_| digits.len() + 1 >= name.len())
+    {
         let form = format!("{}{whole}{point}{decimals}{}", "0".repeat(before), "0".repeat(after));
         forms.push(form.trim_end_matches(point).into());
     }
@@ -123,7 +145,7 @@ mod tests {
         for (kind, is_alike) in [("alike", true), ("apart", false)] {
             for [one, other] in pairs[kind].iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
                 assert_eq!(
-                    other_forms(&plain(one)).any(|it| it.0 == plain(other)),
+                    other_forms(&plain(one), false).any(|it| it.0 == plain(other)),
                     is_alike,
                     "{one} and {other}"
                 );
