@@ -6,10 +6,12 @@ Found by the trial in [entry 117](117-the-defaults-tried-by-a-stranger.md), by a
 
 **Cause.** A password looks like a file's name, and a key like a transfer's id.
 
-**Fix.** A failure names a missing file by its place, as `<--genesis>`, unless its name has a usual ending such as `.json`, or is in a folder that exists.
+**Fix.** A failure names a missing file by its place, as `<--genesis>`, unless its name is plain words in small letters, has a usual ending such as `.json`, or is in a folder that exists.
 `receipt` sends only the first 12 bytes of an id, until a node has completed it. Nodes now complete pending and refused transfers too.
 
-**Left, with no fix.** A node of bf61214a finds a transfer only by its whole id, and any 32 bytes may be either an id or a key. So a command must send them, or give no receipt at such a node.
+**Left, with no fix.** A password such as `open-sesame` is also an ordinary name, which an error must show. Hiding those too left a mistyped `--home` unnamed.
+
+A node of bf61214a finds a transfer only by its whole id, and any 32 bytes may be either an id or a key. So a command must send them, or give no receipt at such a node.
 It sends them only if every node that answers is that old, or says so, and none shows that they are the key of a wallet that was paid.
 
 **Cost.** One more request for each receipt. A look-up by the start of an id goes through the pool's ids once.

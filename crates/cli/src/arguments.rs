@@ -17,8 +17,6 @@ use tessel_node::{PASSWORD_FILE_VARIABLE, secrets::Secret};
 const URLS: [&str; 3] = ["nodes", "follow", "id"];
 const HASHES: [&str; 2] = ["id", "trust_chain"];
 const EXTENSIONS: [&str; 7] = ["json", "csv", "tsv", "txt", "toml", "key", "receipt"];
-/// A name of up to this many small letters may also be one of a message's own words.
-const LONGEST_WORD: usize = 8;
 
 /// What was given for a file that is not there, and may be a password.
 pub struct DoubtfulName {
@@ -86,7 +84,8 @@ pub fn doubtful_names(command: &Command, matches: &ArgMatches) -> Vec<DoubtfulNa
         return command.find_subcommand(name).map_or(Vec::new(), |command| doubtful_names(command, matches));
     }
     let is_plainly_a_file = |path: &Path| {
-        path.ancestors().any(|it| it != Path::new("/") && it.symlink_metadata().is_ok())
+        path.to_string_lossy().split(['/', '.', '-', '_']).all(is_ordinary)
+            || path.ancestors().any(|it| it != Path::new("/") && it.symlink_metadata().is_ok())
             || path
                 .extension()
                 .is_some_and(|it| EXTENSIONS.iter().any(|known| it.eq_ignore_ascii_case(known)))
@@ -103,15 +102,20 @@ pub fn doubtful_names(command: &Command, matches: &ArgMatches) -> Vec<DoubtfulNa
     doubtful
 }
 
+/// Such as `home`, `v0` or `2027`.
+fn is_ordinary(word: &str) -> bool {
+    let letters = word.trim_end_matches(|it: char| it.is_ascii_digit());
+    letters.bytes().all(|it| it.is_ascii_lowercase()) && word.len() - letters.len() <= 4
+}
+
 impl DoubtfulName {
     pub fn hide_in(&self, text: &mut String) {
         let Self { name, label } = self;
-        let is_word = name.len() <= LONGEST_WORD && name.bytes().all(|it| it.is_ascii_lowercase());
         let is_inner = |letter: char| letter.is_alphanumeric() || "-_".contains(letter);
         for start in Vec::from_iter(text.rmatch_indices(name).map(|(start, _)| start)) {
             let (before, after) = (&text[..start], &text[start + name.len()..]);
             let is_whole = !before.ends_with(is_inner) && !after.starts_with(is_inner);
-            if is_whole && (!is_word || after.is_empty() || after.starts_with([':', '/'])) {
+            if is_whole {
                 text.replace_range(start..start + name.len(), label);
             }
         }
