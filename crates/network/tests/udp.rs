@@ -289,6 +289,17 @@ fn b817_a_validator_is_heard_under_a_variant_of_its_network_key_and_whoever_copi
 }
 
 #[test]
+fn known_b667_an_address_that_an_order_named_is_sent_votes_before_it_has_answered() {
+    let [.., chain] = reseating();
+    let (misled, bystander) = (End::start(&chain, 0, 0), UdpSocket::bind("127.0.0.1:0").unwrap());
+    bystander.set_read_timeout(Some(PATIENCE)).unwrap();
+    misled.transport.set_address(ValidatorId(2), bystander.local_addr().unwrap());
+    misled.transport.send(vec![ValidatorId(2)], Priority::Urgent, Purpose::Own, noise(300, 0).into());
+    let mut lengths = std::iter::from_fn(|| bystander.recv(&mut [0; 1_500]).ok());
+    assert!(lengths.any(|bytes| bytes > 300), "B667 seems to be mended");
+}
+
+#[test]
 fn b667_the_address_that_a_validator_joined_with_is_soon_left_alone_unless_it_answers() {
     let [.., chain] = reseating();
     let [misled, other, newcomer] =
