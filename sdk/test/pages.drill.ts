@@ -106,6 +106,20 @@ test("the search takes what people paste", async (t) => {
   );
 });
 
+test("B940: a secret key that is pasted into the search stays in the browser", async (t) => {
+  const [page, key, asked] = [await open(t, ""), "0123456789abcdef".repeat(4), [] as string[]];
+  page.on("request", (request) => asked.push(request.url()));
+  await shows(page, "#chain-name", "devnet");
+  await page.fill("#query", key);
+  await page.press("#query", "Enter");
+  await page.waitForSelector("#query:invalid");
+  assert.match(
+    await page.$eval("#query", (input: HTMLInputElement) => input.validationMessage),
+    /do not pay it again/,
+  );
+  assert.ok(asked.every((url) => !url.includes(key.slice(0, 25))));
+});
+
 test("an address that is nearly right gives its page, and any other a page that says so", async (t) => {
   const page = await open(t, "");
   for (const [path, words] of [

@@ -4,7 +4,7 @@ import { $, code, count, draw, element, get, isStalled, known, lacksQuorum, sign
 import { details } from "./details.js";
 import { epochOf, follow } from "./epochs.js";
 import { overview } from "./overview.js";
-import { pathFor } from "./search.js";
+import { search } from "./search.js";
 
 const path = location.pathname.slice(new URL(urlOf("")).pathname.length).replace(/\/$/, "");
 /** A large chain's list of validators is long, and changes slowly. */
@@ -113,10 +113,10 @@ async function poll() {
 
 $("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const found = pathFor($("query").value);
-  if (found) return location.assign(urlOf(found));
-  $("query").setCustomValidity("That is no height, hash, id or address, and no validator has that name.");
-  $("query").reportValidity();
+  search($("query").value).then((found) => location.assign(urlOf(found)), ({ message }) => {
+    $("query").setCustomValidity(message);
+    $("query").reportValidity();
+  });
 });
 $("query").addEventListener("input", () => $("query").setCustomValidity(""));
 

@@ -1,6 +1,6 @@
 // From what somebody has typed or pasted to the page that it names.
 
-import { ask, known, tamed, validatorPath } from "./common.js";
+import { ask, count, get, known, tamed, validatorPath } from "./common.js";
 import { leavers } from "./epochs.js";
 
 /** Nodes keep no index of blocks' hashes, so only the latest are looked through. */
@@ -21,6 +21,25 @@ export function pathFor(query) {
   const all = [...known.validators.flatMap((entry, number) => ({ number, entry })), ...leavers()];
   const named = all.find(({ entry }) => entry.name === query) ?? all.find(({ entry }) => squeezed(tamed(entry.name)) === plain);
   return named && validatorPath(named.number, named.entry);
+}
+
+/**
+ * The page for a search, or an error that says why there is none. A wallet's secret key looks like an id or a hash, so the
+ * node is told only the first 24 digits until it has shown the rest.
+ */
+export async function search(query) {
+  const path = pathFor(query);
+  if (!path) throw new Error("That is no height, hash, id or address, and no validator has that name.");
+  const [kind, hash] = path.split("/");
+  if (kind !== "transfer") return path;
+  const answer = await ask(`v1/transfers/${hash.slice(0, 24).padEnd(64, "0")}?prefix=true`);
+  if (answer.id === hash) return path;
+  const height = await heightOf(hash, await get("v1/status"));
+  if (height) return `block/${height}`;
+  const reason = answer.id || answer.code === "not_found"
+    ? `This node holds no such transfer, and none of its last ${count(SEARCHED_BLOCKS)} blocks has that hash.`
+    : `This node cannot look that up now: ${answer.message}.`;
+  throw new Error(`It may have been paid, or be paid later, so do not pay it again. ${reason} Try an archive.`);
 }
 
 /** The height of the block with this hash, if it is among the latest. Each header has its parent's. */
