@@ -4,6 +4,6 @@
 
 **Cause.** A validator logged a gap at its first census that brought nothing, which is just when its host begins to ask upstreams. Any node also logged bodies that were on offer, if their fetches had only not begun.
 
-**Fix.** It logs only what nobody offers. A validator also waits until its host has found nothing for 16 slots.
+**Fix.** It logs only what nobody offers. A validator also waits until its host has found nothing for 16 slots, and until then tells clients that it is busy.
 
 **Test.** `b924_a_validator_lets_its_host_seek_a_body_before_it_logs_that_nobody_has_it`.

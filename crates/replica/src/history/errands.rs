@@ -100,9 +100,11 @@ impl History {
         if self.stock.held_now(blocks.store()).contains(&height) {
             return self.recheck(cx, blocks, height, true).map(|()| None);
         }
+        let is_denied = self.rests.get(&era).is_some_and(|rest| rest.denied.contains(&height));
+        let is_sought = cx.peers.me().is_some() && self.stock.wants(height) && !is_denied;
         let Some(census) = self.census_for_errand(cx, era) else { return Ok(None) };
         if census.is_over(cx) && !census.offered().contains(&height) {
-            return Ok(Some(if census.is_telling() { Found::Nothing } else { Found::Busy }));
+            return Ok(Some(if census.is_telling() && !is_sought { Found::Nothing } else { Found::Busy }));
         }
         if let Some((peer, _)) = self.best_offer(cx, era, &Heights::from([one(height)])) {
             self.start_fetch(cx, blocks, peer, height, true)?;

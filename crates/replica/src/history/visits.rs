@@ -22,7 +22,7 @@ const LONGEST_REST_SLOTS: u32 = 150;
 const CENSUS_SLOTS: u32 = 64;
 /// One era's copies are counted in so many slots.
 const COUNTING_SLOTS: u32 = 4;
-/// A validator's host has so long to find a body elsewhere, before the log says that nobody has it.
+/// A validator's host has so long to find a body elsewhere, before its log or a client is told that nobody has it.
 const SEEKING_SLOTS: u32 = 16;
 const RECOUNTED_ERAS: usize = 4;
 
@@ -157,7 +157,8 @@ impl History {
         };
         let (lacking, unheard) =
             (without(&self.stock.lacking_in(era), &census.offered()), census.unheard(cx));
-        if census.is_conclusive(cx) && !census.has_brought_any {
+        let is_hopeless = cx.peers.me().is_none() || rest.slots.min(self.seeking.idle_slots) >= SEEKING_SLOTS;
+        if census.is_conclusive(cx) && !census.has_brought_any && is_hopeless {
             rest.denied = lacking.clone();
         }
         let is_news = rest
@@ -165,7 +166,6 @@ impl History {
             .as_ref()
             .is_none_or(|(told, before)| !without(&lacking, told).is_empty() || *before > unheard);
         rest.is_sought |= !census.has_brought_any;
-        let is_hopeless = cx.peers.me().is_none() || rest.slots.min(self.seeking.idle_slots) >= SEEKING_SLOTS;
         if is_news && !census.has_brought_any && is_hopeless {
             for run in lacking.iter() {
                 cx.output(Output::Lacking(Lack { heights: run.start..=run.end - 1, unheard }));

@@ -165,8 +165,11 @@ fn b924_a_validator_lets_its_host_seek_a_body_before_it_logs_that_nobody_has_it(
     (0..4).for_each(|me| cluster.store(me).write(batch.clone()).unwrap());
     let seeks = |it: &Cluster, me: usize| it.status(me).history.sought.contains(&height);
     assert!(cluster.run_until(MINUTE_MS, |it| seeks(it, keeper)));
+    assert!(matches!(seek(&mut cluster, keeper, height), Found::Busy));
+    assert!(cluster.status(keeper).history.given_up.is_empty());
     assert!(!cluster.run_until(MINUTE_MS / 2, |it| it.nodes[keeper].has_logged_a_lack));
     assert!(cluster.run_until(3 * MINUTE_MS, |it| it.nodes[keeper].has_logged_a_lack));
+    assert!(matches!(seek(&mut cluster, keeper, height), Found::Nothing));
     // One that is no keeper seeks it too after its next census, since an archive may follow only that one.
     seek(&mut cluster, other, height);
     assert!(cluster.run_until(MINUTE_MS, |it| seeks(it, other)));
