@@ -13,4 +13,4 @@ A start waits 3 s for the disk, and then runs without it. It writes there only o
 
 **Cost.** The bodies since the oldest snapshot are on both disks. While the other hangs, new bodies gather on the store's.
 
-**Tests.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`, and `b253_a_store_starts_and_folds_its_log_while_its_disk_of_eras_hangs`, which replaces `known_b253`.
+**Tests.** `a_disk_of_eras_that_hangs_holds_up_one_read_and_loses_no_block`, and `b253_a_store_starts_and_folds_its_log_while_its_disk_of_eras_hangs`, which replaces `known_b253`. The black box has the story `hung_eras`.

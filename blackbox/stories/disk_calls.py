@@ -3,6 +3,7 @@
 from asyncio import sleep
 from collections import Counter
 
+from harness.crowd_stage import CrowdStage
 from harness.stage import story, until
 
 
@@ -102,6 +103,27 @@ async def kill_in_a_snapshot(s):
         s.net.start("v0")
         s.expect(await s.recover(f"a kill before a snapshot's {call}", blocks=100, most=40), "it writes no more blocks")
     await s.drain()
+
+
+@story(cores=2)
+async def hung_eras(s: CrowdStage) -> None:
+    """The only validator is restarted while each call on a file of its disk of eras hangs. It must pay meanwhile."""
+    await s.open(rate=100, size=1, slot_ms=400, extras=0, followers=False)
+    node = s.net.nodes["v0"]
+    (disk := node.home / "disk").mkdir()
+    node.configure(eras=str(disk))
+    s.net.restart("v0")
+    await s.reach(s.grown(600), 240, "it has two snapshots")
+    for _ in range(2):
+        s.net.kill("v0")
+        start_faulty(s, "v0", do="stall", path="store/eras/", seconds=3600)
+        s.expect(await s.recover("a start without it", blocks=50, promised=False), f"it stands: {node.last_words()}")
+        s.require(faults_met(node), "no call hung")
+    s.expect(await until(lambda: len(list((node.data / "store/log").iterdir())) == 1, 60), "its log is not folded")
+    end_fault(s, "v0")
+    s.net.start("v0")
+    await s.drain()
+    s.expect(s.crowd.status["v0"]["history_start"] == 1, "it has lost blocks")
 
 
 @story(cores=3)

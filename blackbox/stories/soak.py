@@ -161,6 +161,8 @@ async def store_soak(s: CrowdStage) -> None:
     weights[soak.absence] = 1
     while time.time() < end:
         name, fault = s.rng.choice(soak.nodes()), s.rng.choices(list(weights), list(weights.values()))[0]
+        # A validator would lose its seat.
+        name = "archive" if fault == soak.absence else name
         s.note("fault", action="damage", node=name, by=fault.__name__)
         await soak.mend(name, f"{fault.__name__} {await fault(name)} at {name}")
         s.note("fault", action="repair", node=name)

@@ -95,9 +95,8 @@ impl Config {
     /// Places the eras, unless a disk hangs. The node then runs without that, and a later start makes any move.
     pub(crate) fn prepare_eras(&self) -> Result<ErasDisk> {
         let eras = self.store_path().join(ERAS);
-        // No cache answers this call. What follows reports any error of it.
         let answers = |folder: &PathBuf, longest| {
-            let answer = within(longest, folder.clone(), |it| _ = OsFs.room(it));
+            let answer = within(longest, folder.clone(), probe);
             answer.inspect_err(|error| tracing::warn!("{error}; the node starts without it")).is_ok()
         };
         if eras.is_symlink() && !answers(&eras, LONGEST_WAIT) {
@@ -195,6 +194,11 @@ impl Config {
         }
         self.check_eras_are_in_place()
     }
+}
+
+/// No cache answers the first call on a network's disk, or the second on a local one. A start reports any error later.
+fn probe(folder: &Path) {
+    _ = (OsFs.room(folder), OsFs.sync_folder(folder), fs::read(folder.join(owner::FILE)));
 }
 
 fn within(longest: Duration, folder: PathBuf, ask: fn(&Path)) -> Result<()> {
