@@ -55,7 +55,7 @@ struct New {
     slot_bytes: Option<u32>,
     #[command(flatten)]
     fees: FeeOptions,
-    /// Close each epoch after so many slots. With 0, only a change closes one.
+    /// Close each epoch after so many slots. With 0, only a change closes one, which version 7 of the rules refuses.
     #[arg(long, value_name = "SLOTS")]
     epoch_slots: Option<u32>,
     /// The version of the rules, which never falls. [default: the earliest that allows the rest]

@@ -253,18 +253,14 @@ impl Evidence {
 
     /// Adds an offence if it is news, and says whether it was.
     pub fn add(&mut self, offence: &Verified<Offence>, chain: &Chain) -> bool {
-        let own = &self.own(chain);
-        if self.push(offence, own) {
-            return true;
-        }
-        // Only the first fork of a file may name nobody new, so one that halts goes before those that are spent.
-        let halts = self.would_halt(offence, chain);
-        if halts {
+        let (own, grows) = (&self.own(chain), self.would_grow(offence, chain));
+        if grows && !self.push(offence, own) {
+            // Only the first fork of a file may name nobody new, so one that halts goes before those that are spent.
             let others = std::mem::take(&mut self.charges);
             self.push(offence, own);
             others.iter().for_each(|charge| _ = self.push(&charge.offence, own));
         }
-        halts
+        grows
     }
 
     fn push(&mut self, offence: &Offence, own: &Chain) -> bool {

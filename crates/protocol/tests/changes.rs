@@ -86,6 +86,14 @@ fn the_rules_never_fall() {
 }
 
 #[test]
+fn b903_epochs_that_thaw_deposits_cannot_be_made_endless() {
+    let timed = Parameters { rules: Rules::V7, epoch_slots: 100, ..NEW };
+    let (_, chain) = after(&founded(), 9, timed);
+    let change = fixture::change(&chain, Parameters { epoch_slots: 0, ..timed });
+    assert_eq!(change.check(&chain), Err(ChangeError::Endless));
+}
+
+#[test]
 fn a_block_keeps_its_date_in_every_later_epoch() {
     let founded = founded();
     let (first, second) = after(&founded, 42, NEW);

@@ -1,6 +1,6 @@
 //! The queue and the departures, as `tessel status` prints them.
 
-use tessel_protocol::{Candidate, Chain, Departure, Exit, Pending, Registry};
+use tessel_protocol::{Candidate, Chain, Departure, Exit, Pending, Registry, Rules};
 
 use crate::status::named;
 
@@ -14,7 +14,7 @@ pub fn lines(registry: &Registry, chain: &Chain, most: usize) -> Vec<String> {
     let kinds = [
         ("queue", Vec::from_iter(registry.queue.iter().map(|it| waiting(it, chain)))),
         ("at risk", troubled.collect()),
-        ("left", registry.departed.iter().rev().map(departure).collect()),
+        ("left", registry.departed.iter().rev().map(|it| departure(it, chain)).collect()),
     ];
     let labelled = kinds.into_iter().flat_map(|(label, mut lines)| {
         let more = lines.len().saturating_sub(most);
@@ -39,7 +39,8 @@ fn waiting(Pending { leaves, candidate, .. }: &Pending, chain: &Chain) -> String
     format!("{:?} {}; {state}", validator.name, leaver.map_or("joins".into(), |it| format!("replaces {it}")))
 }
 
-fn departure(Departure { number, name, reason, convicted, epoch, thaws, owner, .. }: &Departure) -> String {
+fn departure(departure: &Departure, chain: &Chain) -> String {
+    let Departure { number, name, reason, convicted, epoch, thaws, owner, .. } = departure;
     let why = match reason {
         Exit::Convicted => "it signed conflicting messages",
         Exit::Absent => "it was absent too long",
@@ -49,7 +50,8 @@ fn departure(Departure { number, name, reason, convicted, epoch, thaws, owner, .
     let deposit = match (owner, convicted) {
         (None, _) => String::new(),
         (_, true) => "; its deposit is burned".into(),
-        _ => format!("; its deposit is frozen until slot {thaws} at least"),
+        _ if chain.rules() < Rules::V7 => format!("; its deposit is frozen until slot {thaws}"),
+        _ => format!("; its deposit is frozen until slot {thaws} and epoch {}", departure.thawing_epoch()),
     };
     format!("#{number} {name:?} before epoch {epoch}, since {why}{deposit}")
 }
