@@ -100,12 +100,19 @@ impl Upstream {
         self.post("/v1/seats/requests", request).await
     }
 
+    pub async fn validators(&self) -> Result<crate::Validators, Error> {
+        self.get("/v1/validators").await
+    }
+
     /// The first few that lead on from an epoch.
     pub async fn handovers(&self, after: u32) -> Result<Vec<Handover>, Error> {
-        let get =
-            self.endpoint.request(Method::GET, &format!("/v1/handovers?after={after}")).timeout(PATIENCE);
+        Ok(self.get::<HandoverPage>(&format!("/v1/handovers?after={after}")).await?.handovers)
+    }
+
+    async fn get<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        let get = self.endpoint.request(Method::GET, path).timeout(PATIENCE);
         let answer = self.receive(get.send().await.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await?;
-        Ok(parse::<HandoverPage>(&answer.bytes)?.handovers)
+        parse(&answer.bytes)
     }
 
     async fn post(&self, path: &str, value: &impl Serialize) -> Result<(), Error> {

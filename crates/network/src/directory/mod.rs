@@ -243,6 +243,24 @@ impl Directory {
         self.peers[silent.index()].asked = asked;
     }
 
+    /// Whether no peer has answered its last greetings, so that there is nobody to ask.
+    pub fn is_alone(&self) -> bool {
+        let mut others = self.chain.validators().filter(|&id| id != self.me).peekable();
+        others.peek().is_some() && others.all(|id| self.peers[id.index()].unanswered > 0)
+    }
+
+    /// Greets a few peers where hearsay has them. Only a peer's own answer moves it.
+    pub fn try_addresses(&mut self, said: impl Iterator<Item = (ValidatorId, SocketAddr)>) {
+        let is_news = |&(id, address): &(ValidatorId, _)| {
+            id != self.me
+                && self.chain.members().contains(id)
+                && self.peers[id.index()].entry.address() != Some(address)
+        };
+        for (id, address) in said.filter(is_news).sample(&mut rand::rng(), ASKED_PEERS) {
+            self.greet(id, address, true, None);
+        }
+    }
+
     /// `from` has sealed `note`, but perhaps long ago.
     pub fn receive(&mut self, from: ValidatorId, note: &[u8], now: Instant) {
         match Note::parse(note) {

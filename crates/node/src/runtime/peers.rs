@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use std::{ops::ControlFlow, path::PathBuf, thread};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tessel_client::Validators;
+use tessel_client::{Upstream, Validators};
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
@@ -27,6 +27,7 @@ use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
 use crate::handle::Handle;
 
+const ASK_EVERY: Duration = Duration::from_secs(2);
 const ROUTES_COME_WITHIN: Duration = Duration::from_secs(120);
 
 /// All that the link takes but a number. It is made at the start, so that a mistake shows long before a seat depends on it.
@@ -41,6 +42,8 @@ pub(super) struct Berth {
     counters: Arc<Counters>,
     wrap: WrapWire,
     look_up: LookUp,
+    /// Once the link is up.
+    directory: Arc<OnceLock<Weak<Mutex<Directory>>>>,
 }
 
 impl Berth {
@@ -56,7 +59,36 @@ impl Berth {
             (Keys::read(&config.key)?, founding::read_peers(&config.peers, node.chain().at_genesis())?);
         let socket =
             UdpSocket::bind(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
-        Ok(Self { config, keys, listed, socket: socket.into(), file, node, counters, wrap, look_up })
+        Ok(Self {
+            config,
+            keys,
+            listed,
+            socket: socket.into(),
+            file,
+            node,
+            counters,
+            wrap,
+            look_up,
+            directory: Arc::default(),
+        })
+    }
+
+    /// While no validator answers, asks an upstream where they have moved. They may not know where this one is either.
+    pub fn ask_for_addresses(&self, upstream: Upstream) -> impl Future<Output = ()> + use<> {
+        let link = Arc::clone(&self.directory);
+        async move {
+            loop {
+                tokio::time::sleep(ASK_EVERY).await;
+                if let Some(directory) = link.get().and_then(Weak::upgrade).filter(|it| it.lock().is_alone())
+                    && let Ok(Validators { validators, .. }) = upstream.validators().await
+                {
+                    let moved = validators
+                        .into_iter()
+                        .filter_map(|it| Some((it.validator, it.moved_to?.parse().ok()?)));
+                    directory.lock().try_addresses(moved);
+                }
+            }
+        }
     }
 
     /// The number by which the validators know this key, if they do.
@@ -79,7 +111,8 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn start(berth: Berth, chain: &Arc<Chain>, me: ValidatorId, inbox: Arc<CoreInbox>) -> Result<Self> {
-        let Berth { config, keys, listed, socket, file, node, counters, wrap, look_up } = berth;
+        let Berth { config, keys, listed, socket, file, node, counters, wrap, look_up, directory: link } =
+            berth;
         let (secret, local) = (&keys.network_secret(), config.udp);
         let tallies = Arc::clone(&counters);
         let porters = Arc::new(CoreInbox::new(MAX_VALIDATORS));
@@ -98,6 +131,7 @@ impl Peers {
         let announcement = config.address.map(sign).transpose()?;
         let directory = Directory::new(Arc::clone(chain), me, release, announcement, Instant::now());
         let directory = Arc::new(Mutex::new(directory));
+        _ = link.set(Arc::downgrade(&directory));
         let greeter =
             Greeter { directory: Arc::clone(&directory), transport: Arc::clone(&transport), local, file };
         // First, since only a peer's first address has credit for an answer.
@@ -116,7 +150,7 @@ impl Peers {
                 .spawn(move || resolve(names, local, directory, look_up))?;
         }
         Ok(Self {
-            _porter: Porter::start(porters, node, Arc::clone(&transport))?,
+            _porter: Porter::start(porters, node, me, Arc::clone(&transport))?,
             transport,
             chain: Arc::clone(chain),
             me,

@@ -5,6 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rand::seq::IteratorRandom;
 use tessel_network::transport::{Purpose, Transport};
 use tessel_protocol::{ValidatorId, encode};
 use tessel_replica::Lookout;
@@ -15,7 +16,8 @@ use crate::handle::Handle;
 
 /// It rests for this multiple of the time that it works, so validators can have only a share of one core.
 const REST_FACTOR: u32 = 3;
-const IDLE_TIME: Duration = Duration::from_secs(60);
+/// A leaver polls so many in each slot.
+const POLLED_PEERS: usize = 4;
 
 /// Dropping it stops the thread.
 pub(super) struct Porter {
@@ -24,10 +26,22 @@ pub(super) struct Porter {
 }
 
 impl Porter {
-    pub fn start(inbox: Arc<CoreInbox>, node: Handle, transport: Arc<Transport>) -> Result<Self> {
+    pub fn start(
+        inbox: Arc<CoreInbox>,
+        node: Handle,
+        me: ValidatorId,
+        transport: Arc<Transport>,
+    ) -> Result<Self> {
         let mail = Arc::clone(&inbox);
         let thread = thread::Builder::new().name("porter".into()).spawn(move || {
-            while let Ok(next) = mail.next(IDLE_TIME) {
+            let mut poll_at = Instant::now();
+            while let Ok(next) = mail.next(poll_at.saturating_duration_since(Instant::now())) {
+                if poll_at <= Instant::now() {
+                    poll_at = Instant::now() + node.chain().slot_duration();
+                    if let Err(error) = poll(&node, me, &transport) {
+                        tracing::debug!(%error, "cannot poll the validators");
+                    }
+                }
                 let (Some(Next::Mail(letter)), began) = (next, Instant::now()) else { continue };
                 let read = |from, letter: &Letter| (Some(from), answer(&node, &transport, from, letter));
                 if let Err(error) = mail.read(letter, read) {
@@ -45,6 +59,18 @@ impl Drop for Porter {
         self.inbox.close();
         self.thread.take().into_iter().for_each(|thread| drop(thread.join()));
     }
+}
+
+/// After a fork, all who know this key on the other branch may have left too. A leaver that only answered would never meet them.
+fn poll(node: &Handle, me: ValidatorId, transport: &Transport) -> Result<()> {
+    let chain = node.chain();
+    if !chain.members().contains(me) {
+        let others = chain.peers().numbers().iter().copied().filter(|&it| it != me);
+        let (to, call) =
+            (others.sample(&mut rand::rng(), POLLED_PEERS), Lookout::leavers_call(node.store(), &chain)?);
+        transport.send(to, call.priority(), Purpose::Own, encode(&*call).into());
+    }
+    Ok(())
 }
 
 fn answer(node: &Handle, transport: &Transport, from: ValidatorId, letter: &Letter) -> Result<()> {

@@ -316,9 +316,8 @@ fn known_b673_it_stays_behind_if_those_are_switched_off() {
     assert_ne!(network.nodes[&3].handle().status().phase, Phase::Running, "B673 seems to be mended");
 }
 
-/// Only the certificates in the leaver's answer can show the fork to a validator of another branch.
-#[test]
-fn b791_a_key_that_has_left_shows_a_validator_of_its_last_epoch_how_that_closed() {
+/// Founder 0 has changed its key, and the test has taken the place of founder 3.
+fn with_a_leaver_and_a_founders_socket() -> (Network, UdpSocket, Seals) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut network = Network::found();
     runtime.block_on(async {
@@ -332,20 +331,79 @@ fn b791_a_key_that_has_left_shows_a_validator_of_its_last_epoch_how_that_closed(
     socket.set_nonblocking(true).unwrap();
     let seals =
         Seals::new(&network.devnet.chain, ValidatorId(3), &network.keys(3).network_secret(), u64::MAX);
+    (network, socket, seals)
+}
+
+/// Whether a message that waits is from founder 0, and is the one meant.
+fn is_sent(socket: &UdpSocket, seals: &Seals, is_meant: impl Fn(Message) -> bool) -> Option<()> {
+    let mut datagram = [0; 2_000];
+    loop {
+        let length = socket.recv(&mut datagram).ok()?;
+        let opened = seals.open(&mut datagram[..length]).filter(|it| it.from == ValidatorId(0));
+        if opened.and_then(|it| borsh::from_slice(whole_message(it.frame)?).ok()).is_some_and(&is_meant) {
+            return Some(());
+        }
+    }
+}
+
+/// Two leavers that are on different branches meet only if one of them speaks first, and then looks for the epoch that they share.
+#[test]
+fn b901_a_key_that_has_left_polls_unasked_and_follows_a_rival_epoch_back() {
+    let (network, socket, seals) = with_a_leaver_and_a_founders_socket();
+    let chain = network.nodes[&0].handle().chain();
+    let polls_in = |it: Message| it.tag().filter(|_| matches!(it.bare(), Message::Ask(Request::Poll { .. })));
+    evidence::run(until("it polls", async || {
+        is_sent(&socket, &seals, |it| polls_in(it).is_some_and(|tag| tag.number > chain.epoch().number))
+    }));
+    let rival = tessel_protocol::EpochId { number: 1, origin: tessel_protocol::Hash::ZERO };
+    let answer = Arc::new(Message::Signal { signal: tessel_consensus::Signal::Certified, best: None });
+    let frames = cut(Priority::Urgent, &encode(&*answer.tagged(rival)));
+    evidence::run(until("it polls in epoch 0", async || {
+        socket.send_to(&seals.seal(ValidatorId(0), &frames[0])?, network.addresses[0]).unwrap();
+        is_sent(&socket, &seals, |it| polls_in(it).is_some_and(|tag| tag.number == 0))
+    }));
+}
+
+#[test]
+fn b902_a_candidate_that_has_moved_finds_members_that_have_moved() {
+    let mut network = Network::found();
+    network.nodes.retain(|&node, _| node > 4);
+    for (node, moved) in (0..5).zip(devnet::free_addresses(5).unwrap()) {
+        let validator = network.configs[usize::from(node)].validator.as_mut().unwrap();
+        (validator.udp, validator.address) = (moved, Some(moved));
+    }
+    // The founders know of each other's moves, and the candidate has the first addresses.
+    let listed =
+        Vec::from_iter(network.configs[..4].iter().map(|it| it.validator.as_ref().unwrap().udp.to_string()));
+    for config in &mut network.configs[..4] {
+        let peers = config.data.with_file_name("moved.txt");
+        std::fs::write(&peers, listed.join("\n")).unwrap();
+        config.validator.as_mut().unwrap().peers = peers;
+    }
+    (0..5).for_each(|node| network.start(node));
+    evidence::run(async {
+        network.claim(0).await;
+        network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, 4) }).await;
+        let is_found = || {
+            network.nodes[&1]
+                .handle()
+                .validators()
+                .validators
+                .iter()
+                .any(|it| it.validator.0 == 4 && it.moved_to.is_some())
+        };
+        until("a member has found it", async || is_found().then_some(())).await
+    });
+}
+
+/// Only the certificates in the leaver's answer can show the fork to a validator of another branch.
+#[test]
+fn b791_a_key_that_has_left_shows_a_validator_of_its_last_epoch_how_that_closed() {
+    let (network, socket, seals) = with_a_leaver_and_a_founders_socket();
     let question = cut(Priority::Urgent, &encode(&Message::Ask(Request::Status { nonce: 0 })));
     let closed = network.nodes[&0].handle().store().handover(0).unwrap();
-    runtime.block_on(until("it answers", async || {
+    evidence::run(until("it answers", async || {
         socket.send_to(&seals.seal(ValidatorId(0), &question[0])?, network.addresses[0]).unwrap();
-        let mut datagram = [0; 2_000];
-        loop {
-            let length = socket.recv(&mut datagram).ok()?;
-            let opened = seals.open(&mut datagram[..length]).filter(|it| it.from == ValidatorId(0));
-            let message = opened.and_then(|it| borsh::from_slice::<Message>(whole_message(it.frame)?).ok());
-            if message
-                .is_some_and(|it| it.certificates().any(|it| it.vote == closed.finality.certificate.vote))
-            {
-                return Some(());
-            }
-        }
+        is_sent(&socket, &seals, |it| it.certificates().any(|it| it.vote == closed.finality.certificate.vote))
     }));
 }

@@ -56,16 +56,34 @@ impl Lookout {
             When::Later(_) => None,
         };
         let earlier = next.filter(|next| call.tag().is_some_and(|last| next.epoch().number < last.number));
-        Ok(earlier.and_then(|closed| {
-            Some(Self::Call(Arc::new(poll_after_closing(store, &closed)?).tagged(closed.epoch().id())))
-        }))
+        Ok(earlier.and_then(|closed| Self::poll(store, &closed)))
+    }
+
+    fn poll(store: &Store, closed: &Chain) -> Option<Self> {
+        Some(Self::Call(Arc::new(poll_after_closing(store, closed)?).tagged(closed.epoch().id())))
+    }
+
+    /// What a node whose key has left sends to a few validators in each slot: its fork, or else a poll.
+    pub fn leavers_call(store: &Store, chain: &Chain) -> Result<Arc<Message>, StoreError> {
+        let call = Self::first_call(store, chain)?;
+        if matches!(call.bare(), Message::Offence(_)) {
+            return Ok(call);
+        }
+        let after = store.anchored()?.map_or(chain.origin().round, |it| it.round);
+        Ok(Arc::new(Message::Ask(Request::Poll { after, bodies_after: None })).tagged(chain.epoch().id()))
     }
 
     /// E7: what a node whose key has left makes of a validator's datagram. One that is behind, or on another branch, may
     /// know nobody else. It is shown how its epoch closed here, and served from the store. It gets no status, since
-    /// that would count as a member's, and only a request is answered, so two leavers never answer each other.
+    /// that would count as a member's. An answer from a rival epoch brings a poll in the one before, and no other is answered.
     pub fn as_leaver(store: &Store, chain: &Chain, message: &Message) -> Result<Vec<Self>, StoreError> {
         let when = if message.is_of_an_epoch() { When::of(chain, message.tag()) } else { When::Present };
+        if let (When::Rival(number), Message::Signal { signal: Signal::Certified, .. }) =
+            (&when, message.bare())
+        {
+            let before = number.checked_sub(1).and_then(|before| chain.in_epoch(before));
+            return Ok(Vec::from_iter(before.and_then(|closed| Self::poll(store, &closed))));
+        }
         let (theirs, is_shared) = match when {
             When::Present => (chain.clone(), true),
             When::Earlier(closed) => (closed, true),
