@@ -1,5 +1,6 @@
 """Stories in which validators join, leave, change their keys and are ejected, as docs/operate/seats.md says."""
 
+import asyncio
 import json
 from types import SimpleNamespace
 
@@ -13,10 +14,14 @@ from proofs import Invalid, Verifier
 DEPOSIT = 5_000
 # Beyond any that the crowd opens.
 FIRST_OWNER, OWNERS = 1_000_000, 14
+# Ends a feed that never stops.
+FEED_LIMIT = "timeout", str(4 * RETURN_S)
 
 
-async def open_chain(s: CrowdStage, size: int, seats: int, rate: int = 200, slot_ms: int = 1000, **chain: int) -> None:
-    s.net.is_relayed = False
+async def open_chain(
+    s: CrowdStage, size: int, seats: int, rate: int = 200, slot_ms: int = 1000, is_relayed: bool = False, **chain: int
+) -> None:
+    s.net.is_relayed = is_relayed
     s.net.genesis_options = "--epoch-slots", 4, "--deposit", DEPOSIT, "--seats", seats
     await s.open(rate=rate, size=size, slot_ms=slot_ms, followers=False, **chain)
     for owner in range(OWNERS):
@@ -40,13 +45,13 @@ def allow_fee(s: CrowdStage, owner: int) -> None:
     s.crowd.allow(escrow_of(s, owner), escrow_of(s, owner), 0)
 
 
-async def order(s: CrowdStage, verb: str, owner: int, home: str | None = None) -> dict:
+async def order(s: CrowdStage, verb: str, owner: int, home: str | None = None, at: str | None = None) -> dict:
     # The command first gives the escrow what it lacks.
     s.crowd.allow(FIRST_OWNER + owner, escrow_of(s, owner), None)
     allow_fee(s, owner)
     key = ("--home", s.net.nodes[home].home) if home else ()
     command = "validator", verb, *key, "--owner", f"dev:{FIRST_OWNER + owner}", "--json"
-    ended = await s.net.ask(s.all[-1], *command)
+    ended = await s.net.ask(at or s.all[-1], *command)
     s.require(ended.returncode == 0, f"{verb} failed: {ended.stdout}{ended.stderr}")
     return json.loads(ended.stdout)
 
@@ -148,3 +153,56 @@ async def keys_gone_wrong(s: CrowdStage) -> None:
     s.net.kill("v1")
     await pay(s, "n0", "last.json")
     await finish(s, "n0", "last.json")
+
+
+@story(cores=4)
+async def fork_across_seats(s: CrowdStage) -> None:
+    """One of eight leaves. Three keys then run on both sides of a partition, and on each side another validator leaves."""
+    await open_chain(s, size=8, seats=8, is_relayed=True)
+    net, guilty, honest = s.net, s.all[:3], ["v3", "v5"]
+    s.note("may_fork")
+    s.waive("one_block_at_each_height", "nobody_is_accused", "catches_up_first", why="it forks")
+    for owner in range(3, 8):
+        escrow = (await order(s, "claim", owner, f"v{owner}", at="v3"))["escrow"]
+        await net.ask("v3", "send", "--from", f"dev:{FIRST_OWNER + owner}", "--to", escrow, "--amount", DEPOSIT)
+    await order(s, "leave", 7, at="v3")
+    await expect_members(s, s.all[:7])
+    await s.drain()
+    net.kill("v7")
+
+    async def balance(address: str) -> int:
+        return int((await s.get("v3", f"/v1/accounts/{address}"))["account"]["balance"])
+
+    owners = {f.address_of(FIRST_OWNER + owner): escrow_of(s, owner) for owner in range(3, 8)}
+    s.require(min([await balance(escrow) for escrow in owners.values()]) >= DEPOSIT, "no deposit was paid")
+    owed = {owner: await balance(owner) + await balance(escrow) for owner, escrow in owners.items()}
+    shared = min([(await s.get(name, "/v1/status"))["height"] for name in honest])
+    feeds = [asyncio.create_task(net.ask(name, "watch", f"dev:{FIRST_OWNER}", prefix=FEED_LIMIT)) for name in honest]
+
+    net.pause(*guilty)
+    twins = [net.copy_key(name, f"{name}-twin", with_disk=True) for name in guilty]
+    sides = [*guilty, "v3", "v4"], [*twins, "v5", "v6"]
+    net.split(*sides)
+    s.note("doubled", numbers=[0, 1, 2], branches=sides)
+    net.resume(*guilty)
+    net.start(*twins)
+    for stays, leaves in (3, 4), (5, 6):
+        await order(s, "leave", leaves, at=f"v{stays}")
+    await s.reach(lambda: all(s.crowd.status[it].get("validators") == 6 for it in honest), RETURN_S, "both have left")
+    net.kill(*guilty, *twins)
+    net.heal()
+    have_halted = await until(lambda: all(s.crowd.status[name]["phase"] == "halted" for name in honest), RETURN_S)
+    s.expect(have_halted, "the two sides do not both halt")
+    for name, feed in zip(honest, await asyncio.gather(*feeds), strict=True):
+        s.expect(feed.returncode == 1 and "fork" in feed.stderr, f"the feed at {name} ends with: {feed.stderr}")
+        await net.ask(name, "evidence", "--out", f"{name}.json")
+        verdict = net.attempt("verify", f"{name}.json", "--genesis", net.genesis_file).stdout
+        named = [each for each in s.all if each in verdict.replace(f"{name}.json", "")]
+        s.expect("FORKED" in verdict and named == guilty, f"the evidence of {name} says: {verdict}")
+        net.kill(name)
+        net.tessel("state", "--home", net.nodes[name].home, "--height", shared, "--balances", f"{name}.csv")
+        rows = dict(line.partition(",")[::2] for line in (net.folder / f"{name}.csv").read_text().splitlines())
+        s.expect(all(rows[owner] == str(due) for owner, due in owed.items()), f"{name} gives a deposit to nobody")
+    anew = "--name", "devnet", "--start", net.genesis["start"] // 1000 + 3600, "--balances", "v3.csv", "--out", "anew"
+    founded = net.attempt("genesis", *anew, *(f"{name}/entry.json" for name in s.all[3:]))
+    s.expect(founded.returncode == 0, f"no new chain can be founded: {founded.stderr}")
