@@ -177,7 +177,11 @@ async def fork_across_seats(s: CrowdStage) -> None:
     s.require(min([await balance(escrow) for escrow in owners.values()]) >= DEPOSIT, "no deposit was paid")
     owed = {owner: await balance(owner) + await balance(escrow) for owner, escrow in owners.items()}
     shared = min([(await s.get(name, "/v1/status"))["height"] for name in honest])
-    feeds = [asyncio.create_task(net.ask(name, "watch", f"dev:{FIRST_OWNER}", prefix=FEED_LIMIT)) for name in honest]
+    feeds = []
+    for name in honest:
+        s.crowd.watch(net.follower(f"{name}-shop", [name]).name)
+        s.require(await s.first_word(f"{name}-shop", ["running"], RETURN_S), "a follower does not catch up")
+        feeds.append(asyncio.create_task(net.ask(f"{name}-shop", "watch", f"dev:{FIRST_OWNER}", prefix=FEED_LIMIT)))
 
     net.pause(*guilty)
     twins = [net.copy_key(name, f"{name}-twin", with_disk=True) for name in guilty]

@@ -351,16 +351,18 @@ fn is_sent(socket: &UdpSocket, seals: &Seals, is_meant: impl Fn(Message) -> bool
 fn b901_a_key_that_has_left_polls_unasked_and_follows_a_rival_epoch_back() {
     let (network, socket, seals) = with_a_leaver_and_a_founders_socket();
     let chain = network.nodes[&0].handle().chain();
-    let polls_in = |it: Message| it.tag().filter(|_| matches!(it.bare(), Message::Ask(Request::Poll { .. })));
+    let polls_in = |it: Message| {
+        matches!(it.bare(), Message::Ask(Request::Poll { .. })).then(|| it.tag().map_or(0, |tag| tag.number))
+    };
     evidence::run(until("it polls", async || {
-        is_sent(&socket, &seals, |it| polls_in(it).is_some_and(|tag| tag.number > chain.epoch().number))
+        is_sent(&socket, &seals, |it| polls_in(it) > Some(chain.epoch().number))
     }));
     let rival = tessel_protocol::EpochId { number: 1, origin: tessel_protocol::Hash::ZERO };
     let answer = Arc::new(Message::Signal { signal: tessel_consensus::Signal::Certified, best: None });
     let frames = cut(Priority::Urgent, &encode(&*answer.tagged(rival)));
     evidence::run(until("it polls in epoch 0", async || {
         socket.send_to(&seals.seal(ValidatorId(0), &frames[0])?, network.addresses[0]).unwrap();
-        is_sent(&socket, &seals, |it| polls_in(it).is_some_and(|tag| tag.number == 0))
+        is_sent(&socket, &seals, |it| polls_in(it) == Some(0))
     }));
 }
 
@@ -368,7 +370,7 @@ fn b901_a_key_that_has_left_polls_unasked_and_follows_a_rival_epoch_back() {
 fn b902_a_candidate_that_has_moved_finds_members_that_have_moved() {
     let mut network = Network::found();
     network.nodes.retain(|&node, _| node > 4);
-    for (node, moved) in (0..5).zip(devnet::free_addresses(5).unwrap()) {
+    for (node, moved) in (0..5u16).zip(devnet::free_addresses(5).unwrap()) {
         let validator = network.configs[usize::from(node)].validator.as_mut().unwrap();
         (validator.udp, validator.address) = (moved, Some(moved));
     }
