@@ -167,8 +167,8 @@ async def fork_across_seats(s: CrowdStage) -> None:
         await net.ask("v3", "send", "--from", f"dev:{FIRST_OWNER + owner}", "--to", escrow, "--amount", DEPOSIT)
     await order(s, "leave", 7, at="v3")
     await expect_members(s, s.all[:7])
-    await s.drain()
     net.kill("v7")
+    await s.drain()
 
     async def balance(address: str) -> int:
         return int((await s.get("v3", f"/v1/accounts/{address}"))["account"]["balance"])
