@@ -31,7 +31,7 @@ const SERIALS = { first: 43_831, end: 54_789 };
 /** A spreadsheet turns a number's later digits into zeros. */
 export const KEPT_DIGITS = 15;
 
-const partsOf = (form: string): string[] => form.split(/[-/. ,年月日]/).filter(Boolean);
+const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0-9]+/g) ?? [];
 
 /** The id before this one, if they count up. After `7.9` comes `7.10`, which is then no form of `7.1`. */
 export function predecessorOf(form: string): string | undefined {
@@ -57,6 +57,13 @@ export function valuesOf(form: string): Values {
     if (year && (day ?? 1) === 1) values.sought.push(date(year, 1), date(year));
     if (year && day) values.own.push(`${date(undefined, day)} of a year`);
     if (day) values.sought.push(year ? date(undefined, day) : `${date(undefined, day)} of a year`);
+  }
+  const [, date = "", time = ""] = /^([^ T]+)[ T](.+:.+)$/.exec(form) ?? [];
+  for (const stamp of timesOf(time).flatMap((clock) => datesOf(date).map((day) => `${day} ${clock}`))) {
+    // A spreadsheet hides the seconds, and saves what it shows.
+    const [minute, hasSeconds] = [stamp.slice(0, stamp.lastIndexOf(" ")), /:.*:/.test(time)];
+    values.own.push(stamp, `${minute} ${hasSeconds}`);
+    values.sought.push(stamp, `${minute} ${!hasSeconds}`);
   }
   return values;
 }

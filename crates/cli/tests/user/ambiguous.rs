@@ -194,6 +194,7 @@ fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_firs
         ("2027.10", "2027.1"),
         ("2028.1", "2028.10"),
         ("2029-01", "Jan-29"),
+        ("1/17/2030 9:30", "2030-01-17T09:30:15"),
         ("1/17/27", "2027-01/17"),
         ("123456789012346000", "123456789012345678"),
     ];
@@ -203,7 +204,7 @@ fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_firs
         shell.fails(&scene.line(&format!("send --to dev:1 --amount 5 --id {id}")), "this id may be");
     }
     shell.ok(&scene.pay_file("2027.11,dev:1,5\nFeb-29,dev:1,5\n2028.10,dev:1,6\n"));
-    assert_eq!(scene.paid(), [(5, 7), (6, 1)].into());
+    assert_eq!(scene.paid(), [(5, 8), (6, 1)].into());
 }
 
 #[test]
@@ -215,15 +216,6 @@ fn b718_ids_that_count_up_or_all_end_in_zeros_are_paid_though_a_run_stops_among_
         scene.shell.ok(&scene.pay_file(&String::from_iter((1..=rows).map(|it| id(it) + ",dev:1,5\n"))));
     }
     assert_eq!(scene.paid(), [(5, 900)].into());
-}
-
-#[test]
-fn known_b718_a_date_with_a_time_of_day_is_a_new_id_in_another_form() {
-    let scene = &Scene::with_wallets(2);
-    for id in ["2027-01-17 09:30:15", "1/17/2027 9:30"] {
-        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
-    }
-    assert_eq!(scene.paid(), [(5, 2)].into(), "B718 seems to be mended");
 }
 
 #[test]

@@ -40,9 +40,11 @@ struct Date {
 }
 
 pub fn other_forms(name: &str) -> Vec<String> {
+    let stamps = other_stamps(name).unwrap_or_default();
     let name = MIDNIGHTS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name);
     let mut forms =
         readings(name).into_iter().flat_map(Date::relatives).unique().flat_map(Date::spellings).collect_vec();
+    forms.extend(stamps);
     // 01/02/2027 and 02/01/2027 are two days to whoever writes both.
     let start = |text: &str| parts(text).map_while(|it| it.parse::<i8>().ok()).next_tuple::<(_, _)>();
     if let Some((first, second)) = start(name).filter(|(first, second)| first != second) {
@@ -54,7 +56,10 @@ pub fn other_forms(name: &str) -> Vec<String> {
 }
 
 fn parts(name: &str) -> impl Iterator<Item = &str> {
-    name.split(['-', '/', '.', ' ', ',', '年', '月', '日']).filter(|it| !it.is_empty())
+    let words = name.split(['-', '/', '.', ' ', ',', '年', '月', '日']);
+    words
+        .flat_map(|it| it.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()))
+        .flat_map(str::from_utf8)
 }
 
 fn number(part: &str, digits: Range<usize>) -> Option<i16> {
@@ -117,7 +122,7 @@ impl Date {
             let orders =
                 [[&m, d, y], [d, &m, y], [y, &m, d]].into_iter().take(if y.len() == 4 { 3 } else { 2 });
             if m.len() > 2 {
-                forms.extend(iproduct!(orders, ["-", "/", ".", " "]).map(|(order, by)| join(order, by)));
+                forms.extend(iproduct!(orders, ["-", "/", ".", " ", ""]).map(|(order, by)| join(order, by)));
                 forms.push(join([d, &format!("{m}."), y], "-"));
                 forms.extend([format!("{d}. {m} {y}").trim_end().into(), format!("{m} {d}, {y}")]);
                 continue;
@@ -154,6 +159,34 @@ impl Date {
         );
         forms
     }
+}
+
+/// For a date with a time of day. Every row may have its own, so only the usual ways to write the date are tried.
+fn other_stamps(name: &str) -> Option<Vec<String>> {
+    let (date, time) = name.split_once([' ', 'T'])?;
+    let mut times = other_times(time)?;
+    // A spreadsheet hides the seconds, and saves what it shows.
+    let minute = times
+        .iter()
+        .find_map(|it| it.get(..5).filter(|it| it.find(':') == Some(2) && !it.ends_with(':')))?
+        .to_owned();
+    let has_seconds = time.matches(':').count() == 2;
+    times.extend(other_times(&minute)?.into_iter().filter(|it| has_seconds && it.matches(':').count() == 1));
+    let seconds = (1..60).filter(|_| !has_seconds).map(|it| format!("{minute}:{it:02}")).collect_vec();
+    let mut forms = Vec::new();
+    for Date { year, month: m, day } in readings(date) {
+        let (year, d) = year.zip(day)?;
+        let mut dates =
+            vec![format!("{year}/{m}/{d}"), format!("{year}/{m:02}/{d:02}"), format!("{d}-{m}-{year}")];
+        for y in [year.to_string(), format!("{:02}", year % 100)] {
+            dates.extend([format!("{m}/{d}/{y}"), format!("{m:02}/{d:02}/{y}")]);
+            dates.extend("-/.".chars().map(|by| format!("{d:02}{by}{m:02}{by}{y}")));
+        }
+        forms.extend(iproduct!(dates, &times).map(|(date, time)| format!("{date} {time}")));
+        let standard = iproduct!([' ', 'T'], times.iter().chain(&seconds));
+        forms.extend(standard.map(|(by, time)| format!("{year}-{m:02}-{d:02}{by}{time}")));
+    }
+    Some(forms)
 }
 
 /// For a name such as `7:15`.
