@@ -11,7 +11,9 @@
 
 Every validator that is present has the same disk and memory in both, and hears the same. If they finalize a block in the first world, they do so in the second, where that is a fork and a lost receipt. So a rule keeps promise 5 here, or confirmed data, and not both.
 
-That proves the wait for up to n − q witnesses. The further ⌊n/12⌋ are slack, by the same argument with that many liars who claim to be sure. Below twelve validators there is none.
+That proves the wait for up to n − q witnesses, where the unsure have not resumed since their reboots. One that has resumed knows bounds on what it forgot, which no answer carries yet. So for a second reboot before the first validator is sure, the wait is not proved to be needed.
+
+The further ⌊n/12⌋ are slack, by the same argument with that many liars who claim to be sure. Below twelve validators there is none.
 
 **Remedy.** `tessel signer vouch` tells the two worlds apart, and so does `never_restored`. With either, each story above ends within five slots.
 

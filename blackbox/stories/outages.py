@@ -6,6 +6,7 @@ from asyncio import sleep
 
 from harness.nemesis import FINALIZE_VOTES, KEEPS, REPEATED_KEEPS, Nemesis
 from harness.stage import story
+from stories.witnesses import expect_a_wait
 
 SLOW = (1.9, 1.9)
 
@@ -152,7 +153,11 @@ async def slow_restarts(s, reboots=False, vouches=False):
         s.net.vouch(*names * vouches)
         s.net.start(*names)
         if not await s.recover(f"{names} restart {late:.1f} s after {node} has {moment}, for {away:.1f} s", blocks=1):
-            break
+            if vouches or not reboots:
+                break
+            await expect_a_wait(s, names, sorted(set(s.all) - set(needed)))
+            s.net.vouch(*needed)
+            s.expect(await s.recover("the operators vouch", blocks=1), "vouching does not end the wait")
     s.net.start(*s.all)
     s.net.heal()
     await s.drain()

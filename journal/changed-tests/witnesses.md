@@ -1,6 +1,6 @@
 # Tests that changed with the wait for witnesses
 
-[Entry 330](../330-waiting-for-witnesses.md) has the rule. No limit was loosened, and no timing, workload or seed changed.
+[Entry 330](../330-waiting-for-witnesses.md) has the rule. No timing, workload or seed changed.
 
 Each test in the first table kept its name and limits, and now has operators who vouch. Its scenario is also played unchanged, as an expected failure that allows [B850](../B850-a-wait-for-witnesses.md) and no other breach.
 
@@ -19,7 +19,7 @@ Each test in the first table kept its name and limits, and now has operators who
 
 | Other change | Why |
 |---|---|
-| The lab's checker keeps its own account of who is sure. Where a quorum lacks witnesses, it reports `Promise::Witnesses`, and counts five slots from the end of that wait. `explore` plays each such seed again with vouching, and that run must keep promise 5 | The random tests met B850 |
+| The lab's checker keeps its own account of who is sure. Where a quorum lacks witnesses, it reports `Promise::Witnesses`, and counts five slots from the end of that wait. `explore` plays each such seed again with vouching, and that run must keep promise 5 unless disks were lost | The random tests met B850 |
 | `a_quorum_whose_slow_clocks…` allows blocks dated in the past for 20 s, where it allowed 20 of them | That count stood for 20 s, at one block a second. With twenty beats there are three, which the 11 s of listening hid |
 | Two expectations of a run's end are not judged if it ends in that wait | They only repeat it |
 | The checker holds more restored validators to covering their earlier votes | The rule promises more |
@@ -30,3 +30,15 @@ Each test in the first table kept its name and limits, and now has operators who
 | `Restarts.tla` takes the risk | It shows what holds without the gate, which only adds a condition |
 | `any_number_of_wrong_clocks_costs_only_time` does not judge the wait | It never judged promise 5 |
 | A test in `no_case_left`, and transcripts, take `Behind` where they took `NoRecord` | Neither vouches for anything |
+| In `Cluster.tla` and the transcripts a validator is sure unless they say otherwise. Drills make founders sure | They are of other rules |
+
+**A second reader, a model, refused the first form on four points.** Each was then changed, as below. The changes have had no second reading.
+
+| Objection | Now |
+|---|---|
+| A vouched validator does not sit out, so the twins no longer guarded B79, B83, B103 and B243 | Those tests and `Timed.tla` are played a third time, with operators who take the risk |
+| The checker gave ten slots where liars or slow validators answered after all | A wait that ends with no further fault is judged from its beginning, as before |
+| `explore` also excused the wait in its vouched run | It does so only if disks were lost |
+| `slow_restarts_rebooted`, `Timed.tla` and the test in `forks` would have failed alike for any cause | Each requires the wait itself. The story then vouches, and goes on |
+
+Two remarks stand. The checker takes the nodes' word on when they became sure, so only fixed tests would notice if they never did. And the exhaustive scopes of `Witnesses.tla` are so short that a validator becomes sure again only if the answers showed no certificate. The longer ones are random walks.

@@ -15,7 +15,7 @@ CONSTANTS Honest,
           Begins,   \* When the fault may begin, and
           Lengths,  \* how long it may last.
           Faults,   \* What befalls one validator: it is "deaf" or "mute", or down and then "restarted", or "rebooted" with no mirror.
-                    \* In a "blackout" all are rebooted, and in a "vouched" one their operators vouch for their disks.
+                    \* In a "blackout" all are rebooted, and in a "vouched" one their operators vouch for their disks, or have "risked" it.
           Slow,     \* The delay of a slow link.
           SlowLinks \* How many links may be slow. Each way counts by itself.
 
@@ -27,7 +27,7 @@ VARIABLES plan, now,
           old       \* The highest round that had a block when the fault ended.
 
 Quick == 100
-Blackouts == {"blackout", "vouched"}
+Blackouts == {"blackout", "vouched", "risked"}
 Links == {link \in Honest \X Honest : link[1] # link[2]}
 Plans == {it \in [draw : Draws, begin : Begins, length : Lengths, fault : Faults, victim : Honest,
                   slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}] : it.fault \in Blackouts => it.victim = 0}
@@ -67,7 +67,7 @@ LastOf(rounds, count) ==
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
     IN  [marks |-> node.marks, mirrored |-> IF node.floor = None THEN None ELSE Higher(node.marks, node.floor),
-         is_sure |-> node.floor # None /\ node.floor.proposal <= Min(head, node.rules.held), takes_risk |-> FALSE,
+         is_sure |-> node.floor # None /\ node.floor.proposal <= Min(head, node.rules.held), takes_risk |-> plan.fault = "risked",
          is_late_founder |-> FALSE, voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0, drafted |-> None,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
@@ -201,7 +201,12 @@ IsKnownToBeLate ==
     "B79" \notin Dropped /\ plan = [draw |-> 120, begin |-> 7100, length |-> 0, fault |-> "rebooted", victim |-> 0, slow |-> Links]
 
 (* Time passes only until then.                                             *)
-IsInTime == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength
+IsKept   == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength
+IsInTime == IsKept
+
+(* Replacements that require the wait for witnesses, for five slots.        *)
+Waits  == old # None => \A v \in Honest : ~MaySign(nodes[v].rules) /\ nodes[v].rules.bar = None
+IsOver == now > Healed + Slots * SlotLength
 
 (* Replacements for broken variants.                                        *)
 NoRepeat(s)      == s

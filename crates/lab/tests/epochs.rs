@@ -237,12 +237,16 @@ fn known_b850_a_bare_quorum_that_starts_across_a_handover_waits() {
 #[test]
 fn b243_a_start_across_a_handover_listens_once() {
     each_story(0..8, |story, seed| {
-        let report = play(&json!(vouched(start_across_a_handover(story))), seed, &[]);
-        let back_s = report.epochs.iter().map(|epoch| epoch.from_s).find(|&from_s| from_s > 25.0).unwrap();
-        assert!(
-            report.whole.missed_at_s.iter().all(|&at_s| at_s <= back_s),
-            "seed {seed}: {:?}",
-            report.epochs
-        );
+        let scenario = start_across_a_handover(story);
+        for scenario in [vouched(scenario.clone()), Scenario { takes_risks: true, ..scenario }] {
+            let report = play(&json!(scenario), seed, &[]);
+            let back_s =
+                report.epochs.iter().map(|epoch| epoch.from_s).find(|&from_s| from_s > 25.0).unwrap();
+            assert!(
+                report.whole.missed_at_s.iter().all(|&at_s| at_s <= back_s),
+                "seed {seed}: {:?}",
+                report.epochs
+            );
+        }
     });
 }

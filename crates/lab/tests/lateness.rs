@@ -199,6 +199,11 @@ fn outages(
     )
 }
 
+/// Only those who take the risk sit out.
+fn with_operators(scenario: Scenario) -> [Scenario; 2] {
+    [vouched(scenario.clone()), Scenario { takes_risks: true, ..scenario }]
+}
+
 fn five_outages() -> Scenario {
     outages(
         10,
@@ -217,8 +222,8 @@ fn five_outages() -> Scenario {
 /// They once disagreed on how many rounds to skip for those who had rebooted, and waited each out (B83).
 #[test]
 fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
-    let took = last_recovery_ms(&vouched(five_outages()), 290);
-    assert!(took <= FIVE_SLOTS_MS, "{took} ms");
+    let took = with_operators(five_outages()).map(|scenario| last_recovery_ms(&scenario, 290));
+    assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
 fn three_power_cuts() -> Scenario {
@@ -237,9 +242,10 @@ fn three_power_cuts() -> Scenario {
 /// Two rounds were once waited out, in which the one who had just lost power could not vote (B83).
 #[test]
 fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
-    let scenario = vouched(three_power_cuts());
-    let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
-    assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
+    for scenario in with_operators(three_power_cuts()) {
+        let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
+        assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
+    }
 }
 
 fn a_power_cut_beside_colluders() -> Scenario {
@@ -255,13 +261,20 @@ fn known_b850_power_cuts_beside_the_dead_or_the_silent_end_in_a_wait() {
     expect_only_the_wait((0..15).map(|seed| (a_power_cut_beside_colluders(), seed)));
 }
 
-/// The colluders' rounds were once waited out, at about 2 s each (B103).
+/// Unless it is vouched for, no honest validator leads the next nine rounds. The colluders' among them were once waited out, at about 2 s each (B103).
 #[test]
 fn after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out() {
-    let scenario = vouched(a_power_cut_beside_colluders());
-    let mut took: Vec<_> = (0..15).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
-    took.sort();
-    assert!(took[took.len() / 2] <= 4_000 && took[took.len() - 1] <= FIVE_SLOTS_MS, "{took:?} ms");
+    for scenario in with_operators(a_power_cut_beside_colluders()) {
+        // The colluders answer no starter, so those who are unsure first listen for a slot.
+        let listened_ms = if scenario.vouches { 0 } else { 4_000 };
+        let mut took: Vec<_> =
+            (0..15).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
+        took.sort();
+        assert!(
+            took[took.len() / 2] <= listened_ms + 4_000 && took[took.len() - 1] <= FIVE_SLOTS_MS,
+            "{took:?} ms"
+        );
+    }
 }
 
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.

@@ -323,7 +323,7 @@ fn b01_a_copy_is_unsure_after_a_run_that_could_not_reach_the_seal() {
     machine.open_apart(HERE).raise(after(3).unwrap()).unwrap();
     machine.restore(HERE, &backup);
     let signer = machine.open(HERE);
-    assert_eq!((signer.mirrored(), signer.assurance()), (None, Assurance::Unsure));
+    assert_eq!((signer.marks(), signer.mirrored(), signer.assurance()), (after(2), None, Assurance::Unsure));
 }
 
 #[test]

@@ -112,7 +112,10 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
         };
         let (found, timely) =
             quorum(true).map_or_else(|| (quorum(false), false), |found| (Some(found), true));
-        let must_wait = found.as_ref().is_some_and(|(quorum, set)| stages.must_wait(from, quorum, set));
+        // A wait that ends with no further fault was no need, since those who seemed absent have answered.
+        let must_wait = found
+            .as_ref()
+            .is_some_and(|(quorum, set)| [from, to - 1].iter().all(|&at| stages.must_wait(at, quorum, set)));
         match found.filter(|_| !must_wait) {
             Some((quorum, set)) => {
                 let fast = timely && is_fast(run, &conditions, &quorum);

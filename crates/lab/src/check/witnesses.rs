@@ -55,8 +55,9 @@ impl Stages {
         Self(stages)
     }
 
+    /// When a wait may begin.
     pub fn times(&self) -> impl Iterator<Item = Time> {
-        self.0.iter().flat_map(|own| &own[1..]).map(|&(at, _)| at)
+        self.0.iter().flat_map(|own| &own[1..]).filter(|it| it.1 == Stage::Rebooted).map(|&(at, _)| at)
     }
 
     /// Whether too few of these validators can sign, for want of witnesses.

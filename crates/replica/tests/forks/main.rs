@@ -180,6 +180,7 @@ fn catch_up_slowly(words: [Assurance; 2]) -> (Option<u64>, u64) {
         Event::Resumed { marks, .. } => Some(marks.source),
         _ => None,
     });
+    assert_eq!(replicas[0].status().few_witnesses.is_some(), resumed.is_none());
     (resumed, 2 * u64::from(branch.round.0))
 }
 
