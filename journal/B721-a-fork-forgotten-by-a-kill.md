@@ -8,6 +8,8 @@
 
 **Fix.** A client remembers each fork. With a chain from `loadChain` it also syncs a note in `tessel/checked/ID.forks` in the user's cache, before anything is yielded. Every feed and `watch` starts from those notes, and drops one whose signers prove retired. The cursor is yielded while the nodes are told.
 
-**What is left.** A kill before the note is synced still forgets the fork, and no program can rule that out. A browser, a chain from `new Chain` as the bridge makes it, and a container with no lasting cache have only the cursor. `watch` asks for evidence but compares no branches.
+Under Node.js every chain now has notes, so the bridge's relayer and watchers do. A note is written before the client asks whether the fork is spent.
 
-**Test.** Four named B721 in `sdk/test/lookout.test.ts`. Seen to fail without the fix. `known_b721` shows the rest.
+**What is left.** A browser, and a container with no lasting cache, have only the cursor. Nothing can be done for a program that can write nowhere: its next run has the same inputs as one that saw no fork. A kill before the note is synced is the same as a kill before the answer came, since nothing was done or shown in between.
+
+**Test.** Those named B721 in `sdk/test` and `bridge/test/watch.test.ts`. `known_b721` shows the rest.

@@ -8,6 +8,6 @@
 
 **Fix.** That rest is gone. [Entry 320](320-asking-the-other-nodes.md) has the waits and their cost.
 
-**Left.** A node that takes over a slot is still heard late.
+**Left.** A node that takes over a slot is still heard late. [B720](B720-a-slow-nodes-proof.md) proves that some such limit must be.
 
 **Test.** `b780_…` in `client/tests/lookout.rs`.

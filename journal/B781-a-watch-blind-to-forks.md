@@ -8,6 +8,8 @@
 
 **Fix.** A watch asks its other nodes before it returns any transfer, hands a proof to all, and ends.
 
-**Left.** A program that is killed between `Diverged` and saving its cursor learns of the fork again only if a listed node still shows it. A library with no storage of its own cannot do better.
+A program that was killed before it saved its cursor forgot the fork. Every `Verifier` now syncs a note in `~/.local/state/tessel/forks` as soon as it has verified one, and feeds and watches start from those notes.
 
-**Test.** `b781_…` in `node/tests/api/statements.rs`.
+**Left.** Nothing can be done for a program that can write nowhere: its next run has the same inputs as one that saw no fork. A kill before the note is synced is the same as a kill before the answer came, since nothing was done or shown in between.
+
+**Test.** `b781_…` in `node/tests/api/statements.rs` and `client/tests/handovers.rs`. `known_b781` shows the rest.

@@ -8,6 +8,6 @@
 
 **Fix.** A fork that rests on the cursor's word alone stops that feed, but is saved only if its origin or its certificate is of this chain. Naming the chain in the cursor would have changed the format of both clients.
 
-**Left.** A cursor exactly at a closing block is still believed, or [B788](B788-a-fork-at-a-closing-block.md) would return.
+A cursor at a closing block is no exception. So that [B788](B788-a-fork-at-a-closing-block.md) does not return, such a fork is noted on disk with the cursor's origin. The note stops a later feed once handovers show that origin to be of this chain.
 
 **Test.** `b792_…` in `client/tests/handovers.rs`.

@@ -44,6 +44,8 @@ abstract contract LightClient is Validators, Watchers {
     event Vouched(bytes32 indexed root, uint256 count);
     event Halted();
 
+    uint256 private constant FROZEN_EPOCHS = 31;
+
     /// How long a block must stand before it is believed, here and at each watcher: the time for a fork to come out.
     uint256 public immutable delaySeconds;
 
@@ -114,9 +116,9 @@ abstract contract LightClient is Validators, Watchers {
     function freeze(uint256 epoch, bytes[2] calldata votes, Seal[2] calldata seals) external {
         require(Votes.conflict(votes[0], votes[1]), NoConflict());
         checkKnown(epoch);
-        require(!isRetired(epoch), Retired());
         checkQuorum(epoch, votes[0], seals[0]);
         checkQuorum(epoch, votes[1], seals[1]);
+        require(!isRetired(epoch) && !isSpent(epoch, seals), Retired());
         halt();
     }
 
@@ -126,20 +128,42 @@ abstract contract LightClient is Validators, Watchers {
         halt();
     }
 
-    /// Whether so many of this known epoch's keys have left that its certificates prove no fork, as the nodes judge it.
-    /// But a handover counts only after the delay, so a false one cannot shut out the proof against itself.
+    /// Whether so many of this known epoch's keys have left, or are so few among today's, that its certificates prove
+    /// no fork.
     function isRetired(uint256 epoch) public view returns (bool) {
-        (uint256 settled, uint256 last) = (epoch, latestEpoch);
-        while (settled < last) {
+        uint256 settled = settledSince(epoch);
+        if (settled == epoch) return false;
+        (Members memory old, Members memory present) = (membersOf(epoch), membersOf(settled));
+        uint256 staying = old.stayingIn(present);
+        // With the most liars that the present members may have, those who have left would be a quorum.
+        bool isOutlived = old.size - staying + present.size / 3 >= old.quorum();
+        return isOutlived && (staying < old.size || 3 * staying < present.size);
+    }
+
+    /// E13. Whether those who signed both certificates have been under a third for the last 31 handovers.
+    function isSpent(uint256 epoch, Seal[2] calldata seals) private view returns (bool) {
+        uint256 settled = settledSince(epoch);
+        if (settled <= epoch + FROZEN_EPOCHS) return false;
+        Members memory culprits = membersOf(epoch);
+        for (uint256 i = 0; i < culprits.seats.length; i++) {
+            culprits.seats[i] = seals[0].signers[i] & seals[1].signers[i];
+        }
+        uint256 staying = culprits.stayingIn(membersOf(settled - FROZEN_EPOCHS));
+        for (uint256 later = settled - FROZEN_EPOCHS; later <= settled; later++) {
+            if (3 * staying >= membersOf(later).size) return false;
+        }
+        return true;
+    }
+
+    /// The latest epoch that counts. A handover does only after the delay, so a false one cannot shut out the proof
+    /// against itself.
+    function settledSince(uint256 settled) private view returns (uint256) {
+        for (uint256 last = latestEpoch; settled < last;) {
             uint256 middle = (settled + last + 1) / 2;
             if (block.timestamp - courseOf[middle].enteredAt >= delaySeconds) settled = middle;
             else last = middle - 1;
         }
-        if (settled == epoch) return false;
-        (Members memory old, Members memory present) = (membersOf(epoch), membersOf(settled));
-        // With the most liars that the present members may have, those who have left would be a quorum.
-        uint256 gone = old.goneFrom(present);
-        return gone > 0 && gone + present.size / 3 >= old.quorum();
+        return settled;
     }
 
     /// Reverts unless the transfer `id` is in a block that has stood its time and is vouched for.

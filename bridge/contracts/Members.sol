@@ -38,15 +38,14 @@ library Seating {
         return members.size - members.size / 3;
     }
 
-    /// How many of these members' keys have lost their seats in `later`.
-    function goneFrom(Members memory members, Members memory later) internal view returns (uint256 count) {
+    /// How many of these members' keys still have their seats in `later`.
+    function stayingIn(Members memory members, Members memory later) internal view returns (uint256 count) {
         (bytes memory key, bytes memory laterKey) = (Bls.identity(), Bls.identity());
-        count = members.size;
         for (uint256 member = 0; member < 8 * members.seats.length; member++) {
             if (!members.has(member) || !later.has(member)) continue;
             copyKey(members.pages, member, key, 0);
             copyKey(later.pages, member, laterKey, 0);
-            if (keccak256(key) == keccak256(laterKey)) count--;
+            if (keccak256(key) == keccak256(laterKey)) count++;
         }
     }
 

@@ -7,7 +7,7 @@ import { type RequestListener, Server, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { type TestContext, after } from "node:test";
+import { type TestContext, after, beforeEach } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -26,6 +26,11 @@ export function saved(name: string, content: string | Buffer): string {
   return join(dir, name);
 }
 
+// Each test and each command is a new user, since the tests share a chain and its forks are noted in the cache.
+const newCache = () => ({ XDG_CACHE_HOME: mkdtempSync(join(dir, "cache-")) });
+
+beforeEach(() => void Object.assign(process.env, newCache()));
+
 const usual = {
   ...process.env,
   TESSEL_GENESIS: saved("genesis.json", JSON.stringify(forge.chain.genesis)),
@@ -36,7 +41,7 @@ const usual = {
 /** Rejects unless it exits 0. The error has `stdout` and `stderr` too. In a `shell` line, the command is "$@". */
 export function command(args: string[], env: NodeJS.ProcessEnv, shell?: string) {
   const [program, ...rest] = [...(shell ? ["sh", "-c", shell, "-"] : []), process.execPath, CLI, ...args];
-  return promisify(execFile)(program!, rest, { env: { ...usual, ...env } });
+  return promisify(execFile)(program!, rest, { env: { ...usual, ...newCache(), ...env } });
 }
 
 /** Serves until the test ends. Returns the URL. */

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { Chain, type Client, type Header, type Receipt, epochOf } from "tessel-sdk";
+import { Chain, type Client, type Header, type Receipt, epochOf, type formats } from "tessel-sdk";
 
 import { Bridge, MAX_DESCENDANTS } from "../src/bridge.js";
 import { entriesOf } from "../src/calldata.js";
@@ -133,6 +133,27 @@ test("an epoch retires one delay after a third of its number have left", async (
   assert.deepEqual(await retired(), [false, false, false, false]);
   await wait(3600);
   assert.deepEqual(await retired(), [true, false, false, false]);
+});
+
+test("B656: a fork freezes the bridge until its culprits have been under a third for 31 handovers", async () => {
+  const { bridge } = await Scene.set(evm);
+  // The culprits are 3 to 6, of whom one leaves.
+  const evidence = forge.fork();
+  const offence = evidence.charges[0]!.offence as { second: formats.Certificate };
+  offence.second = forge.certify(offence.second.vote, range(10).slice(3));
+  const heirs = range(30).reduce((each) => each.next(), forge.next([3], [10]));
+  await follow(bridge, heirs.chain);
+  const before = await evm.provider.send("evm_snapshot", []);
+  assert.equal(await outcome(bridge.freeze(evidence)), "succeeded");
+  await evm.provider.send("evm_revert", [before]);
+  await follow(bridge, heirs.next().chain);
+  assert.equal(await outcome(bridge.freeze(evidence)), "Retired");
+});
+
+test("B655: founders who are under a third of a grown set freeze nothing", async () => {
+  const { bridge } = await Scene.set(evm);
+  await follow(bridge, forge.next([], range(31).slice(10)).chain);
+  assert.equal(await outcome(bridge.freeze(forge.fork())), "Retired");
 });
 
 test("a key that has left may be seated again", async () => {

@@ -20,6 +20,7 @@ export const bounded = () => ({ signal: AbortSignal.timeout(HANG_MS) });
 const dir = mkdtempSync(join(tmpdir(), "tessel-bridge-"));
 export const path = (name: string) => join(dir, name);
 export const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
+process.env.XDG_CACHE_HOME = dir;
 /** Where signers mirror their records. It stands for the machine's memory. */
 const memory = mkdtempSync("/dev/shm/tessel-bridge-");
 export const freshMemory = () => ({ ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) });

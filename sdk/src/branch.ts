@@ -1,10 +1,11 @@
 // The branch that a feed has read, to be set against those of its other nodes. Honest nodes that never saw a private
 // branch have no evidence, so only this shows that the feed is on one.
 
-import { parse, u32 } from "./encoding.js";
-import type { Cursor } from "./formats.js";
+import { ensure, parse, same, u32 } from "./encoding.js";
+import { Checkpoint, type Cursor, type Header } from "./formats.js";
 import { checkpointOf } from "./header.js";
 import type { Ask } from "./nodes.js";
+import { pageUpTo } from "./runs.js";
 import { Problem } from "./trouble.js";
 
 /** Nearly an hour of five blocks a second. */
@@ -15,6 +16,18 @@ const PAST_ALL_TRANSFERS = 2 ** 31;
 /** A node's word for its final header at a height. */
 export async function headerAt(height: number, ask: Ask): Promise<any> {
   return (await ask(`/v1/blocks/${height}/summary?from=${PAST_ALL_TRANSFERS}`)).header;
+}
+
+/** A whole page of the headers above the height `after` that end with `last`, oldest first, believed for their hashes. */
+export async function ancestors(
+  last: Checkpoint,
+  after: number,
+  get: (path: string) => Promise<unknown>,
+): Promise<Header[]> {
+  const headers = await pageUpTo(last, after, get);
+  const isChild = ({ parent }: Header, at: number) => same(Checkpoint, parent, checkpointOf(headers[at]!));
+  ensure(headers.slice(1).every(isChild), "a header does not follow from the one before it");
+  return headers;
 }
 
 export class Branch {

@@ -1,6 +1,6 @@
 // What an epoch fixes, and the checks on that which a genesis and a handover share.
 
-import { V3_SLOT_BYTES } from "./calendar.js";
+import { V3_SLOT_BYTES, slotOf } from "./calendar.js";
 import { ensure } from "./encoding.js";
 import { type Checkpoint, type Genesis, type Header, MAX_VALIDATORS } from "./formats.js";
 import type { Parameters, Terms, Validator } from "./formats.js";
@@ -11,6 +11,8 @@ export interface Epoch {
   origin: Checkpoint;
   /** The origin's height. */
   height: number;
+  /** The origin's slot. */
+  slot: number;
   parameters: Parameters;
   /** By their numbers, some of which may be vacant. */
   validators: Map<number, Validator>;
@@ -52,11 +54,11 @@ export function firstEpoch(genesis: Genesis, id: string): Epoch {
     seats: seats ?? 0,
   };
   const validators = new Map(genesis.validators.entries());
-  return checked({ number: 0, origin: { round: 0, hash: id }, height: 0, parameters, validators });
+  return checked({ number: 0, origin: { round: 0, hash: id }, height: 0, slot: 0, parameters, validators });
 }
 
 /** The epoch that these terms begin, after the closing block whose checkpoint is `origin`. No signature is checked. */
-export function nextEpoch(old: Epoch, { height }: Header, origin: Checkpoint, terms: Terms): Epoch {
+export function nextEpoch(old: Epoch, { height, beat }: Header, origin: Checkpoint, terms: Terms): Epoch {
   const { epoch: number, previous_origin, parameters, left, seated } = terms;
   ensure(number === old.number + 1 && previous_origin === old.origin.hash, "the terms follow another epoch");
   ensure(parameters.rules >= 4, "the terms name rules of before version 4");
@@ -70,5 +72,5 @@ export function nextEpoch(old: Epoch, { height }: Header, origin: Checkpoint, te
     ensure(isFree, "the terms give out a number that is not free");
     validators.set(seat.number, seat.validator);
   }
-  return checked({ number, origin, height, parameters, validators });
+  return checked({ number, origin, height, slot: slotOf(old.parameters, beat), parameters, validators });
 }

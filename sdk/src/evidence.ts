@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { ensure, parse, same } from "./encoding.js";
-import { type Certificate, Evidence, Header, type Proposal, Vote } from "./formats.js";
+import { type Certificate, Evidence, type Finalization, Header, type Proposal, Vote } from "./formats.js";
 import { checkVersion, checkWellFormed, checkpointOf } from "./header.js";
 
 export interface Verdict {
@@ -10,6 +10,26 @@ export interface Verdict {
   culprits: number[];
   /** Whether two quorums contradict each other. If so, credit no more deposits. */
   fork: boolean;
+}
+
+/** Two branches of one epoch, as a cursor holds them. */
+export interface Parting {
+  epoch: number;
+  ends: Finalization[];
+}
+
+/** A branch of which only one certificate is known. */
+export const loneEnd = (certificate: Certificate): Finalization => ({
+  justify: certificate,
+  finalize: certificate,
+});
+
+/** For evidence of one fork. */
+export function partingIn({ epoch, charges }: Evidence): Parting {
+  const certificates = charges.flatMap(({ offence }) =>
+    offence.kind === "votes" ? [offence.first, offence.second] : [],
+  );
+  return { epoch: epoch?.number ?? 0, ends: certificates.map(loneEnd) };
 }
 
 /** How evidence names the chain and its epoch. */
@@ -64,15 +84,20 @@ function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdic
 }
 
 /**
- * The first charge that claims a fork, as evidence by itself. Throws if it is false. That costs two signature checks,
+ * The first fork that is not spent, as evidence by itself. Throws if it is false. That costs two signature checks,
  * whereas a few culprits could sign enough true charges against themselves to keep `verifyEvidence` busy for many slots.
  */
-export function forkIn(chain: Chain, json: unknown): Evidence | undefined {
+export function forkIn(
+  chain: Chain,
+  json: unknown,
+  isSpent: (fork: Parting) => boolean = () => false,
+): Evidence | undefined {
   const claimsQuorum = (certificate: Certificate) =>
     chain.members(certificate.signers).length >= chain.quorum;
   const evidence = parseEvidence(chain, json);
   for (const { culprits: listed, offence } of evidence.charges) {
     if (offence.kind !== "votes" || !claimsQuorum(offence.first) || !claimsQuorum(offence.second)) continue;
+    if (isSpent({ epoch: chain.epoch.number, ends: [offence.first, offence.second].map(loneEnd) })) continue;
     const { culprits } = judgeVotes(chain, offence.first, offence.second);
     const convicted = new Set(culprits);
     ensure(

@@ -3,6 +3,7 @@
 import { Branch, headerAt } from "./branch.js";
 import type { Chain } from "./chain.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
+import { type Parting, loneEnd, partingIn } from "./evidence.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, forked, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, Evidence, FeedBlock, Finalization } from "./formats.js";
 import { checkpointOf, epochOf, roleOf } from "./header.js";
@@ -11,6 +12,7 @@ import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
 import { type FeedStep, checkFeedBlock, follows, originOf } from "./proofs.js";
 import type { Sighting } from "./sightings.js";
+import { sources } from "./statements/answers.js";
 import type { AccountStatement } from "./statements/audit.js";
 import { paced } from "./steps.js";
 import { Forked, Problem, Refusals } from "./trouble.js";
@@ -20,6 +22,8 @@ const PAGE_BLOCKS = 100;
 const BLOCKS_TOGETHER = 16;
 /** A cursor this close to the clock has caught up. Far ahead of it, the clock says nothing of the chain's end. */
 const CAUGHT_UP_SLOTS = 3;
+
+const SECOND_PAST = "it shows a second past, by keys that have left since";
 
 /** No block: the cursor stays where it is, and now records a fork. */
 interface ForkStep {
@@ -46,6 +50,8 @@ export class Feed {
   readonly #checkedHeaders = new Map<string, number>();
   #proofs: Proofs = { inherited: [] };
   #branch: Branch | undefined;
+  /** The node that showed the tip of the branch. */
+  #server = 0;
   /** For each node, the last of its blocks from before the remembered ones that the serving node was found to share. */
   readonly #shared = new Map<number, string>();
   /** Set once two blocks of one height are final. No block is yielded after that. */
@@ -74,7 +80,8 @@ export class Feed {
       for (;;) {
         if (this.#inquest) {
           const { chain, sides, isProved } = this.#inquest;
-          if (isProved) yield { cursor: (cursor = withFork(cursor, chain.epoch.number, sides)) };
+          if (isProved)
+            yield { cursor: (cursor = withFork(cursor, { epoch: chain.epoch.number, ends: sides })) };
           await this.#inquire(this.#inquest);
         }
         const serving = this.#pacer.node;
@@ -92,7 +99,7 @@ export class Feed {
       if (!(error instanceof Forked)) throw error;
       // Neither waits for the other: a node may hang, and the caller may not come back.
       const handing = this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
-      const stopped = withFork(cursor, (error.evidence as Evidence).epoch?.number ?? 0, []);
+      const stopped = withFork(cursor, partingIn(error.evidence as Evidence));
       try {
         if (stopped !== cursor) yield { cursor: stopped };
       } finally {
@@ -113,7 +120,12 @@ export class Feed {
       const inquest = await this.#reopen([], height);
       if (inquest) await this.#inquire(inquest);
       for await (const statement of statements) {
-        await this.#lookout.clear(this.#finalBy(statement.closing.time, Date.now()));
+        const source = sources.get(statement.closing);
+        if (source) (this.#branch ??= new Branch(source.cursor)).extend(source.cursor);
+        this.#server = source?.node ?? this.#server;
+        const finalMs = this.#finalBy(statement.closing.time, Date.now());
+        await this.#lookout.clear(finalMs, statement.postings.length > 0 ? this.#server : undefined);
+        if (this.#inquest) await this.#inquire(this.#inquest);
         yield statement;
       }
     } catch (error) {
@@ -125,18 +137,19 @@ export class Feed {
   }
 
   /**
-   * Looks among a cursor's forks, and those that the client has seen, for one whose signers do not prove retired.
+   * Looks among a cursor's forks, and those that the client has seen, for one that does not prove spent.
    * Throws `Forked` if its culprits are known, and otherwise returns the search for them.
    */
   async #reopen(saved: Sighting[], height: number): Promise<Inquest | undefined> {
-    const forks = [...saved, ...this.#nodes.sightings.all()];
-    if (forks.length > 0) await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
+    const { epochs, sightings } = this.#nodes;
+    const isSpent = (fork: Parting) => epochs.isSpent(fork);
+    const live = () => [...saved.filter((fork) => !isSpent(fork)), ...sightings.all(isSpent)];
+    if (live().length > 0) await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
     let inquest: Inquest | undefined;
-    for (const fork of forks) {
+    for (const fork of live().filter(({ ifOrigin }) => !ifOrigin || epochs.has(ifOrigin))) {
       const chain = await this.#nodes.until(this.#signal, (ask) => ask.reach(fork.epoch));
       const isOfAnotherPast = (fork.evidence?.epoch?.origin ?? chain.origin.hash) !== chain.origin.hash;
-      if (chain.isRetiredBy(this.#nodes.epochs.latest)) this.#nodes.sightings.drop(fork);
-      else if (!fork.evidence) inquest ??= new Inquest(chain, [...fork.ends], height, 0);
+      if (!fork.evidence) inquest ??= new Inquest(chain, [...fork.ends], height, 0);
       else if (!isOfAnotherPast) throw forked(chain, fork.evidence);
     }
     return inquest;
@@ -148,14 +161,16 @@ export class Feed {
     // No node may show that handover again. It has no justification, but the other branch's link can convict without one.
     const closed =
       chain !== epochs.latest && epochs.chainIn(chain.epoch.number + 1).handover!.finality.certificate;
-    if (closed && sides.length < 2) sides.push({ justify: closed, finalize: closed });
+    if (closed && sides.length < 2) sides.push(loneEnd(closed));
+    ensure(!epochs.isSpent({ epoch: chain.epoch.number, ends: sides }), SECOND_PAST);
     this.#inquest = inquest;
-    if (inquest.isProved) this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides] });
+    const ifOrigin = inquest.isProved ? undefined : this.#branch?.tip.epoch;
+    this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides], ifOrigin });
   }
 
   /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
   async #compare(node: number, signal: AbortSignal): Promise<void> {
-    const [branch, serving] = [this.#branch, this.#pacer.node];
+    const [branch, serving] = [this.#branch, this.#server];
     if (!branch || node === serving) return;
     const at = <T>(which: number, turn: (ask: Ask) => Promise<T>) =>
       this.#nodes.withDeadline(which, signal, this.#timeoutMs, turn);
@@ -166,14 +181,15 @@ export class Feed {
       if (!ours) {
         if (hash === checkpointOf(await at(serving, (own) => headerAt(height, own))).hash)
           return void this.#shared.set(node, hash);
-        ({ cursor } = await at(serving, (own) => blockAt(height, own)));
+        ({ cursor } = await at(serving, (own) => anyBlockAt(height, own)));
         ours = cursor.checkpoint.hash;
       }
       try {
-        const theirs = await blockAt(height, ask);
+        const theirs = await anyBlockAt(height, ask);
         if (theirs.cursor.checkpoint.hash !== ours) this.#open(this.#inquestInto(cursor, theirs.block, node));
       } catch (trouble) {
-        if (trouble instanceof Invalid) this.#open(await this.#inquestIntoHandovers(ask, node));
+        if (trouble instanceof Invalid)
+          this.#open(this.#inquestIntoParting(await ask.epochs.parting(ask), node));
       }
     });
   }
@@ -218,8 +234,12 @@ export class Feed {
     if (ends.some((end) => end?.aborted)) abort();
     const attempt = async (ask: Ask) => {
       const verified = await this.#fetch(cursor, ask).catch(async (trouble) => {
-        if (trouble instanceof Invalid)
-          this.#open(await this.#inquestIntoHandovers(ask, this.#pacer.node).catch(() => undefined));
+        const conflict = this.#nodes.panel.conflicts().find((each) => !ask.epochs.isSpent(each));
+        if (conflict) this.#open(this.#inquestIntoParting(conflict, conflict.node));
+        else if (trouble instanceof Invalid)
+          this.#open(
+            this.#inquestIntoParting(await ask.epochs.parting(ask).catch(() => undefined), ask.node),
+          );
         throw trouble;
       });
       if (verified.length === 0) return undefined;
@@ -259,18 +279,26 @@ export class Feed {
     for (const [at, json] of blocks.slice(0, PAGE_BLOCKS).entries()) {
       if (at % BLOCKS_TOGETHER === 0) await foresee(blocks.slice(at, at + BLOCKS_TOGETHER), ask);
       const step = await this.#verify(cursor.height + 1, json, ask);
-      const [chain, ours] = [this.#chainOf(step.block), cursor.finalized_by];
+      const [chain, ours, { header }] = [this.#chainOf(step.block), cursor.finalized_by, step.block.finality];
       // Even a block that follows can leave the branch through which the cursor became final.
       if (originOf(chain, cursor) === chain.origin.hash) {
-        if (ours && !isSameEnd(ours, step.block))
-          checkNoConflict(chain, [ours, ...proofs.inherited], step.block);
-        if (proofs.furthest) checkOneBranch(chain, proofs.furthest, step.block);
+        try {
+          if (ours && !isSameEnd(ours, step.block))
+            checkNoConflict(chain, [ours, ...proofs.inherited], step.block);
+          if (proofs.furthest) checkOneBranch(chain, proofs.furthest, step.block);
+        } catch (error) {
+          ensure(
+            !(error instanceof Forked && ask.epochs.isSpent(partingIn(error.evidence as Evidence))),
+            SECOND_PAST,
+          );
+          throw error;
+        }
       }
       if (!follows(chain, step.block, cursor)) {
         this.#open(this.#inquestInto(cursor, step.block, this.#pacer.node));
         return [];
       }
-      if (roleOf(step.block.finality.header) === "closing") {
+      if (roleOf(header) === "closing") {
         // Votes under two origins never conflict, so nothing of the old epoch is kept.
         [cursor, proofs] = [step.cursor, { inherited: [] }];
         this.#checkedHeaders.clear();
@@ -283,8 +311,10 @@ export class Feed {
       cursor = ahead.length > 0 ? { ...step.cursor, ahead } : step.cursor;
       steps.push({ ...step, cursor });
     }
+    // Each block names the one before, and each epoch its origin.
+    await ask.confirm(steps.at(-1)!.block.finality.header);
     await this.#lookout.checkServer(this.#pacer.node);
-    this.#proofs = proofs;
+    [this.#proofs, this.#server] = [proofs, ask.node];
     for (const step of steps) this.#branch?.extend(step.cursor);
     return steps;
   }
@@ -297,7 +327,6 @@ export class Feed {
     const [ours, theirs] = [cursor.epoch?.number ?? 0, epochOf(block.finality.header)];
     let chain = this.#nodes.epochs.chainIn(Math.min(ours, theirs));
     if (ours <= theirs && originOf(chain, cursor) !== chain.origin.hash) chain = chain.previous ?? chain;
-    this.#nodes.epochs.checkLive(chain);
     const shared = chain.epoch.number;
     const home = this.#nodes.epochs.chainIn(Math.min(ours, this.#nodes.epochs.latest.epoch.number));
     const isProved = originOf(home, cursor) === home.origin.hash;
@@ -313,12 +342,10 @@ export class Feed {
   }
 
   /** The blocks of a branch that has made another handover look forged. */
-  async #inquestIntoHandovers(ask: Ask, witness: number): Promise<Inquest | undefined> {
-    const { epochs } = this.#nodes;
-    const chain = await epochs.parting(ask);
-    if (!chain) return undefined;
-    epochs.checkLive(chain);
-    return new Inquest(chain, [], epochs.chainIn(chain.epoch.number + 1).epoch.height, witness);
+  #inquestIntoParting(parting: Parting | undefined, witness: number): Inquest | undefined {
+    if (!parting) return undefined;
+    const [{ epochs }, { epoch, ends }] = [this.#nodes, parting];
+    return new Inquest(epochs.chainIn(epoch), [...ends], epochs.chainIn(epoch + 1).epoch.height, witness);
   }
 
   #chainOf({ finality }: FeedBlock): Chain {
@@ -337,7 +364,7 @@ export class Feed {
 
   /** A true proof may hold any number of headers, so the signal and the lookout get a turn before each. */
   async #verify(height: number, json: any, ask: Ask): Promise<FeedStep> {
-    const chain = await ask.complete(json?.finality);
+    const chain = await ask.fetchRest(json?.finality);
     return paced(checkFeedBlock(chain, height, json, this.#checkedHeaders), () => {
       this.#signal?.throwIfAborted();
       this.#lookout.check();
@@ -356,8 +383,15 @@ function endsAfter(block: FeedBlock, { furthest = block, inherited }: Proofs): F
 }
 
 export async function blockAt(height: number, ask: Ask): Promise<FeedStep> {
+  const step = await anyBlockAt(height, ask);
+  await ask.confirm(step.block.finality.header);
+  return step;
+}
+
+/** Of whatever branch. */
+async function anyBlockAt(height: number, ask: Ask): Promise<FeedStep> {
   const json = await ask(`/v1/blocks/${height}`);
-  return paced(checkFeedBlock(await ask.complete(json.finality), height, json, new Map()));
+  return paced(checkFeedBlock(await ask.fetchRest(json.finality), height, json, new Map()));
 }
 
 /** A cursor of epoch 0 names no origin, so only its certificate shows whose it is. */
@@ -369,7 +403,7 @@ function checkOwn(chain: Chain, { finalize }: Finalization): void {
   }
 }
 
-function withFork(cursor: Cursor, epoch: number, ends: Finalization[]): Cursor {
+function withFork(cursor: Cursor, { epoch, ends }: Parting): Cursor {
   const forks = cursor.forks ?? [];
   if (forks.some((fork) => fork.epoch === epoch)) return cursor;
   return { ...cursor, forks: [...forks, { epoch, ends: [...ends] }] };

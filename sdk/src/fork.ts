@@ -77,6 +77,9 @@ export class Inquest {
     closingBlock: () => Promise<FeedBlock | undefined>,
   ): Promise<never> {
     const epoch = this.chain.epoch.number;
+    const held = this.sides.flatMap(({ justify, finalize }) => [justify, finalize]);
+    const evidence = this.isProved && evidenceBetween(this.chain, held, held);
+    if (evidence) throw forked(this.chain, evidence);
     const closing = await closingBlock();
     if (
       closing &&

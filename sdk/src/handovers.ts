@@ -1,12 +1,19 @@
 // From one epoch to the next: checking a handover, and fetching those that lead to a proof's epoch.
 
+import { fromHex } from "@exodus/bytes/hex.js";
+
 import { type Chain, entering } from "./chain.js";
 import { ensure, freeze, hash, outline, parse, u32 } from "./encoding.js";
 import { nextEpoch } from "./epoch.js";
-import { type Finality, Handover, type Header, Terms } from "./formats.js";
+import { type Parting, loneEnd } from "./evidence.js";
+import { type Cursor, type Finality, Handover, type Header, Terms } from "./formats.js";
+import { isOutlived, isSpent } from "./halting.js";
 import { checkpointOf, epochOf } from "./header.js";
 import { verifyFinality } from "./proofs.js";
 import { breathe } from "./steps.js";
+
+/** The fewest after which a fork among many validators can be spent (E13). */
+const OLD_AFTER_HANDOVERS = 32;
 
 /** Thousands of receipts may carry the same handovers. This saves checking their newcomers' keys for each. */
 const successors = new WeakMap<Chain, Chain>();
@@ -42,8 +49,11 @@ type Get = (path: string) => Promise<Record<string, any>>;
 /** The epochs that a client has verified. It keeps the first good handover of each: only a fork can make a second. */
 export class Epochs {
   readonly #chains: Chain[] = [];
+  /** The latest epoch whose origin the program has vouched for, by its chain or a cursor. */
+  trusted: number;
 
   constructor(chain: Chain) {
+    this.trusted = chain.epoch.number;
     this.adopt(chain);
   }
 
@@ -67,7 +77,33 @@ export class Epochs {
     return chain;
   }
 
-  /** Throws unless this epoch's keys can still speak for the present, or prove a fork. */
+  has({ number, origin }: NonNullable<Cursor["epoch"]>): boolean {
+    return this.#chains[number]?.origin.hash === origin;
+  }
+
+  /** E13, by the handovers up to an epoch that are not dated after the clock. Those who signed both ends are the culprits. */
+  isSpent({ epoch, ends }: Parting, upTo = Infinity): boolean {
+    const [chains, now] = [this.#chains.slice(epoch, upTo + 1), this.latest.slotNow()];
+    const ahead = chains.findIndex((chain) => chain.epoch.slot > now);
+    const bitmaps = ends.map(({ finalize }) => fromHex(finalize.signers));
+    const signedAll = (number: number) =>
+      bitmaps.every((bits) => ((bits[number >> 3] ?? 0) >> (number & 7)) & 1);
+    if (ahead >= 0) chains.length = ahead;
+    // An earlier release saved no signers, and judged by the epoch alone.
+    if (ends.length === 0) return chains[0]?.isRetiredBy(chains.at(-1)!) ?? false;
+    const epochs = chains.map((chain) => chain.epoch);
+    return isSpent(epochs, [...(epochs[0]?.validators.keys() ?? [])].filter(signedAll));
+  }
+
+  /** Whether keys that have little left to lose may be enough to sign this epoch's blocks. */
+  isOld(epoch: number): boolean {
+    const [then, { validators: now, number }] = [this.chainIn(epoch).epoch.validators, this.latest.epoch];
+    if (then === now) return false;
+    const staying = [...then].filter(([seat, { vote_key }]) => now.get(seat)?.vote_key === vote_key);
+    return number - epoch >= OLD_AFTER_HANDOVERS || isOutlived(then.size, staying.length, now.size);
+  }
+
+  /** Throws unless this epoch's keys can still speak for the present. */
   checkLive(chain: Chain): void {
     ensure(!chain.isRetiredBy(this.latest), `the keys of epoch ${chain.epoch.number} are retired`);
   }
@@ -83,20 +119,32 @@ export class Epochs {
     return !!closing && (header.height > closing.height || header.beat > closing.beat);
   }
 
-  /** The epoch that a node closes with another final block than this client knows, if there is one. */
-  async parting(get: Get): Promise<Chain | undefined> {
-    for (let ours = this.latest; ours.previous; ours = ours.previous) {
-      const shared = ours.previous;
-      const theirs = (await get(`/v1/handovers?after=${shared.epoch.number}`)).handovers?.[0];
-      if (theirs?.terms?.previous_origin !== shared.origin.hash) continue;
-      return verifyHandover(shared, theirs).origin.hash === ours.origin.hash ? undefined : shared;
+  /** The fork, if a node closes an epoch with another final block than this client knows. */
+  async parting(get: Get): Promise<Parting | undefined> {
+    // The last epoch that the node begins as the client does, and has closed, is below `end`. Mostly it is just below.
+    for (
+      let [low, end] = [0, this.latest.epoch.number], at = end - 1;
+      low < end;
+      at = Math.floor((low + end) / 2)
+    ) {
+      const [shared, ours] = [this.chainIn(at), this.chainIn(at + 1)];
+      const theirs = (await get(`/v1/handovers?after=${at}`)).handovers?.[0];
+      if (theirs?.terms?.previous_origin !== shared.origin.hash) end = at;
+      else if (verifyHandover(shared, theirs).origin.hash === ours.origin.hash) low = at + 1;
+      else
+        return { epoch: at, ends: [ours.handover, theirs].map((each) => loneEnd(each.finality.certificate)) };
     }
     return undefined;
   }
 
-  /** Each page must bring the client further, so a node can keep it busy only with handovers that are true. */
   async reach(json: unknown, get: Get): Promise<Chain> {
     const epoch = parse(u32, json);
+    await this.fetch(epoch, get);
+    return this.chainIn(epoch);
+  }
+
+  /** Each page must bring the client further, so a node can keep it busy only with handovers that are true. */
+  async fetch(epoch: number, get: Get): Promise<void> {
     for (let after = -1; after < this.latest.epoch.number && this.latest.epoch.number < epoch;) {
       after = this.latest.epoch.number;
       const { handovers } = await get(`/v1/handovers?after=${after}`);
@@ -107,6 +155,5 @@ export class Epochs {
         if (after + at === this.latest.epoch.number) this.#chains.push(verifyHandover(this.latest, handover));
       }
     }
-    return this.chainIn(epoch);
   }
 }

@@ -9,7 +9,7 @@ import { legacyHookDecode } from "@exodus/bytes/encoding-lite.js";
 import { Chain, chainIdOf } from "./chain.js";
 import { parseJson } from "./json.js";
 import { notebookIn } from "./platform/notebook.js";
-import { notebooks } from "./sightings.js";
+import { defaults, notebooks } from "./sightings.js";
 
 export interface LoadOptions {
   /** The id of a chain that you, or someone you trust, has checked. Any other genesis is refused. */
@@ -22,6 +22,11 @@ export interface LoadOptions {
    */
   notes?: string;
 }
+
+const defaultNotes = (): string =>
+  join(process.env.XDG_CACHE_HOME || join(homedir(), ".cache"), "tessel", "checked");
+
+defaults.notebookOf = ({ id }) => notebookIn(() => join(defaultNotes(), `${id}.forks`));
 
 /** A file's text, in UTF-8 or by its byte-order mark, as Windows and spreadsheets save it. */
 export function readText(file: string): string {
@@ -48,8 +53,7 @@ function read(
   options: LoadOptions,
 ): [json: unknown, known: Chain | undefined, noted: (chain: Chain) => Chain] {
   const json = parseJson(readText(file));
-  const cache = () => process.env.XDG_CACHE_HOME || join(homedir(), ".cache");
-  const notes = () => options.notes ?? join(cache(), "tessel", "checked");
+  const notes = () => options.notes ?? defaultNotes();
   const id = chainIdOf(json);
   const checkedId = options.checkedId ?? (isNoted(notes(), id) ? id : undefined);
   const withNotebook = (chain: Chain) => {

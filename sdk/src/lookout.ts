@@ -3,6 +3,7 @@
 // still asked, and is not waited for until it answers again, or it could stop any feed.
 
 import type { Nodes } from "./nodes.js";
+import { afterInput } from "./steps.js";
 import type { Forked } from "./trouble.js";
 
 /** No block waits longer for one answer, however patient the client is. */
@@ -177,10 +178,4 @@ export class Lookout {
 
 function unreadable(cause: unknown): Error {
   return new Error(`its evidence cannot be read, so it may know of a fork: ${cause}`, { cause });
-}
-
-/** A timer that lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
-function afterInput(ms: number, act: () => void): () => void {
-  let timer = setTimeout(() => (timer = setTimeout(act)), ms);
-  return () => clearTimeout(timer);
 }

@@ -54,6 +54,17 @@ function endsAt(run: Run, chain: Chain, { round, hash }: Checkpoint): boolean {
   return run.chain === chain && run.end.round === round && run.end.hash === hash;
 }
 
+/** A whole page of headers above the height `after`. Only the last is checked: it is `end`. */
+export async function pageUpTo(end: Checkpoint, after: number, get: Get): Promise<Header[]> {
+  const json = await get(`/v1/headers/${end.round}?after=${after}`);
+  const { headers } = parse(HeaderPage, json);
+  const last = headers.at(-1);
+  ensure(last && same(Checkpoint, checkpointOf(last), end), "the headers do not lead to the certificate");
+  // A short page would buy the node more time.
+  ensure(headers.length === Math.min(last.height - after, PAGE_HEADERS), "the page of headers is not whole");
+  return headers;
+}
+
 export class Runs {
   /** For each node, the last used first. */
   readonly #held = new Map<number, Run[]>();
@@ -110,17 +121,9 @@ export class Runs {
   async #extend(run: Run, get: Get, after: number): Promise<void> {
     const later = run.headers;
     const end = later[0]?.parent ?? run.end;
-    const json = await get(`/v1/headers/${end.round}?after=${after}`);
-    const { headers } = parse(HeaderPage, json);
-    const last = headers.at(-1);
-    ensure(last && same(Checkpoint, checkpointOf(last), end), "the headers do not lead to the certificate");
-    // A short page would buy the node more time.
+    const headers = await pageUpTo(end, after, get);
     ensure(
-      headers.length === Math.min(last.height - after, PAGE_HEADERS),
-      "the page of headers is not whole",
-    );
-    ensure(
-      last.height - after + later.length <= this.maxDescendants,
+      headers.at(-1)!.height - after + later.length <= this.maxDescendants,
       "the proof has more descendants than this client holds: if every node's has, raise maxDescendants",
     );
     for (const [at, header] of headers.entries()) {

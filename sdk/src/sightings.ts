@@ -1,19 +1,20 @@
 // The forks that a client has verified. A cursor records them too, but only once its program has saved it.
 
 import type { Chain } from "./chain.js";
-import type { Evidence, Finalization } from "./formats.js";
+import { hash, text } from "./encoding.js";
+import { type Parting, partingIn } from "./evidence.js";
+import type { Cursor, Evidence } from "./formats.js";
 
-export interface Sighting {
-  epoch: number;
-  /** The ends of the branches, while the culprits are not known. */
-  ends: Finalization[];
+export interface Sighting extends Parting {
   /** Without handovers. */
   evidence?: Evidence;
+  /** One branch was only a cursor's word, and may be of another chain. It is a fork if this origin is of this one. */
+  ifOrigin?: Cursor["epoch"];
 }
 
 /** Where sightings outlive the process. */
 export interface Notebook {
-  read(): Sighting[];
+  read(): [name: string, Sighting][];
   /** Returns once it is durable. It replaces any sighting of that name. */
   write(name: string, sighting: Sighting): void;
   remove(name: string): void;
@@ -21,15 +22,21 @@ export interface Notebook {
 
 /** By the chain in epoch 0. `loadChain` gives it one. */
 export const notebooks = new WeakMap<Chain, Notebook>();
+/** For any other chain, where there are files. */
+export const defaults: { notebookOf?: ((chain: Chain) => Notebook) | undefined } = {};
 
-const nameOf = ({ evidence, epoch }: Sighting): string => `${evidence ? "evidence" : "branches"}-${epoch}`;
+/** Forks by other signers have other names, or a spent one could mask a live one. */
+function nameOf({ evidence, epoch, ends, ifOrigin }: Sighting): string {
+  const traits = [ifOrigin?.origin, ...ends.map(({ finalize }) => finalize.signers)].join();
+  return `${evidence ? "evidence" : "branches"}-${epoch}-${hash("", text, traits)}`;
+}
 
 export class Sightings {
   readonly #notebook: Notebook | undefined;
   readonly #held = new Map<string, Sighting>();
 
   constructor(chain: Chain) {
-    this.#notebook = notebooks.get(chain.atGenesis);
+    this.#notebook = notebooks.get(chain.atGenesis) ?? defaults.notebookOf?.(chain);
   }
 
   add(sighting: Sighting): void {
@@ -39,13 +46,14 @@ export class Sightings {
     this.#notebook?.write(name, sighting);
   }
 
-  /** For one that retired keys have signed. It could stop a later client, before that has heard of their leaving. */
-  drop(sighting: Sighting): void {
-    this.#held.delete(nameOf(sighting));
-    this.#notebook?.remove(nameOf(sighting));
-  }
-
-  all(): Sighting[] {
-    return [...this.#held.values(), ...(this.#notebook?.read() ?? [])];
+  /** Drops those that are spent. They could stop a later client, before that has heard of the handovers. */
+  all(isSpent: (fork: Parting) => boolean): Sighting[] {
+    const all = new Map([...this.#held, ...(this.#notebook?.read() ?? [])]);
+    for (const [name, sighting] of all) {
+      if (!isSpent(sighting.evidence ? partingIn(sighting.evidence) : sighting)) continue;
+      for (const each of [all, this.#held]) each.delete(name);
+      this.#notebook?.remove(name);
+    }
+    return [...all.values()];
   }
 }

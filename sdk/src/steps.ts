@@ -38,3 +38,9 @@ export async function paced<T>(steps: Steps<T>, check?: () => void): Promise<T> 
     check?.();
   }
 }
+
+/** A timer that lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
+export function afterInput(ms: number, act: () => void): () => void {
+  let timer = setTimeout(() => (timer = setTimeout(act)), ms);
+  return () => clearTimeout(timer);
+}

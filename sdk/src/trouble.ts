@@ -10,6 +10,10 @@ const ADVICE = new Map([
   ["history_unavailable", "List an archive, which keeps all blocks"],
   ["no_statements", "List a follower or an archive, which keep accounts' transfers"],
   ["wrong_chain", "Check the genesis file and the URLs"],
+  [
+    "two_pasts",
+    "The chain has forked, or keys that have left have signed a second past. Ask someone you trust which is true, and leave the other node out",
+  ],
   ["unprovable", "A wallet has no failure proofs until somebody has paid it"],
   ["unknown_route", "Give each node's URL without /v1"],
   ["unauthorized", "Check the key or the password in each URL"],

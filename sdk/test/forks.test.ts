@@ -111,9 +111,7 @@ test("B510: after Forked a new feed credits nothing, though no node shows the ev
     ...holder(pinned("three blocks").blocks, []),
     "/v1/handovers": { handovers: [] },
   });
-  const told = new AbortController();
-  const onTrouble = (_: string, trouble: unknown) => told.abort(trouble);
-  await assert.rejects(new Client(chain, [url], { onTrouble }).blocks(saved, told).next(), /FORKED/);
+  await provedFork([url], saved);
   await provedFork([url, halted], saved);
 });
 
@@ -206,23 +204,26 @@ test("no block is yielded until every node has been asked for evidence, at the s
   await assert.rejects(feed.next(), Forked);
 });
 
+const showing = (t: TestContext, blocks: FeedBlock[], handed: unknown[], changes = {}) => {
+  const [headers, routes] = [blocks.map(({ finality }) => finality.header), holder(blocks, handed)];
+  const numberIn = ({ url }: IncomingMessage) => parseInt(url!.split("/")[3]!);
+  return node(t, {
+    ...routes,
+    "/v1/status": { height: blocks.length },
+    "/v1/handovers": { handovers: [] },
+    "/v1/blocks/": (request: IncomingMessage) =>
+      request.url!.includes("summary")
+        ? { header: headers[numberIn(request) - 1] }
+        : routes["/v1/blocks/"](request),
+    "/v1/headers/": (request: IncomingMessage) => {
+      const header = headers.find(({ round }) => round === numberIn(request));
+      return header ? { headers: [header] } : NOT_FOUND;
+    },
+    ...changes,
+  });
+};
+
 test("B728: a feed credits nothing of a branch while another node shows another, longer or shorter", async (t) => {
-  const showing = (blocks: FeedBlock[], handed: unknown[]) => {
-    const [headers, routes] = [blocks.map(({ finality }) => finality.header), holder(blocks, handed)];
-    const numberIn = ({ url }: IncomingMessage) => parseInt(url!.split("/")[3]!);
-    return node(t, {
-      ...routes,
-      "/v1/status": { height: blocks.length },
-      "/v1/blocks/": (request: IncomingMessage) =>
-        request.url!.includes("summary")
-          ? { header: headers[numberIn(request) - 1] }
-          : routes["/v1/blocks/"](request),
-      "/v1/headers/": (request: IncomingMessage) => {
-        const header = headers.find(({ round }) => round === numberIn(request));
-        return header ? { headers: [header] } : NOT_FOUND;
-      },
-    });
-  };
   const served = branch(t, run(8, 2));
   for (const [rounds, start] of [
     [run(20, 1), 0],
@@ -232,12 +233,27 @@ test("B728: a feed credits nothing of a branch while another node shows another,
   ] as const) {
     const handed: unknown[] = [];
     await provedFork(
-      [await showing(served, []), await showing(branch(t, rounds), handed)],
+      [await showing(t, served, []), await showing(t, branch(t, rounds), handed)],
       cursorAfter(served.slice(0, start)),
     );
     assert.equal(handed.length, 1);
   }
-  const urls = [await showing(served, []), await showing(served.slice(0, 3), [])];
+  const urls = [await showing(t, served, []), await showing(t, served.slice(0, 3), [])];
   for await (const { cursor } of new Client(chain, urls).blocks(cursorAfter(served.slice(0, 6))))
     if (cursor.height === 8) break;
+});
+
+test("B882: a page is compared with the node that the feed is about to turn to", async (t) => {
+  const blocks = branch(t, [2]);
+  // Slower than the chain, so the feed leaves this node.
+  const slow = await showing(t, blocks, [], { "/v1/feed": () => sleep(2500, { blocks }) });
+  await provedFork([slow, await showing(t, branch(t, [1, 3]), [])], chain.firstCursor);
+});
+
+test("B881: a watch stops while another node shows another branch", async (t) => {
+  const blocks = branch(t, [1, 2]);
+  const balances = { "/v1/balances": { accounts: [], finality: blocks[1]!.finality } };
+  const urls = [await showing(t, blocks, [], balances), await showing(t, branch(t, [1, 3]), [])];
+  const watch = new Client(chain, urls).watch([pinned("a tagged transfer").transfer.to], { after: 2 });
+  await assert.rejects(watch.next(), Forked);
 });

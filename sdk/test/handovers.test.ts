@@ -9,6 +9,9 @@ import { encode, ensure, hash } from "../src/encoding.js";
 import { Account, type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
 import { Nodes, chainOf, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
+import { blockAt } from "../src/feed.js";
+import { isSpent } from "../src/halting.js";
+import { type Sighting, notebooks } from "../src/sightings.js";
 import { node, query } from "./node.js";
 import { pinned, readVectors, vectors as first } from "./pinned.js";
 
@@ -71,6 +74,18 @@ const holding = (blocks: FeedBlock[]) => ({
   "/v1/blocks/": ({ url }: IncomingMessage) => blocks[Number(url?.split("/").at(-1)) - 1] ?? NOT_FOUND,
 });
 
+const withHeaders = (blocks: FeedBlock[]) => ({
+  "/v1/headers/": (request: IncomingMessage) => ({
+    headers: blocks
+      .map(({ finality }) => finality.header)
+      .filter(
+        ({ height, round }) =>
+          height > query(request, "after") && round <= parseInt(request.url!.split("/")[3]!),
+      )
+      .slice(-256),
+  }),
+});
+
 test("a feed crosses handovers, and a new client resumes at each of its cursors", async (t) => {
   const page = saved("three epochs from the genesis");
   const url = await nodeWith(t, page.handovers, holding(page.blocks));
@@ -103,6 +118,8 @@ const signatureUnder = (origin: string) => origin.repeat(3);
 
 /** Any signature passes, unless `branch` made it under another origin. */
 function trustSignatures(t: TestContext): void {
+  // The chain is a day old, whatever the date.
+  t.mock.method(Date, "now", () => first.genesis.start + 86_400_000 + Math.round(performance.now()));
   t.mock.method(
     Chain.prototype,
     "checkSignature",
@@ -132,7 +149,7 @@ function branch(chain: Chain, rounds: number[], closing?: number, left: number[]
       ...model.finality.header,
       ...((epoch > 0 || round === closing) && { extension: { epoch, registry: zeros, role } }),
       round,
-      proposer: 0,
+      proposer: epoch > 0 && left.includes(0) ? 3 : 0,
       beat: 4 * round + 3,
       height: blocks.length + 1,
       parent: last ? checkpointOf(last.finality.header) : chain.origin,
@@ -183,10 +200,13 @@ test("B240: a client that holds one handover makes evidence of another", async (
   trustSignatures(t);
   const chain = new Chain(first.genesis);
   const branches = [branch(chain, [1, 2, 4, 6], 4), branch(chain, [1, 3, 7, 8, 9], 7)];
+  // The other node hands over only later, or the feed would stop at once.
+  const withheld = branches[1]!.handovers.splice(0);
   const urls = await Promise.all(branches.map((each) => nodeWith(t, each.handovers, holding(each.blocks))));
   const feed = new Client(chain, urls, { onTrouble() {} }).blocks(chain.firstCursor, options);
   for (const block of branches[0]!.blocks)
     assert.equal((await feed.next()).value.cursor.checkpoint.round, block.finality.header.round);
+  branches[1]!.handovers.push(...withheld);
   const error = await feed.next().catch((error) => error);
   assert.ok(error instanceof Forked && verifyEvidence(chain, error.evidence).fork, String(error));
 });
@@ -205,7 +225,7 @@ test("B510: a fork that a cursor records is dropped once its signers prove retir
 test("retired keys stop no feed that resumes, with evidence, a block or a handover", async (t) => {
   trustSignatures(t);
   const chain = new Chain(first.genesis);
-  const real = branch(chain, [1, 2, 4, 6, 8], 2, [1, 2, 3]);
+  const real = branch(chain, [1, 2, 4, 6, 8], 2, [0, 1, 2]);
   const { cursor } = verifyFeed(chain, {
     kind: "feed",
     blocks: real.blocks.slice(0, 3),
@@ -311,13 +331,7 @@ test("B659: a saved proof that ended in trailing headers is made whole, with no 
   trustSignatures(t);
   const chain = new Chain(first.genesis);
   const { blocks, handovers } = closedByTrailing(chain);
-  const url = await nodeWith(t, handovers, {
-    "/v1/headers/": (request: IncomingMessage) => ({
-      headers: blocks
-        .map(({ finality }) => finality.header)
-        .slice(query(request, "after"), parseInt(request.url!.split("/")[3]!)),
-    }),
-  });
+  const url = await nodeWith(t, handovers, withHeaders(blocks));
   for (const { finality } of [blocks[0]!, blocks[18]!, blocks[19]!]) {
     const refused = new AbortController();
     const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
@@ -383,4 +397,79 @@ test("B733: the cursor of another chain is not taken for a fork", async (t) => {
   const onFork = () => assert.fail("a fork was recorded");
   await assert.rejects(client.blocks(cursor, { signal: told.signal, onFork }).next(), /another chain/);
   for await (const _ of client.blocks(other.firstCursor, { ...options, onFork })) break;
+});
+
+const nodeOf = (t: TestContext, { blocks, handovers }: ReturnType<typeof branch>) =>
+  nodeWith(t, handovers, { ...holding(blocks), ...withHeaders(blocks) });
+
+test("B390: keys that have left forge no block for a new client with one honest node", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const honest = await nodeOf(t, branch(chain, [1, 2, 4, 6], 4, [0, 1, 2]));
+  // The liar hides the handover, or forges another. Its block is within the true epoch, or beyond it.
+  for (const [closing, height, why] of [
+    [undefined, 2, /second past/],
+    [undefined, 5, /later than the one that closed/],
+    [7, 2, /different ends of epoch 0/],
+  ] as const) {
+    const liar = await nodeOf(t, branch(chain, [1, 3, 7, 8, 9], closing));
+    const nodes = new Nodes(chain, [liar, honest], 300_000);
+    await assert.rejects(
+      nodes.withDeadline(0, t.signal, 300_000, (ask) => blockAt(height, ask)),
+      why,
+    );
+  }
+});
+
+test("B390: a feed from the genesis keeps to the true past of a long epoch", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const real = branch(
+    chain,
+    Array.from({ length: 269 }, (_, at) => at + 2),
+    269,
+    [0, 1, 2],
+  );
+  const urls = [await nodeOf(t, branch(chain, [1, 3, 7])), await nodeOf(t, real)];
+  for await (const { cursor } of new Client(chain, urls, { onTrouble() {} }).blocks(
+    chain.firstCursor,
+    options,
+  )) {
+    assert.deepEqual(cursor.checkpoint, checkpointOf(real.blocks[cursor.height - 1]!.finality.header));
+    if (cursor.height === real.blocks.length) break;
+  }
+});
+
+test("B721: a fork that rested on a cursor's word stops the feed that shows the cursor to be of this chain", async (t) => {
+  trustSignatures(t);
+  const [chain, notes] = [new Chain(first.genesis), new Map<string, Sighting>()];
+  notebooks.set(chain, { read: () => [...notes], write: notes.set.bind(notes), remove() {} });
+  const [ours, theirs] = [branch(chain, [1, 2, 4, 6], 2), branch(chain, [1, 3, 7, 8], 3)];
+  const { cursor } = verifyFeed(chain, { kind: "feed", ...ours, blocks: ours.blocks.slice(0, 3) });
+  for (const shown of [theirs, ours]) {
+    const told = new AbortController();
+    const onTrouble = (_: string, why: unknown) => /FORKED/.test(String(why)) && told.abort(why);
+    await assert.rejects(
+      new Client(chain, [await nodeOf(t, shown)], { onTrouble }).blocks(cursor, told).next(),
+      /forked/i,
+    );
+  }
+});
+
+test("forks are spent just when the vectors say", () => {
+  for (const { about, founders, epoch_slots, culprits, handovers, spent_from } of readVectors(
+    "vectors-halting.json",
+  )) {
+    let seats = Array.from({ length: founders }, (_, number) => number);
+    const epochs = [{ slot: 0, left: [], seated: [] }, ...handovers].map(({ slot, left, seated }) => {
+      seats = [...seats.filter((number) => !left.includes(number)), ...seated];
+      return {
+        slot,
+        parameters: { epoch_slots },
+        validators: new Map(seats.map((number) => [number, first.genesis.validators[0]])),
+      };
+    });
+    for (const at of epochs.keys())
+      assert.equal(isSpent(epochs.slice(0, at + 1), culprits), at >= (spent_from ?? Infinity), about);
+  }
 });

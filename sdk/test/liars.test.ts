@@ -115,7 +115,10 @@ test("a feed that is behind stays with a node that gains on the clock", async (t
   farBehind(t);
   const blocks: FeedBlock[] = pinned("three blocks").blocks;
   const pages = blocks.map((block, after) => [`/v1/feed?after=${after}`, { blocks: [block] }]);
-  const urls = await Promise.all([node(t, Object.fromEntries(pages)), node(t, { "/": null })]);
+  const urls = await Promise.all([
+    node(t, { ...Object.fromEntries(pages), "/v1/handovers": { handovers: [] } }),
+    node(t, { "/": null }),
+  ]);
   const onTrouble = t.mock.fn();
   assert.deepEqual(await heightsFrom(new Client(chain, urls, { onTrouble })), [1, 2, 3]);
   assert.equal(onTrouble.mock.callCount(), 0);
@@ -190,7 +193,7 @@ test("a feed yields no page after another node has proof of a fork, though its o
   const blocks: FeedBlock[] = pinned("three blocks").blocks;
   const pages = blocks.map((block, after) => [`/v1/feed?after=${after}`, { blocks: [block] }]);
   const [finder, none] = [
-    { "/v1/evidence": { charges: [] }, "/v1/status": { height: 0 } },
+    { "/v1/evidence": { charges: [] }, "/v1/status": { height: 0 }, "/v1/handovers": { handovers: [] } },
     { "/": { code: "not_found" } },
   ];
   const urls = await Promise.all(

@@ -10,8 +10,9 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Chain, Client, Forked, Nodes, loadChain } from "../src/index.js";
+import { defaults } from "../src/sightings.js";
 import { never, node, query } from "./node.js";
-import { chain, pinned, readVectors } from "./pinned.js";
+import { chain, notebookOf, pinned, readVectors } from "./pinned.js";
 
 const NOT_FOUND = { code: "not_found", message: "", retry: true };
 const BUSY = { code: "busy", message: "", retry: true };
@@ -170,7 +171,24 @@ test("B721: a watch stops at a fork that another node proves", async (t) => {
   await assert.rejects(new Client(chain, urls, quiet).watch([to], { ...bounded(), after: 0 }).next(), Forked);
 });
 
-test("known_b721: a fork that reached neither a note nor a saved cursor is forgotten", async (t) => {
+test("B721: a fork is noted for any chain, and before anything else is asked", async (t) => {
+  process.env.XDG_CACHE_HOME = mkdtempSync(join(tmpdir(), "tessel-forks-"));
+  defaults.notebookOf = notebookOf;
+  t.after(
+    () => ((defaults.notebookOf = undefined), rmSync(process.env.XDG_CACHE_HOME!, { recursive: true })),
+  );
+  const notedWhenAsked: number[] = [];
+  const witness = await node(t, {
+    "/v1/evidence": fork,
+    "/": () => (notedWhenAsked.push(notebookOf!(chain).read().length), NOT_FOUND),
+  });
+  await new Nodes(chain, [witness], HANG_MS).forkAt(0, t.signal, HANG_MS);
+  assert.ok(!notedWhenAsked.includes(0));
+  const later = new Client(chain, [await unaware(t)], quiet);
+  await assert.rejects(later.blocks(chain.firstCursor, bounded()).next(), Forked);
+});
+
+test("known_b721: a program that can write no note, and saves no cursor, forgets a fork", async (t) => {
   const witness: Record<string, unknown> = { "/v1/evidence": fork, "/": NOT_FOUND };
   const urls = [await unaware(t), await node(t, witness)];
   // This chain has no notes, so a new client is in the state that a kill before their sync leaves.

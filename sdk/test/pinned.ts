@@ -2,6 +2,11 @@ import { readFileSync } from "node:fs";
 
 import { hash, u32 } from "../src/encoding.js";
 import { Chain, Wallet } from "../src/index.js";
+import { defaults } from "../src/sightings.js";
+
+// The tests share these chains, so a fork that one noted would stop the others.
+export const { notebookOf } = defaults;
+defaults.notebookOf = undefined;
 
 export function readVectors(name: string) {
   return JSON.parse(readFileSync(new URL(`../../../docs/${name}`, import.meta.url), "utf8"));

@@ -147,6 +147,13 @@ test("a watch misses nothing though its first node hides a transfer, or denies t
     assert.deepEqual(await watched((await behind(t, lie)).client, [100], 0, 4), [100, 20, 3, 7]);
 });
 
+test("B885: no statement passes a deposit that one node denies, since a program may resume after any", async (t) => {
+  const denying = (json: any) => ((json.balances ?? json).accounts?.pop(), json.block && "drop");
+  const watch = (await behind(t, denying)).client.watch([addressOf(100)], { after: 0, signal });
+  for await (const { closing, postings } of watch)
+    if (closing.height >= heightOf(receipts[0]!)) return assert.ok(postings.length > 0);
+});
+
 test("the example prints the past, and then what is new", async (t) => {
   await pay(5, 101, [8]);
   const args = [here("../examples/statement.js"), genesis, addressOf(101), ...nodes];

@@ -135,8 +135,12 @@ pub fn compare(proofs: &[(&Path, Claims)], chain: &Chain) -> (Printout, Option<E
     }
     let mut pairs = proofs.iter().flat_map(|one| proofs.iter().map(move |other| (one, other)));
     let printout = pairs.find_map(|(one, other)| Some(lacking(one, other, &one.1.contradiction(&other.1)?)));
-    let text = "All are valid, and they do not contradict each other as far as they show.";
-    (printout.unwrap_or_else(|| Printout::new(text, json!({ "valid": true, "fork": false }))), None)
+    let text = format!(
+        "All are valid, and they do not contradict each other as far as they show.\nThis assumes that {}.",
+        explain::ASSUMPTION
+    );
+    let json = json!({ "valid": true, "fork": false, "assumes": explain::ASSUMPTION });
+    (printout.unwrap_or_else(|| Printout::new(text, json)), None)
 }
 
 /// The later branch has one link that ends at the earlier one's finalized block or jumps over it. That

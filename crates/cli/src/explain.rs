@@ -54,8 +54,13 @@ pub fn later_epoch(EpochId { number, origin }: EpochId) -> String {
     )
 }
 
+/// No verifier can check this offline, since keys that have left can sign a past in which they never did.
+pub const ASSUMPTION: &str =
+    "under a third of each epoch's validators have ever signed falsely, even after leaving";
+
 pub const FOUNDERS_MAY_HAVE_LEFT: &str = "\n\nThis is in epoch 0, whose validators are those of the genesis. That assumes \
-    that no quorum of them has colluded, even after it left.";
+    that no quorum of them has colluded, even after it left.\nTo be sure of a stranger's receipt, look it up \
+    with `tessel receipt`.";
 
 pub fn undecided(transfer: &Transfer, journal: Option<&std::path::Path>, retry: &str) -> String {
     let quoted = journal.map(|it| it.display().to_string().replace('\'', r"'\''"));

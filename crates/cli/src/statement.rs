@@ -173,6 +173,7 @@ impl Watch {
                     continue;
                 }
                 Err(fork @ Error::Forked(_)) => bail!("{fork}, which `tessel evidence --out FILE` saves"),
+                Err(conflict @ Error::TwoPasts { .. }) => bail!(conflict),
                 Err(Error::Diverged) => {
                     bail!("two nodes prove different final blocks; stop crediting and paying")
                 }

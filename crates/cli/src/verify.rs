@@ -10,7 +10,7 @@ use tessel_node::files;
 use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
     AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Handover, Height,
-    ProofError, Receipt, Rules, json,
+    ProofError, Receipt, json,
 };
 
 use crate::compare::{self, Claims};
@@ -107,10 +107,11 @@ impl Arguments {
                     Err(error) => return Ok(named(error).on(&chain)),
                 };
             unwanted = unwanted.or_else(|| self.check_wanted(file.kind, &json, to).err().map(named));
-            if chain.rules() >= Rules::V6 && json.get("epoch").is_none() {
+            if json.get("epoch").is_none() && file.kind != EvidenceKind::NAME {
                 text += explain::FOUNDERS_MAY_HAVE_LEFT;
             }
             (json["valid"], json["kind"]) = (true.into(), file.kind.into());
+            json["assumes"] = explain::ASSUMPTION.into();
             only = (files.len() == 1).then(|| Printout::new(format!("Valid. {text}"), json));
             all.push((path.as_path(), claims));
         }

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use tessel_protocol::{Chain, Checkpoint, Cursor, Hash, Header, Height, SeenFork};
+use tessel_protocol::{Chain, Checkpoint, Cursor, Finalization, Hash, Header, Height, SeenFork};
 
-use crate::parting::{handover_after, parting};
+use crate::parting::{handover_after, lone_end, parting};
 use crate::{Client, Error, HeaderPage};
 
 /// A page of headers is asked for by its last round, which may have no block. These are tried in turn.
@@ -33,6 +33,8 @@ pub(crate) struct Branch {
     pub hashes: BTreeMap<Height, Hash>,
     /// It has later blocks than it was asked for, from this height on.
     pub unseen: Option<Height>,
+    /// Its last block, if that is below the mark.
+    pub behind: Option<(Height, Checkpoint)>,
 }
 
 impl Branch {
@@ -42,19 +44,25 @@ impl Branch {
             return Err(Error::OtherChain(status.chain));
         }
         if status.height <= mark.height {
-            return Ok(Self { hashes: [(status.height, status.finalized.hash)].into(), unseen: None });
+            let behind =
+                Some((status.height, status.finalized)).filter(|it| Height(0) < it.0 && it.0 < mark.height);
+            return Ok(Self {
+                hashes: [(status.height, status.finalized.hash)].into(),
+                unseen: None,
+                behind,
+            });
         }
-        // This stands if it has no block of the mark's round.
+        // This stands if it has no block of the mark's round, or so many more that the page begins above the mark.
         let mut hashes = BTreeMap::from([(mark.height, Hash::ZERO)]);
         for round in ROUNDS_AHEAD.map(|ahead| status.finalized.round.min(mark.checkpoint.round + ahead)) {
             let path = format!("/v1/headers/{round}?after={}", mark.height - 1);
             if let Some(HeaderPage { headers }) = node.find(&path).await? {
-                hashes = headers.iter().map(|it| (it.height, it.checkpoint().hash)).collect();
+                hashes.extend(headers.iter().map(|it| (it.height, it.checkpoint().hash)));
                 break;
             }
         }
         let last = hashes.keys().copied().fold(mark.height + LEAST_COVERED, Height::max);
-        Ok(Self { hashes, unseen: (last < status.height).then(|| last + 1) })
+        Ok(Self { hashes, unseen: (last < status.height).then(|| last + 1), behind: None })
     }
 }
 
@@ -67,19 +75,19 @@ pub(crate) async fn rival(node: &Client, mark: Mark) -> Result<Option<SeenFork>,
         return Ok(None);
     }
     if theirs.epoch <= mark.epoch
-        && let Ok(chain) = node.complete(&mut block.finality).await
+        && let Ok(chain) = node.fetch_rest(&mut block.finality).await
         && block.verify(&chain, &Cursor::before(&chain, &block.finality.header)).is_ok()
     {
         return Ok(Some(SeenFork { epoch: theirs.epoch, ends: vec![block.finalization()] }));
     }
-    let epoch = match closes_before(node, &node.verifier().chain_in(mark.epoch)?, mark.height).await {
-        true => Some(mark.epoch),
-        false => parting(node).await,
-    };
-    Ok(epoch.map(|epoch| SeenFork { epoch, ends: Vec::new() }))
+    if let Some(end) = close_before(node, &node.verifier().chain_in(mark.epoch)?, mark.height).await {
+        return Ok(Some(SeenFork { epoch: mark.epoch, ends: vec![end] }));
+    }
+    parting(node).await
 }
 
-async fn closes_before(node: &Client, chain: &Chain, height: Height) -> bool {
-    let handover = handover_after(node, chain).await;
-    handover.is_some_and(|it| it.finality.header.height < height && chain.after(&it).is_ok())
+async fn close_before(node: &Client, chain: &Chain, height: Height) -> Option<Finalization> {
+    let handover = handover_after(node, chain).await.ok()??;
+    let is_before = handover.finality.header.height < height && chain.after(&handover).is_ok();
+    is_before.then(|| lone_end(handover.finality.certificate))
 }

@@ -3,16 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tessel_protocol::{
     AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
 };
-use tessel_protocol::{FinalityProof, Handover, Header, SignedTransfer, Transfer, TransferId};
+use tessel_protocol::{FinalityProof, Handover, Header, ProofError, SignedTransfer, Transfer, TransferId};
 use tokio::time::timeout;
 
 use crate::endpoint::PATIENCE;
 use crate::lookout::EVIDENCE_TIME;
+use crate::panel::Panel;
+use crate::parting::{is_past_the_close, seen_in};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
 use crate::{ID_PREFIX_BYTES, Problem, TransferStatus, Verifier};
 
@@ -24,22 +27,30 @@ use crate::{ID_PREFIX_BYTES, Problem, TransferStatus, Verifier};
 pub struct Client {
     endpoint: Endpoint,
     verifier: Verifier,
+    /// All the nodes, if it is one of several.
+    panel: Option<Arc<Panel>>,
 }
 
 impl Client {
     pub fn new(url: &str, verifier: Verifier) -> Result<Self, Error> {
-        Ok(Self { endpoint: Endpoint::new(url)?, verifier })
+        Ok(Self::at(Endpoint::new(url)?, verifier))
     }
 
     pub fn at(endpoint: Endpoint, verifier: Verifier) -> Self {
-        Self { endpoint, verifier }
+        Self { endpoint, verifier, panel: None }
+    }
+
+    /// The same clients, each of which asks all before it believes a proof.
+    pub(crate) fn together(clients: Vec<Self>) -> Vec<Self> {
+        let panel = (clients.len() > 1).then(|| Arc::new(Panel::new(&clients)));
+        clients.into_iter().map(|client| Self { panel: panel.clone(), ..client }).collect()
     }
 
     /// Takes the genesis from the node itself, and so trusts it to be on the right chain.
     pub async fn discover(url: &str) -> Result<Self, Error> {
         let endpoint = Endpoint::new(url)?;
         let chain = Chain::new(endpoint.genesis().await?)?;
-        Ok(Self { endpoint, verifier: Verifier::new(Arc::new(chain)) })
+        Ok(Self::at(endpoint, Verifier::new(Arc::new(chain))))
     }
 
     /// For the answers that cannot be verified, such as the node's status.
@@ -247,30 +258,44 @@ impl Client {
         self.try_fork().await.ok().flatten()
     }
 
-    /// The fork that the node can prove, unless its signers are retired. `None` only if the node has answered.
+    /// The fork that the node can prove, unless it is spent (E13). `None` only if the node has answered.
     pub async fn try_fork(&self) -> Result<Option<Evidence>, Error> {
-        self.unless_retired(self.proved_fork().await?).await
+        // One fork may turn out to be spent, and the next in the same file not.
+        while let Some(fork) = self.proved_fork().await? {
+            if let live @ Some(_) = self.unless_spent(Some(fork)).await? {
+                return Ok(live);
+            }
+        }
+        Ok(None)
     }
 
-    /// Its other charges are not checked, so this costs two signature checks however many it lists.
+    /// One that is not yet known to be spent. Its other charges are not checked, so this costs two signature checks
+    /// however many it lists.
     pub(crate) async fn proved_fork(&self) -> Result<Option<Evidence>, Error> {
         let Some(evidence) = found(self.endpoint.get::<Evidence>("/v1/evidence").await)? else {
             return Ok(None);
         };
         let chain = &self.chain_in(evidence.epoch_number()).await?;
-        let Some(fork) = evidence.fork(chain) else { return Ok(None) };
-        fork.clone().verify(chain)?;
-        Ok(Some(Evidence::of(fork.clone(), chain)))
+        let forks = evidence.offences().filter(|it| it.is_fork(chain));
+        let mut forks = forks.map(|fork| Evidence::of(fork.clone(), chain));
+        let Some(fork) = forks.find(|fork| self.verifier.is_live(fork)) else { return Ok(None) };
+        fork.verify(chain)?;
+        self.verifier.remember(&seen_in(&fork), None);
+        Ok(Some(fork))
     }
 
-    /// Honest nodes keep and serve a fork that retired keys have signed, and only later handovers show that.
-    pub(crate) async fn unless_retired(&self, fork: Option<Evidence>) -> Result<Option<Evidence>, Error> {
-        let halts = |fork: &Evidence| fork.halts(&self.verifier.latest());
+    /// Honest nodes keep and serve a fork that is spent, and only later handovers show that.
+    pub(crate) async fn unless_spent(&self, fork: Option<Evidence>) -> Result<Option<Evidence>, Error> {
+        let halts = |fork: &Evidence| self.verifier.is_live(fork);
         if fork.as_ref().is_some_and(halts)
             && let Err(busy @ Error::Node(_)) = found(self.follow().await)
             && busy.is_passing()
         {
             return Err(busy);
+        }
+        if fork.as_ref().is_some_and(halts) {
+            // This node may be hiding them.
+            _ = self.agree().await;
         }
         Ok(fork.filter(halts).map(|fork| self.with_handovers(fork)))
     }
@@ -280,7 +305,29 @@ impl Client {
         self.verifier.epochs().fetch(&self.endpoint, u32::MAX).await
     }
 
+    /// Fetches what a proof lacks, and fails if its block is of a second past. Its signatures are still to be verified.
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {
+        self.agree().await?;
+        let chain = self.fetch_rest(proof).await?;
+        self.agree().await?;
+        if is_past_the_close(&self.verifier.latest(), &proof.header) {
+            return Err(ProofError::BrokenChain.into());
+        }
+        self.confirm(&proof.header).await.map(|()| chain)
+    }
+
+    pub(crate) async fn agree(&self) -> Result<(), Error> {
+        let Some(panel) = &self.panel else { return Ok(()) };
+        panel.agree().boxed().await
+    }
+
+    pub(crate) async fn confirm(&self, header: &Header) -> Result<(), Error> {
+        let Some(panel) = &self.panel else { return Ok(()) };
+        panel.confirm(header).boxed().await
+    }
+
+    /// [`Self::complete`] for a block of any branch.
+    pub(crate) async fn fetch_rest(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {
         self.verifier.complete(&self.endpoint, proof).await
     }
 
@@ -320,10 +367,10 @@ impl Client {
         }
     }
 
-    /// If another node has proved a fork, this one is told, unless it shows that the signers are retired.
+    /// If another node has proved a fork, this one is told, unless it shows that it is spent.
     pub(crate) async fn check_unforked(&self) -> Result<(), Error> {
         let noted = self.verifier.fork().filter(|(_, prover)| *prover != self.endpoint.id());
-        let Some(fork) = self.unless_retired(noted.map(|(fork, _)| fork)).await? else { return Ok(()) };
+        let Some(fork) = self.unless_spent(noted.map(|(fork, _)| fork)).await? else { return Ok(()) };
         _ = timeout(EVIDENCE_TIME, self.hand_in(&fork)).await;
         Err(Error::Forked(fork.into()))
     }

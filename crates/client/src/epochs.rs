@@ -11,6 +11,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Endpoint, Error, HandoverPage};
 
+/// The fewest after which a fork among many validators can be spent (E13).
+const OLD_AFTER_HANDOVERS: u32 = 32;
 const RETRIES: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -20,11 +22,17 @@ struct Followed {
     /// After the last of the handovers.
     chain: Chain,
     handovers: Vec<Handover>,
+    /// The latest epoch whose origin a cursor has vouched for.
+    trusted: u32,
 }
 
 impl Epochs {
     pub fn new(chain: &Chain) -> Self {
-        Self(Mutex::new(Followed { chain: chain.at_genesis().clone(), handovers: Vec::new() }))
+        Self::from(chain.at_genesis().clone())
+    }
+
+    fn from(chain: Chain) -> Self {
+        Self(Mutex::new(Followed { chain, handovers: Vec::new(), trusted: 0 }))
     }
 
     fn lock(&self) -> MutexGuard<'_, Followed> {
@@ -38,6 +46,39 @@ impl Epochs {
 
     pub fn latest(&self) -> Chain {
         self.lock().chain.clone()
+    }
+
+    /// The chain as far as a cursor has vouched for it.
+    pub fn trusted(&self) -> Chain {
+        let Followed { chain, trusted, .. } = &*self.lock();
+        chain.in_epoch(*trusted).unwrap_or_else(|| chain.at_genesis().clone())
+    }
+
+    pub fn trust(&self, origin: EpochId) {
+        if self.has(origin) {
+            let trusted = &mut self.lock().trusted;
+            *trusted = origin.number.max(*trusted);
+        }
+    }
+
+    pub fn has(&self, origin: EpochId) -> bool {
+        self.chain_in(origin.number).is_ok_and(|it| it.epoch().id() == origin)
+    }
+
+    /// Whether keys that have little left to lose may be enough to sign this epoch's blocks.
+    pub fn is_old(&self, epoch: u32) -> bool {
+        let latest = self.latest();
+        let Some(then) = latest.in_epoch(epoch).filter(|_| epoch < latest.epoch().number) else {
+            return false;
+        };
+        let left = then
+            .members()
+            .iter()
+            .filter(|&(number, entry)| latest.members().get(number) != Some(entry))
+            .count();
+        (left > 0 || latest.size() > then.size())
+            && (latest.epoch().number - epoch >= OLD_AFTER_HANDOVERS
+                || left + latest.size() - latest.quorum() >= then.quorum())
     }
 
     pub fn leading_to(&self, epoch: u32) -> Vec<Handover> {
@@ -63,7 +104,7 @@ impl Epochs {
     /// Takes a node's handovers only if they end at this origin, since retired keys can sign others. Says whether the
     /// epoch is known now. The node has `wait` for each page.
     pub async fn reach_origin(&self, node: &Endpoint, trusted: EpochId, wait: Duration) -> bool {
-        let trial = Self(Mutex::new(Followed { chain: self.latest(), handovers: Vec::new() }));
+        let trial = Self::from(self.latest());
         let mut known = None;
         while known.replace(trial.latest().epoch().number) < known {
             let reached = timeout(wait, trial.reach(node, trusted.number)).await;

@@ -53,6 +53,12 @@ pub enum Error {
     )]
     Diverged,
     #[error(
+        "{url} and another node prove different ends of epoch {epoch}, so the chain has forked, or validators that have \
+         left have signed a second past; believe neither until someone you trust says which is true, and then leave \
+         the other node out"
+    )]
+    TwoPasts { url: String, epoch: u32 },
+    #[error(
         "the node's proof runs through {0} later blocks, which is more than this client holds; \
          try another node, and if all say so raise Verifier::holding"
     )]

@@ -3,15 +3,16 @@
 use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Height, ProofError, SeenFork, Time};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
 use crate::branch::Mark;
 use crate::endpoint::Lines;
-use crate::lookout::{Lookout, grace};
+use crate::lookout::{EVIDENCE_TIME, Lookout, grace};
 use crate::pacer::{Pacer, Turn};
-use crate::parting::{Partings, is_past_the_close};
+use crate::parting::{Partings, is_past_the_close, is_spent, lone_end, seen_in};
 use crate::resumable::Resumable;
 use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 
@@ -61,7 +62,7 @@ struct Link {
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, mut cursor: Cursor) -> Self {
-        let partings = Partings::new(std::mem::take(&mut cursor.forks));
+        let partings = Partings::new(nodes[0].verifier().clone(), std::mem::take(&mut cursor.forks));
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let stall = stall_time(nodes[0].chain());
@@ -143,7 +144,7 @@ impl Reading {
         };
         if let Error::Forked(evidence) = &error {
             self.fork = Some(Evidence::clone(evidence));
-            self.partings.note(evidence.epoch_number(), &[]);
+            self.partings.replace(seen_in(evidence));
             self.lookout.tell_all(evidence).await;
         }
         self.failures = self.failures.saturating_add(1);
@@ -176,6 +177,10 @@ impl Reading {
 
     async fn read_unless_forked(&mut self) -> Result<FeedBlock, Error> {
         self.reach_origin().await;
+        if !self.has_moved {
+            let saved = self.partings.live();
+            noted_forks(&self.nodes, &saved).await?.into_iter().for_each(|fork| self.partings.note(fork));
+        }
         let lookout = self.lookout.alarm();
         tokio::select! {
             biased;
@@ -192,21 +197,21 @@ impl Reading {
             if epochs.chain_in(trusted.number).is_ok()
                 || epochs.reach_origin(node.endpoint(), trusted, wait).await
             {
-                return;
+                return epochs.trust(trusted);
             }
         }
     }
 
     async fn read_or_inquire(&mut self) -> Result<FeedBlock, Error> {
         let read = self.read().await;
-        let Err(Error::Proof(_) | Error::Diverged) = read else { return read };
+        let Err(Error::Proof(_) | Error::Diverged | Error::TwoPasts { .. }) = read else { return read };
         let witness = &self.nodes[self.pacer.serving()];
         let wait = self.circuits() * SEARCH_GRACES * grace(witness.chain());
         let found = Box::pin(self.partings.inquire(&self.nodes, witness, self.reader.cursor(), wait)).await;
         match found {
             Some(evidence) => Err(Error::Forked(evidence.into())),
             None if self.forks().is_empty() && read == Err(Error::Diverged) => Err(Error::Undecided(
-                "a node shows a second past, by keys that have retired since; ask again".into(),
+                "a node shows a second past, by keys that have left since; ask again".into(),
             )),
             None if self.forks().is_empty() => read,
             None => Err(Error::Diverged),
@@ -214,7 +219,7 @@ impl Reading {
     }
 
     fn forks(&self) -> Vec<SeenFork> {
-        self.partings.live(&self.nodes[0].verifier().latest())
+        self.partings.live()
     }
 
     async fn read(&mut self) -> Result<FeedBlock, Error> {
@@ -232,9 +237,11 @@ impl Reading {
             let (mut link, mut block) = streamed?;
             let began = Instant::now();
             self.complete(&node, &mut block).await?;
+            node.agree().await?;
             let mark = Mark::of(&block.finality.header);
             self.clear(&mut link, mark, grace(node.chain()) / 2).await?;
             self.check_rivals(&node, &block, mark).await?;
+            node.confirm(&block.finality.header).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
                 self.lookout.pass(mark);
                 self.has_moved = true;
@@ -281,12 +288,18 @@ impl Reading {
     }
 
     async fn check_rivals(&mut self, node: &Client, block: &FeedBlock, mark: Mark) -> Result<(), Error> {
+        let chain = node.verifier().chain_in(mark.epoch)?;
+        let verify = || block.verify(&chain, &Cursor::before(&chain, &block.finality.header));
+        if self.nodes.len() > 1 && !self.lookout.has_trail() {
+            node.verifier().finality(&block.finality)?;
+            self.lookout.pass(mark);
+        }
+        self.lookout.retrace(self.pacer.serving()).await?;
         let Some(SeenFork { epoch, mut ends }) = self.lookout.rival(mark).await else { return Ok(()) };
         // A forged block has rivals too.
-        let chain = node.verifier().chain_in(mark.epoch)?;
-        block.verify(&chain, &Cursor::before(&chain, &block.finality.header))?;
+        verify()?;
         ends.extend((epoch == mark.epoch).then(|| block.finalization()));
-        self.partings.note(epoch, &ends);
+        self.partings.note(SeenFork { epoch, ends });
         if self.forks().is_empty() { Ok(()) } else { Err(Error::Diverged) }
     }
 
@@ -304,7 +317,7 @@ impl Reading {
     /// Fetches and checks a long run of descendants. What is done of that is kept, whatever ends the call.
     async fn complete(&mut self, node: &Client, block: &mut FeedBlock) -> Result<(), Error> {
         let wait = self.if_there_is_another(self.circuits() * PATIENCE_SLOTS * node.chain().slot_duration());
-        let fetched = timeout(wait, node.complete(&mut block.finality)).await;
+        let fetched = timeout(wait, node.fetch_rest(&mut block.finality)).await;
         let chain =
             fetched.map_err(|_| Error::Unreachable("it is slow to send a proof's headers".into()))??;
         while self.reader.prepare(&chain, &block.finality)? {
@@ -332,7 +345,7 @@ impl Reading {
         let verdict = self.reader.offer(&chain, block)?;
         if let Some(sides) = self.reader.sides().cloned().filter(|_| !was_searching) {
             let ours = self.reader.cursor().epoch.map_or(0, |it| it.number);
-            self.note_against_cursor(ours.min(chain.epoch().number), &sides);
+            self.note_against_cursor(SeenFork { epoch: ours.min(chain.epoch().number), ends: sides.into() });
         }
         match verdict {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
@@ -342,20 +355,18 @@ impl Reading {
     }
 
     /// A cursor names no chain, and one of another chain differs from every block of this. So unless something ties it
-    /// to this chain, the feed stops but does not write a fork into it. One at an origin has nothing that could, and
-    /// is believed, since a missed fork is worse than a false one.
-    fn note_against_cursor(&mut self, epoch: u32, ends: &[Finalization]) {
-        let (cursor, latest) = (self.reader.cursor(), self.nodes[0].verifier().latest());
+    /// to this chain, the feed stops but does not write a fork into it.
+    fn note_against_cursor(&mut self, fork: SeenFork) {
+        let (cursor, verifier) = (self.reader.cursor(), self.nodes[0].verifier());
         let is_of_this_chain = self.has_moved
-            || cursor.finalized_by.is_none()
             || match cursor.epoch {
-                Some(own) => latest.in_epoch(own.number).is_some_and(|it| it.epoch().id() == own),
+                Some(own) => verifier.epochs().has(own),
                 None => cursor
                     .finalized_by
                     .as_ref()
-                    .is_none_or(|it| it.finalize.check_signature(latest.at_genesis()).is_ok()),
+                    .is_none_or(|it| it.finalize.check_signature(verifier.chain().at_genesis()).is_ok()),
             };
-        if is_of_this_chain { self.partings.note(epoch, ends) } else { self.partings.suspect(epoch, ends) }
+        if is_of_this_chain { self.partings.note(fork) } else { self.partings.suspect(fork, cursor.epoch) }
     }
 
     /// Notes a parting if the block after the cursor is final in an epoch to which that height does not belong.
@@ -370,16 +381,18 @@ impl Reading {
         {
             return Ok(());
         }
-        // E13: retired keys could otherwise start a search, after which no block is credited.
-        if latest.is_retired(theirs) {
+        // Two epochs of one number began with rival blocks of the one before.
+        let epoch = if ours == theirs && is_elsewhere { ours.saturating_sub(1) } else { ours.min(theirs) };
+        let closed =
+            self.nodes[0].verifier().epochs().closing(epoch).map(|it| lone_end(it.finality.certificate));
+        let ends = closed.into_iter().chain((theirs == epoch).then(|| block.finalization())).collect();
+        let fork = SeenFork { epoch, ends };
+        // E13: keys that have left could otherwise start a search, after which no block is credited.
+        if is_spent(latest, &fork) {
             return Err(ProofError::BrokenChain.into());
         }
         block.verify(chain, &Cursor::before(chain, header))?;
-        // Two epochs of one number began with rival blocks of the one before.
-        self.note_against_cursor(
-            if ours == theirs && is_elsewhere { ours.saturating_sub(1) } else { ours.min(theirs) },
-            &[],
-        );
+        self.note_against_cursor(fork);
         // The reader would credit one that follows. Any other may convict by itself.
         if header.parent == cursor.checkpoint { Err(Error::Diverged) } else { Ok(()) }
     }
@@ -409,6 +422,19 @@ impl Reading {
                 FeedUpdate::Closed { problem } => return Err(Error::Node(problem)),
             }
         }
+    }
+}
+
+/// The forks that earlier runs have noted, and that are not spent. If there are any, or any are `saved` in a cursor, each
+/// node first shows its handovers, for as long as they come.
+pub(crate) async fn noted_forks(nodes: &[Client], saved: &[SeenFork]) -> Result<Vec<SeenFork>, Error> {
+    let (verifier, mut known) = (nodes[0].verifier(), None);
+    loop {
+        let noted = verifier.remembered()?;
+        if noted.is_empty() && saved.is_empty() || known.replace(verifier.latest().epoch().number) == known {
+            return Ok(noted);
+        }
+        join_all(nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.follow()))).await;
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, select_all, try_join_all};
-use tessel_protocol::{Chain, Evidence, Height, SeenFork};
+use tessel_protocol::{Chain, Checkpoint, Evidence, Height, SeenFork};
 use tokio::time::{sleep, timeout};
 
 use crate::branch::{Branch, Mark, rival};
@@ -46,7 +46,7 @@ struct Record {
     is_silent: bool,
     /// Why its last answer could not be read. That is never taken for "no fork".
     trouble: Option<Error>,
-    /// A fork that it has proved, while it has yet to say whether the signers are retired.
+    /// A fork that it has proved, while it has yet to say whether it is spent.
     suspected: Option<Evidence>,
     branch: Branch,
 }
@@ -81,7 +81,7 @@ impl Lookout {
         try_join_all(Vec::from_iter(due.map(|(_, watch)| watch.give_turn(self.grace, mark)))).await?;
         match self.watches.iter().any(|watch| watch.suspected().is_some()) {
             true => Err(Error::Undecided(
-                "a node has proved a fork, and none has shown yet that its signers are retired; credit nothing \
+                "a node has proved a fork, and none has shown yet that it is spent; credit nothing \
                  meanwhile, and ask again"
                     .into(),
             )),
@@ -95,7 +95,34 @@ impl Lookout {
         !self.watches.iter().enumerate().any(|(at, watch)| at != serving && is_short(watch))
     }
 
-    /// A final block, if a node proves one, that rivals this mark or an earlier one. Its signers may be retired.
+    /// Adds to the trail the block that each node which is behind is to be compared with. Those of the last hour or so come
+    /// by their hashes, so that the `serving` node cannot deny its own branch. For earlier ones its word must do.
+    pub async fn retrace(&mut self, serving: usize) -> Result<(), Error> {
+        let (node, turn) = (self.watches[serving].node.clone(), FIRST_TURN_GRACES * self.grace);
+        let others = self.watches.iter().enumerate().filter(|(at, _)| *at != serving);
+        let tip = self.trail.keys().next_back().copied().unwrap_or_default();
+        for (height, theirs) in Vec::from_iter(others.filter_map(|(_, it)| it.record().branch.behind)) {
+            while let Some(above) =
+                self.trail.range(height..).next().map(|it| *it.1).filter(|it| it.height > height)
+            {
+                if height + TRAIL_MARKS as u32 <= tip {
+                    let ours = timeout(self.grace, other_than(&node, height, theirs)).await;
+                    self.trail.extend(ours.ok().flatten().map(|it| (height, it)));
+                    break;
+                }
+                let page = timeout(turn, node.endpoint().ancestors(above.checkpoint, height - 1)).await;
+                let page = page.map_err(|_| Error::Unreachable("it is slow to send headers".into()))??;
+                self.trail.extend(page.iter().map(|it| (it.height, Mark::of(it))));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_trail(&self) -> bool {
+        !self.trail.is_empty()
+    }
+
+    /// A final block, if a node proves one, that rivals this mark or an earlier one. The fork may be spent.
     pub async fn rival(&self, mark: Mark) -> Option<SeenFork> {
         let dissent = |watch: &Arc<Watch>| {
             let branch = &mut watch.record().branch;
@@ -112,7 +139,7 @@ impl Lookout {
     /// The mark has been verified.
     pub fn pass(&mut self, mark: Mark) {
         self.trail.insert(mark.height, mark);
-        if self.trail.len() > TRAIL_MARKS {
+        while self.trail.len() > TRAIL_MARKS {
             self.trail.pop_first();
         }
     }
@@ -127,6 +154,12 @@ impl Lookout {
     pub async fn tell_all(&self, evidence: &Evidence) {
         join_all(self.watches.iter().map(|it| timeout(EVIDENCE_TIME, it.node.hand_in(evidence)))).await;
     }
+}
+
+/// A node's verified block of a height, unless it says that it has `theirs`.
+async fn other_than(node: &Client, height: Height, theirs: Checkpoint) -> Option<Mark> {
+    node.endpoint().ancestors(theirs, height - 1).await.err()?;
+    Some(Mark::of(&node.block(height).await.ok()??.finality.header))
 }
 
 impl Watch {
@@ -172,12 +205,15 @@ impl Watch {
     }
 
     async fn look(&self) -> Result<Option<Evidence>, Error> {
-        if self.suspected().is_none()
-            && let Some(fork) = self.node.proved_fork().await?
-        {
-            self.record().suspected = Some(fork);
+        loop {
+            if self.suspected().is_none() {
+                let Some(fork) = self.node.proved_fork().await? else { return Ok(None) };
+                self.record().suspected = Some(fork);
+            }
+            if let live @ Some(_) = self.node.unless_spent(self.suspected()).await? {
+                return Ok(live);
+            }
         }
-        self.node.unless_retired(self.suspected()).await
     }
 
     async fn prove_rival(self: Arc<Self>, ours: Mark) -> Option<SeenFork> {
@@ -202,7 +238,7 @@ impl Watch {
     }
 
     fn suspected(&self) -> Option<Evidence> {
-        self.record().suspected.clone().filter(|fork| fork.halts(&self.node.verifier().latest()))
+        self.record().suspected.clone().filter(|fork| self.node.verifier().is_live(fork))
     }
 
     async fn ask_each_slot(self: Arc<Self>) -> Evidence {

@@ -26,6 +26,8 @@ const FIRST_WORD: Duration = Duration::from_secs(4);
 const SPARE_CALLS: usize = 4;
 
 /// The nodes that one wallet or exchange knows. Clones share what they learn of them.
+///
+/// While one of them is honest, up to date and answers within 4 s, validators that have left can forge no proof for it.
 #[derive(Clone)]
 pub struct Nodes {
     clients: Vec<Client>,
@@ -65,7 +67,7 @@ impl Nodes {
         if clients.is_empty() {
             Err(Error::Url)
         } else {
-            Ok(Self { clients, roster, first_word: FIRST_WORD })
+            Ok(Self { clients: Client::together(clients), roster, first_word: FIRST_WORD })
         }
     }
 
@@ -93,7 +95,7 @@ impl Nodes {
     }
 
     /// Fails with [`Error::Forked`] once any node has said `halted` and proved why, after telling the others. One of
-    /// them may instead show that the signers are retired. Otherwise it asks nothing.
+    /// them may instead show that it is spent. Otherwise it asks nothing.
     pub async fn check_unforked(&self) -> Result<(), Error> {
         let fork = || self.clients[0].verifier().fork();
         if fork().is_some() {

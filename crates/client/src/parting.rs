@@ -7,48 +7,57 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tessel_protocol::{Certificate, EpochId, Offence};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Handover, Header, Height, SeenFork};
 use tokio::time::timeout;
 
-use crate::{Client, FeedReader, HandoverPage, Verdict};
+use crate::{Client, Error, FeedReader, HandoverPage, Utc, Verdict, Verifier};
 
-/// The epochs in which a feed has seen two final branches, and what it holds of those. Only a quorum can add one.
-#[derive(Clone)]
+/// The forks that a feed knows of, one for each epoch. Only a quorum can add one.
 pub(crate) struct Partings {
-    ends: BTreeMap<u32, Vec<Finalization>>,
+    verifier: Verifier,
+    forks: BTreeMap<u32, SeenFork>,
     /// Those for which one branch is only the cursor's word.
     unproved: BTreeSet<u32>,
 }
 
 impl Partings {
-    pub fn new(forks: Vec<SeenFork>) -> Self {
-        let ends = forks.into_iter().map(|SeenFork { epoch, ends }| (epoch, ends)).collect();
-        Self { ends, unproved: BTreeSet::new() }
+    pub fn new(verifier: Verifier, forks: Vec<SeenFork>) -> Self {
+        let forks = forks.into_iter().map(|fork| (fork.epoch, fork)).collect();
+        Self { verifier, forks, unproved: BTreeSet::new() }
     }
 
-    pub fn suspect(&mut self, epoch: u32, ends: &[Finalization]) {
-        let was_proved = self.is_proved(epoch);
-        self.note(epoch, ends);
-        self.unproved.extend((!was_proved).then_some(epoch));
-    }
-
-    pub fn is_proved(&self, epoch: u32) -> bool {
-        self.ends.contains_key(&epoch) && !self.unproved.contains(&epoch)
-    }
-
-    /// The first ends of each epoch are kept, so that no node can swell a cursor.
-    pub fn note(&mut self, epoch: u32, ends: &[Finalization]) {
-        self.unproved.remove(&epoch);
-        let held = self.ends.entry(epoch).or_default();
-        if held.is_empty() {
-            held.extend_from_slice(ends);
+    /// `origin` is the cursor's.
+    pub fn suspect(&mut self, fork: SeenFork, origin: Option<EpochId>) {
+        if origin.is_some() {
+            self.verifier.remember(&fork, origin);
+        }
+        if !self.live().iter().any(|it| it.epoch == fork.epoch) {
+            self.unproved.insert(fork.epoch);
+            self.forks.insert(fork.epoch, fork);
         }
     }
 
-    /// Those whose keys are not retired (E13), earliest first. While there is one, no block is credited.
-    pub fn live(&self, latest: &Chain) -> Vec<SeenFork> {
-        let live = self.ends.iter().filter(|&(&epoch, _)| !latest.is_retired(epoch));
-        live.map(|(&epoch, ends)| SeenFork { epoch, ends: ends.clone() }).collect()
+    pub fn is_proved(&self, epoch: u32) -> bool {
+        !self.unproved.contains(&epoch)
+    }
+
+    /// The first live one of each epoch is kept, so that no node can swell a cursor.
+    pub fn note(&mut self, fork: SeenFork) {
+        if self.unproved.remove(&fork.epoch) || !self.live().iter().any(|it| it.epoch == fork.epoch) {
+            self.replace(fork);
+        }
+    }
+
+    pub fn replace(&mut self, fork: SeenFork) {
+        self.verifier.remember(&fork, None);
+        self.unproved.remove(&fork.epoch);
+        self.forks.insert(fork.epoch, fork);
+    }
+
+    /// Those that are not spent, earliest first. While there is one, no block is credited.
+    pub fn live(&self) -> Vec<SeenFork> {
+        self.forks.values().filter(|it| !is_spent(&self.verifier.latest(), it)).cloned().collect()
     }
 
     /// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.
@@ -59,14 +68,38 @@ impl Partings {
         cursor: &Cursor,
         wait: Duration,
     ) -> Option<Evidence> {
-        let parted = join_all(nodes.iter().map(|node| within(wait, parting(node)))).await;
-        parted.into_iter().flatten().for_each(|epoch| self.note(epoch, &[]));
-        let first = || self.live(&witness.verifier().latest()).into_iter().next();
+        let parted = nodes.iter().map(|node| timeout(wait, parting(node)));
+        let parted = join_all(Vec::from_iter(parted)).await;
+        parted.into_iter().flatten().flatten().flatten().for_each(|fork| self.note(fork));
+        let first = || self.live().into_iter().next();
         first()?;
-        // Only later handovers can show that those keys are retired.
+        // Only later handovers can show that it is spent.
         join_all(nodes.iter().map(|node| timeout(wait, node.follow()))).await;
         convict(nodes, witness, first()?, cursor, wait).await
     }
+}
+
+/// E13. Those who signed both ends stand for the culprits. Handovers that are dated after the clock do not count.
+pub(crate) fn is_spent(latest: &Chain, SeenFork { epoch, ends }: &SeenFork) -> bool {
+    let present = latest.as_of(latest.slot_at(Utc::now().0));
+    let Some(then) = present.in_epoch(*epoch) else { return false };
+    // An earlier release saved no signers, and judged by the epoch alone.
+    if ends.is_empty() {
+        return present.is_retired(*epoch);
+    }
+    let culprits = then.validators().filter(|&it| ends.iter().all(|end| end.finalize.signers.contains(it)));
+    present.is_spent(*epoch, &then.members().set_of(culprits))
+}
+
+/// Evidence of one fork, as a cursor holds it.
+pub(crate) fn seen_in(fork: &Evidence) -> SeenFork {
+    let ends = fork.offences().flat_map(Offence::certificates).cloned().map(lone_end).collect();
+    SeenFork { epoch: fork.epoch_number(), ends }
+}
+
+/// A branch of which only one certificate is known.
+pub(crate) fn lone_end(certificate: Certificate) -> Finalization {
+    Finalization { justify: certificate.clone(), finalize: certificate }
 }
 
 /// Whether a handover that is known leaves no room for this header in its epoch.
@@ -93,7 +126,7 @@ async fn convict(
     others.extend(ends.iter().flatten().map(FeedBlock::finalization));
     // The branch whose handover the client holds may no longer be on show. A link that passes it conflicts with this alone.
     let closed = witness.verifier().epochs().closing(shared).map(|it| it.finality.certificate);
-    others.extend(closed.map(|finalize| Finalization { justify: finalize.clone(), finalize }));
+    others.extend(closed.map(lone_end));
     others.retain(|end| end.target() != their_end.target());
     others.dedup_by_key(|end| end.target());
     for other in others {
@@ -115,23 +148,35 @@ async fn within<T>(wait: Duration, step: impl Future<Output = Option<T>>) -> Opt
     timeout(wait, step).await.ok()?
 }
 
-/// The epoch that a node closes with another final block than the client knows.
-pub(crate) async fn parting(node: &Client) -> Option<u32> {
-    let mut ours = node.verifier().latest();
-    loop {
-        let before = ours.in_epoch(ours.epoch().number.checked_sub(1)?)?;
-        let theirs = handover_after(node, &before).await;
-        if let Some(theirs) = theirs.filter(|it| it.terms.previous_origin == before.origin().hash) {
-            let differs = theirs.finality.header.checkpoint() != ours.origin();
-            return (differs && before.after(&theirs).is_ok()).then_some(before.epoch().number);
+/// The fork, if a node closes an epoch with another final block than the client knows.
+pub(crate) async fn parting(node: &Client) -> Result<Option<SeenFork>, Error> {
+    let epochs = node.verifier().epochs();
+    // The last epoch that the node begins as the client does, and has closed, is among these. Mostly it is the last.
+    let mut among = 0..epochs.latest().epoch().number;
+    let mut at = among.end.saturating_sub(1);
+    while let Some(ours) = epochs.closing(at).filter(|_| !among.is_empty()) {
+        let chain = epochs.chain_in(at)?;
+        match handover_after(node, &chain).await?.filter(|it| it.terms.previous_origin == chain.origin().hash)
+        {
+            None => among.end = at,
+            Some(theirs) if theirs.begins() == ours.begins() => among.start = at + 1,
+            Some(theirs) => {
+                chain.after(&theirs)?;
+                let ends = [ours, theirs].map(|it| lone_end(it.finality.certificate)).into();
+                let fork = SeenFork { epoch: at, ends };
+                node.verifier().remember(&fork, None);
+                return Ok(Some(fork));
+            }
         }
-        ours = before;
+        at = among.start.midpoint(among.end);
     }
+    Ok(None)
 }
 
 /// The block with which a node closes this epoch, or else the one at `height`, verified.
 async fn end_of(node: &Client, chain: &Chain, height: Height) -> Option<FeedBlock> {
-    let height = handover_after(node, chain).await.map_or(height, |it| it.finality.header.height);
+    let height =
+        handover_after(node, chain).await.ok().flatten().map_or(height, |it| it.finality.header.height);
     let block = whole_block(node, height, chain.epoch().number).await?;
     block.verify(chain, &Cursor::before(chain, &block.finality.header)).ok()?;
     Some(block)
@@ -153,7 +198,7 @@ async fn search(node: &Client, epoch: u32, mut reader: FeedReader) -> Option<Evi
 /// One that is of a later epoch than this counts as none.
 async fn whole_block(node: &Client, height: Height, epoch: u32) -> Option<FeedBlock> {
     let mut block = block_at(node, height).await.filter(|it| it.finality.header.epoch() <= epoch)?;
-    node.complete(&mut block.finality).await.ok()?;
+    node.fetch_rest(&mut block.finality).await.ok()?;
     Some(block)
 }
 
@@ -161,8 +206,8 @@ async fn block_at(node: &Client, height: Height) -> Option<FeedBlock> {
     node.find(&format!("/v1/blocks/{height}")).await.ok()?
 }
 
-pub(crate) async fn handover_after(node: &Client, chain: &Chain) -> Option<Handover> {
+pub(crate) async fn handover_after(node: &Client, chain: &Chain) -> Result<Option<Handover>, Error> {
     let page: HandoverPage =
-        node.find(&format!("/v1/handovers?after={}", chain.epoch().number)).await.ok()??;
-    page.handovers.into_iter().next()
+        node.endpoint().get(&format!("/v1/handovers?after={}", chain.epoch().number)).await?;
+    Ok(page.handovers.into_iter().next())
 }

@@ -1,13 +1,17 @@
 //! Checks receipts, paying for each certificate once.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{
-    Chain, Evidence, FinalityProof, Handover, Hash, Header, ProofError, Receipt, Transfer, Verified,
+    Chain, EpochId, Evidence, FinalityProof, Handover, Hash, Header, ProofError, Receipt, SeenFork, Transfer,
+    Verified,
 };
 
 use crate::epochs::Epochs;
+use crate::notes::{Note, Notes};
+use crate::parting::{is_spent, seen_in};
 use crate::runs::{MOST_DESCENDANTS, Runs};
 use crate::{Endpoint, Error};
 
@@ -29,6 +33,7 @@ pub struct Verifier {
     /// What a node that said `halted` has proved, and its [id](Endpoint::id).
     fork: Arc<Mutex<Option<(Evidence, Hash)>>>,
     most_descendants: u32,
+    notes: Option<Notes>,
 }
 
 impl Verifier {
@@ -41,7 +46,37 @@ impl Verifier {
             runs: Arc::default(),
             fork: Arc::default(),
             most_descendants: MOST_DESCENDANTS,
+            notes: None,
         }
+        .noting_forks_in(std::env::home_dir().map(|home| home.join(".local/state/tessel/forks")).as_deref())
+    }
+
+    /// Sets the folder in which each fork is noted as soon as it is verified. The note stops every later feed and watch,
+    /// though the program is killed before it saves its cursor. The default is `~/.local/state/tessel/forks`. With `None`,
+    /// or a folder that cannot be written, only a saved cursor remembers.
+    pub fn noting_forks_in(self, folder: Option<&Path>) -> Self {
+        Self { notes: folder.map(|it| Notes(it.join(self.chain.id().to_string()))), ..self }
+    }
+
+    /// Notes a fork, unless it is spent. A note that cannot be written must not keep the fork from being reported.
+    pub(crate) fn remember(&self, fork: &SeenFork, if_origin: Option<EpochId>) {
+        if let Some(notes) = self.notes.as_ref().filter(|_| !is_spent(&self.latest(), fork)) {
+            _ = notes.write(&Note { fork: fork.clone(), if_origin });
+        }
+    }
+
+    /// The noted forks that are not known to be spent.
+    pub(crate) fn remembered(&self) -> Result<Vec<SeenFork>, Error> {
+        let Some(notes) = &self.notes else { return Ok(Vec::new()) };
+        let mut all = notes.read()?;
+        all.extract_if(.., |it| is_spent(&self.latest(), &it.fork)).for_each(|spent| notes.remove(&spent));
+        all.retain(|it| it.if_origin.is_none_or(|origin| self.epochs.has(origin)));
+        Ok(all.into_iter().map(|it| it.fork).collect())
+    }
+
+    /// Whether evidence of one fork stops a client.
+    pub(crate) fn is_live(&self, fork: &Evidence) -> bool {
+        !is_spent(&self.latest(), &seen_in(fork))
     }
 
     /// Sets how many descendants it fetches for a proof, and keeps for each node. The default is 131,072.
@@ -64,10 +99,10 @@ impl Verifier {
         *self.fork.lock().unwrap_or_else(PoisonError::into_inner) = Some((evidence, prover));
     }
 
-    /// Unless its signers have turned out to be retired.
+    /// Unless it has turned out to be spent.
     pub(crate) fn fork(&self) -> Option<(Evidence, Hash)> {
         let noted = self.fork.lock().unwrap_or_else(PoisonError::into_inner);
-        noted.as_ref().filter(|(it, _)| it.halts(&self.latest())).cloned()
+        noted.as_ref().filter(|(it, _)| self.is_live(it)).cloned()
     }
 
     pub(crate) fn epochs(&self) -> &Epochs {

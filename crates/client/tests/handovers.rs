@@ -2,14 +2,15 @@
 
 mod serving;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::json;
 use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Verifier};
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Offence, ProofError, fixture};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Height, Offence, ProofError, fixture};
 
-use serving::{say, serve};
+use serving::{forgetful, say, serve};
 
 /// Its slots are so long that no wait runs out.
 fn chain() -> Arc<Chain> {
@@ -30,7 +31,7 @@ fn pruned_node(
     is_pruned: Arc<AtomicBool>,
 ) -> (String, Vec<Cursor>) {
     let [first, second] =
-        [0, 1].map(|branch| fixture::certificate(chain, fixture::finalize(1, branch), 1..4));
+        [0, 1].map(|branch| fixture::certificate(chain, fixture::finalize(1, branch), 0..3));
     // Leavers sign a fork, which the node keeps.
     let evidence = (!left.is_empty()).then(|| Evidence::of(Offence::votes(first, second), chain));
     let (mut chain, mut parent) = (chain.clone(), None);
@@ -54,7 +55,21 @@ fn pruned_node(
             |block: &FeedBlock| format!("{}\n", json!(FeedUpdate::Block { block: block.clone().into() }));
         let body = match route {
             "/v1/feed/stream?after" => blocks.iter().skip(number).map(line).collect(),
-            "/v1/handovers?after" => json!({ "handovers": handovers.get(number..) }).to_string(),
+            "/v1/handovers?after" => {
+                json!({ "handovers": handovers.get(number..).unwrap_or_default() }).to_string()
+            }
+            _ if route.starts_with("/v1/headers/") => {
+                let last: u32 = route
+                    .trim_matches(|it: char| !it.is_ascii_digit())
+                    .rsplit('/')
+                    .next()
+                    .unwrap()
+                    .parse()
+                    .unwrap();
+                let headers = blocks.iter().skip(number).map(|it| &it.finality.header);
+                let headers = Vec::from_iter(headers.take_while(|it| it.round.0 <= last));
+                json!({ "headers": headers[headers.len().saturating_sub(256)..] }).to_string()
+            }
             "/v1/blocks" if is_pruned.load(Ordering::SeqCst) => "null".into(),
             "/v1/blocks" => json!(blocks.get(number - 1)).to_string(),
             _ => json!(evidence).to_string(),
@@ -80,7 +95,7 @@ async fn b240_a_fork_is_proved_though_one_branch_has_handed_over_since_or_both_h
     for (ours, theirs) in [(0, 7), (4, 0), (4, 7), (6, 0), (6, 3)] {
         let (credited, cursors) = node(&chain, &[1, 2, 4, 6], ours, &[]);
         let (other, _) = node(&chain, &[1, 3, 7, 8, 9], theirs, &[]);
-        let nodes = Nodes::new(&[other, credited], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let nodes = Nodes::new(&[other, credited], &forgetful(Arc::clone(&chain))).unwrap();
         let end = outcome(&mut nodes.feed(cursors[3].clone())).await;
         assert!(matches!(&end, Err(Error::Forked(it)) if it.proves_fork(&chain)), "{ours} {theirs}: {end:?}");
     }
@@ -93,7 +108,7 @@ async fn b445_nothing_is_credited_after_a_fork_across_a_handover_that_no_node_ca
         let is_pruned = Arc::new(AtomicBool::new(true));
         let (ours, cursors) = pruned_node(&chain, &[1, 2, 4, 6], 2, &[], Arc::clone(&is_pruned));
         let (other, _) = pruned_node(&chain, &[1, 3, 7, 8], theirs, &[], Arc::clone(&is_pruned));
-        let nodes = Nodes::new(&[other, ours], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let nodes = Nodes::new(&[other, ours], &forgetful(Arc::clone(&chain))).unwrap();
         let mut feed = nodes.feed(cursors[credited].clone());
         assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged), "{theirs} {credited}");
 
@@ -106,7 +121,7 @@ async fn b445_nothing_is_credited_after_a_fork_across_a_handover_that_no_node_ca
 /// A new client's feed, from the cursor as a database gives it back.
 fn anew(chain: &Arc<Chain>, feed: &Feed, urls: &[String]) -> Feed {
     let cursor = serde_json::from_value(json!(feed.cursor())).unwrap();
-    Nodes::new(urls, &Verifier::new(Arc::clone(chain))).unwrap().feed(cursor)
+    Nodes::new(urls, &forgetful(Arc::clone(chain))).unwrap().feed(cursor)
 }
 
 #[tokio::test]
@@ -116,7 +131,7 @@ async fn b510_a_new_feed_credits_nothing_from_a_cursor_that_has_seen_a_fork() {
         let is_pruned = Arc::new(AtomicBool::new(true));
         let (ours, cursors) = pruned_node(&chain, &[1, 2, 9, 10], our_close, &[], Arc::clone(&is_pruned));
         let (other, _) = pruned_node(&chain, &[1, 3, 7, 8], their_close, &[], Arc::clone(&is_pruned));
-        let nodes = Nodes::new(&[other, ours.clone()], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let nodes = Nodes::new(&[other, ours.clone()], &forgetful(Arc::clone(&chain))).unwrap();
         let mut feed = nodes.feed(cursors[2].clone());
         assert!(outcome(&mut feed).await.is_err());
 
@@ -131,7 +146,7 @@ async fn b510_a_new_feed_proves_the_fork_from_what_the_cursor_holds_of_the_other
     let (chain, is_pruned) = (chain(), Arc::new(AtomicBool::new(true)));
     let (ours, cursors) = pruned_node(&chain, &[1, 7, 8, 9], 0, &[], Arc::clone(&is_pruned));
     let (other, _) = pruned_node(&chain, &[1, 2, 3, 4], 0, &[], Arc::clone(&is_pruned));
-    let mut feed = Nodes::new(&[other], &Verifier::new(Arc::clone(&chain))).unwrap().feed(cursors[2].clone());
+    let mut feed = Nodes::new(&[other], &forgetful(Arc::clone(&chain))).unwrap().feed(cursors[2].clone());
     assert!(!matches!(outcome(&mut feed).await, Ok(_) | Err(Error::Forked(_))));
 
     is_pruned.store(false, Ordering::SeqCst);
@@ -143,15 +158,15 @@ async fn b510_a_new_feed_proves_the_fork_from_what_the_cursor_holds_of_the_other
 async fn b510_a_nodes_evidence_stays_in_the_cursor_until_its_signers_prove_retired() {
     let chain = chain();
     let (halted, cursors) = node(&chain, &[1], 0, &[1]);
-    let mut feed = Nodes::new(&[halted.clone(), halted], &Verifier::new(Arc::clone(&chain)))
+    let mut feed = Nodes::new(&[halted.clone(), halted], &forgetful(Arc::clone(&chain)))
         .unwrap()
         .feed(cursors[0].clone());
     assert!(matches!(outcome(&mut feed).await, Err(Error::Forked(_))));
 
     let mut feed = anew(&chain, &feed, &[node(&chain, &[1, 2], 0, &[]).0]);
-    assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged));
+    assert!(matches!(outcome(&mut feed).await, Err(Error::Forked(_))));
 
-    let (honest, cursors) = node(&chain, &[1, 2, 4], 2, &[1, 2, 3]);
+    let (honest, cursors) = node(&chain, &[1, 2, 4], 2, &[0, 1, 2]);
     let mut feed = anew(&chain, &feed, &[honest]);
     outcome(&mut feed).await.unwrap();
     assert_eq!(feed.cursor(), cursors[1]);
@@ -160,8 +175,8 @@ async fn b510_a_nodes_evidence_stays_in_the_cursor_until_its_signers_prove_retir
 #[tokio::test]
 async fn b445_no_block_is_credited_from_beyond_the_known_close_of_its_epoch() {
     let chain = chain();
-    for left in [&[][..], &[1, 2, 3]] {
-        let verifier = Verifier::new(Arc::clone(&chain));
+    for left in [&[][..], &[0, 1, 2]] {
+        let verifier = forgetful(Arc::clone(&chain));
         let (closed, after) = node(&chain, &[1, 2, 4], 2, left);
         Nodes::new(&[closed], &verifier).unwrap().feed(after[1].clone()).next().await.unwrap();
 
@@ -179,10 +194,10 @@ async fn b445_no_block_is_credited_from_beyond_the_known_close_of_its_epoch() {
 #[tokio::test]
 async fn retired_keys_do_not_lead_a_feed_astray_that_resumes() {
     let chain = chain();
-    let (honest, cursors) = node(&chain, &[1, 2, 4, 6], 2, &[1, 2, 3]);
+    let (honest, cursors) = node(&chain, &[1, 2, 4, 6], 2, &[0, 1, 2]);
     for closing in [0, 7] {
         let (liar, _) = node(&chain, &[1, 3, 7, 8], closing, &[]);
-        let nodes = Nodes::new(&[liar, honest.clone()], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let nodes = Nodes::new(&[liar, honest.clone()], &forgetful(Arc::clone(&chain))).unwrap();
         let mut feed = nodes.feed(cursors[2].clone());
         outcome(&mut feed).await.unwrap();
         assert_eq!(feed.cursor(), cursors[3]);
@@ -192,24 +207,28 @@ async fn retired_keys_do_not_lead_a_feed_astray_that_resumes() {
 #[tokio::test]
 async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
     let chain = chain();
-    for (left, halts) in [(&[1, 2][..], true), (&[1, 2, 3], false)] {
-        let client =
-            Client::new(&node(&chain, &[1, 2], 2, left).0, Verifier::new(Arc::clone(&chain))).unwrap();
+    for (left, halts) in [(&[1, 2][..], true), (&[0, 1, 2], false)] {
+        let client = Client::new(&node(&chain, &[1, 2], 2, left).0, forgetful(Arc::clone(&chain))).unwrap();
         assert_eq!(client.try_fork().await.unwrap().is_some(), halts);
     }
 }
 
 #[tokio::test]
-async fn b788_a_feed_at_a_closing_block_takes_another_branch_for_a_fork() {
+async fn b788_a_feed_at_or_after_a_closing_block_takes_another_branch_for_a_fork() {
     let chain = chain();
-    for their_close in [0, 3] {
-        let (_, cursors) = node(&chain, &[1, 2], 2, &[]);
+    for (their_close, credited) in [(0, 1), (3, 1), (0, 2), (3, 2)] {
+        let ((ours, cursors), notes) = (node(&chain, &[1, 2, 4, 6], 2, &[]), tempfile::tempdir().unwrap());
         let (other, _) = node(&chain, &[1, 3, 7, 8], their_close, &[]);
-        let mut feed =
-            Nodes::new(&[other], &Verifier::new(Arc::clone(&chain))).unwrap().feed(cursors[1].clone());
+        let mut feed = noting(&chain, notes.path(), &[other]).feed(cursors[credited].clone());
         assert_eq!(outcome(&mut feed).await.err(), Some(Error::Diverged), "{their_close}");
-        assert_eq!(feed.cursor().forks[0].epoch, 0);
+        let later = outcome(&mut noting(&chain, notes.path(), &[ours]).feed(feed.cursor())).await;
+        assert!(matches!(later, Err(Error::Diverged | Error::Forked(_))), "{their_close} {credited}");
     }
+}
+
+/// A new program of a user whose forks are noted in this folder.
+fn noting(chain: &Arc<Chain>, notes: &Path, urls: &[String]) -> Nodes {
+    Nodes::new(urls, &Verifier::new(Arc::clone(chain)).noting_forks_in(Some(notes))).unwrap()
 }
 
 #[tokio::test]
@@ -218,8 +237,7 @@ async fn b792_a_start_against_another_chain_leaves_the_cursor_as_it_was() {
     for closing in [0, 2] {
         let (_, cursors) = node(&chain(), &[1, 2, 4], closing, &[]);
         let (url, _) = node(&other, &[1, 2, 4, 6], closing, &[]);
-        let mut feed =
-            Nodes::new(&[url], &Verifier::new(other.clone().into())).unwrap().feed(cursors[2].clone());
+        let mut feed = Nodes::new(&[url], &forgetful(other.clone().into())).unwrap().feed(cursors[2].clone());
         assert!(outcome(&mut feed).await.is_err());
         assert_eq!(feed.cursor(), cursors[2]);
     }
@@ -227,7 +245,7 @@ async fn b792_a_start_against_another_chain_leaves_the_cursor_as_it_was() {
 
 #[tokio::test]
 async fn b790_the_handover_that_a_client_has_verified_convicts_once_its_branch_has_gone() {
-    let (chain, verifier) = (chain(), Verifier::new(chain()));
+    let (chain, verifier) = (chain(), forgetful(chain()));
     let (gone, cursors) = node(&chain, &[1, 2, 4, 6], 2, &[]);
     Nodes::new(&[gone], &verifier).unwrap().feed(cursors[1].clone()).next().await.unwrap();
     let (other, _) = node(&chain, &[1, 3, 7, 8, 9], 7, &[]);
@@ -236,21 +254,69 @@ async fn b790_the_handover_that_a_client_has_verified_convicts_once_its_branch_h
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor has a false fork")]
-async fn known_b792_a_cursor_at_a_closing_block_is_believed_on_another_chain() {
+async fn b792_a_cursor_at_a_closing_block_marks_neither_chain_as_forked() {
     let other = Arc::new(Chain::new(Genesis { slot_ms: 500_000, ..fixture::genesis(4) }).unwrap());
-    let (cursor, url) = (node(&chain(), &[1], 1, &[]).1.remove(0), node(&other, &[1, 2], 0, &[]).0);
-    let mut feed = Client::new(&url, Verifier::new(other)).unwrap().feed(cursor);
+    let ((own, cursors), url) = (node(&chain(), &[1, 2], 1, &[]), [node(&other, &[1, 2], 0, &[]).0]);
+    let notes = tempfile::tempdir().unwrap();
+    let mut feed = noting(&other, notes.path(), &url).feed(cursors[0].clone());
     feed.next().await.unwrap_err();
-    assert!(feed.cursor().forks.is_empty(), "the cursor has a false fork");
+    assert_eq!(feed.cursor(), cursors[0]);
+    noting(&chain(), notes.path(), &[own]).feed(feed.cursor()).next().await.unwrap();
+    noting(&other, notes.path(), &url).feed(Cursor::genesis(&other)).next().await.unwrap();
+}
+
+#[tokio::test]
+async fn b781_a_program_that_is_killed_before_it_saves_its_cursor_remembers_a_fork() {
+    let ((ours, saved), (other, _)) =
+        (node(&chain(), &[1, 2, 4], 2, &[]), node(&chain(), &[1, 3, 7], 0, &[]));
+    let notes = tempfile::tempdir().unwrap();
+    let run = |url: &String| noting(&chain(), notes.path(), std::slice::from_ref(url));
+    assert!(outcome(&mut run(&other).feed(saved[1].clone())).await.is_err());
+    assert!(matches!(
+        run(&ours).feed(saved[1].clone()).next().await,
+        Err(Error::Diverged | Error::Forked(_))
+    ));
+    assert!(matches!(run(&ours).watch(&[], None).next().await, Err(Error::Diverged | Error::Forked(_))));
+
+    for note in std::fs::read_dir(notes.path().join(chain().id().to_string())).unwrap() {
+        std::fs::write(note.unwrap().path(), "{").unwrap();
+    }
+    assert!(matches!(run(&ours).feed(saved[1].clone()).next().await, Err(Error::Undecided(_))));
+}
+
+#[tokio::test]
+async fn b390_keys_that_have_left_forge_no_block_for_a_new_client_with_one_honest_node() {
+    let chain = chain();
+    let (honest, _) = node(&chain, &[1, 2, 4, 6], 4, &[0, 1, 2]);
+    // The liar hides the handover, or forges another. Its block is within the true epoch, or beyond it.
+    for (closing, height) in [(0, 2), (0, 5), (7, 2), (7, 5)] {
+        let urls = [node(&chain, &[1, 3, 7, 8, 9], closing, &[]).0, honest.clone()];
+        let nodes = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap();
+        let forged = nodes.home().block(Height(height)).await;
+        assert!(matches!(forged, Err(Error::Proof(_) | Error::TwoPasts { .. })), "{closing} {height}");
+        let shared = nodes.home().block(Height(1)).await;
+        assert_eq!(shared.is_ok(), closing == 0, "{closing} {height}");
+    }
+}
+
+#[tokio::test]
+async fn b390_a_feed_from_the_genesis_keeps_to_the_true_past_of_a_long_epoch() {
+    let chain = chain();
+    let (honest, cursors) = node(&chain, &Vec::from_iter(2..=270), 269, &[0, 1, 2]);
+    let urls = [node(&chain, &[1, 3, 7], 0, &[]).0, honest];
+    let mut feed = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    for cursor in cursors {
+        outcome(&mut feed).await.unwrap();
+        assert_eq!(feed.cursor(), cursor);
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "the fork was forgotten")]
-async fn known_b781_a_program_that_is_killed_before_it_saves_its_cursor_forgets_a_fork() {
+async fn known_b781_a_program_that_can_write_no_note_and_saves_no_cursor_forgets_a_fork() {
     let ((ours, saved), (other, _)) =
         (node(&chain(), &[1, 2, 4], 2, &[]), node(&chain(), &[1, 3, 7], 0, &[]));
-    let run = |url| Client::new(url, Verifier::new(chain())).unwrap().feed(saved[1].clone());
+    let run = |url| Client::new(url, forgetful(chain())).unwrap().feed(saved[1].clone());
     assert_eq!(run(&other).next().await.err(), Some(Error::Diverged));
     assert!(run(&ours).next().await.is_err(), "the fork was forgotten");
 }

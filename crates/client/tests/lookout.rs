@@ -10,10 +10,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::json;
-use tessel_client::{Error, Feed, FeedUpdate, Nodes, Problem, Verifier};
+use tessel_client::{Error, Feed, FeedUpdate, Nodes, Problem};
 use tessel_protocol::{Cursor, Evidence, Offence, fixture};
 
-use serving::{say, serve};
+use serving::{forgetful, say, serve};
 
 fn proof() -> String {
     let chain = fixture::credulous_chain(4);
@@ -42,7 +42,7 @@ fn feed_with(witness: String) -> (Feed, Arc<Barrier>) {
         }
     });
     let cursor = Cursor::genesis(&chain);
-    (Nodes::new(&[forked, witness], &Verifier::new(chain)).unwrap().feed(cursor), cue)
+    (Nodes::new(&[forked, witness], &forgetful(chain)).unwrap().feed(cursor), cue)
 }
 
 #[tokio::test]

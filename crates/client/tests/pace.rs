@@ -9,11 +9,11 @@ use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tessel_client::{Error, FeedUpdate, Nodes, Problem, Verifier};
+use tessel_client::{Error, FeedUpdate, Nodes, Problem};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Time};
 
-use serving::{say, serve};
+use serving::{forgetful, say, serve};
 
 const BLOCKS: u32 = 60;
 const SLOT: Duration = Duration::from_millis(100);
@@ -66,7 +66,7 @@ async fn leaves_a_node_that_doles_out(chain: Arc<Chain>) {
     let lines: Vec<_> = blocks(&chain, 1..=BLOCKS).into_iter().map(line).collect();
     // One block in a slot is soon enough never to try the feed's patience.
     let ((slow, doled), (fast, _)) = (node(lines.clone(), SLOT), node(lines, Duration::ZERO));
-    let nodes = Nodes::new(&[slow, fast], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let nodes = Nodes::new(&[slow, fast], &forgetful(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(Cursor::genesis(&chain));
     for _ in 0..10 * BLOCKS {
         if feed.cursor().height.0 < BLOCKS {
@@ -82,8 +82,7 @@ async fn a_node_that_opens_no_stream_is_left_sooner_than_one_with_no_block() {
     let hung = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let urls = hung.each_ref().map(|listener| format!("http://{}", listener.local_addr().unwrap()));
     let chain = Arc::new(Chain::new(Genesis { slot_ms: 2_000, ..fixture::genesis(1) }).unwrap());
-    let mut feed =
-        Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    let mut feed = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
     let error = feed.next().await.unwrap_err().to_string();
     assert!(error.contains("it does not answer"), "{error}");
 }
@@ -103,7 +102,7 @@ async fn a_node_that_keeps_hanging_up_cannot_hide_a_fork_that_a_slow_node_proves
         }
     });
     let (liar, _) = node(theirs.into_iter().map(line).collect(), Duration::ZERO);
-    let nodes = Nodes::new(&[liar, slow], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let nodes = Nodes::new(&[liar, slow], &forgetful(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(Cursor::genesis(&chain));
     for _ in 0..40 {
         if let Err(Error::Forked(_)) = feed.next().await {
@@ -137,7 +136,7 @@ async fn b260_no_block_is_yielded_that_was_served_after_another_node_had_proof_o
             _ = stream.write_all(lines[1].as_bytes());
         }
     });
-    let nodes = Nodes::new(&[forked, witness], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let nodes = Nodes::new(&[forked, witness], &forgetful(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(Cursor::genesis(&chain));
     feed.next().await.unwrap();
     knows.store(true, Relaxed);
@@ -157,8 +156,7 @@ async fn a_feed_that_catches_up_asks_for_evidence_once_for_many_blocks() {
         say(&stream, "");
     });
     let urls = [serve(move |_, stream| say(&stream, &lines)), witness];
-    let mut feed =
-        Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    let mut feed = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
     for _ in 0..BLOCKS {
         feed.next().await.unwrap();
     }
@@ -178,7 +176,7 @@ async fn a_node_that_drips_its_blocks_loses_its_turn_in_the_search_for_culprits(
         }
     });
     let cursor = ours[1].verify(&chain, &Cursor::before(&chain, &ours[1].finality.header)).unwrap();
-    let nodes = Nodes::new(&[liar, serve(|_, _| {})], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let nodes = Nodes::new(&[liar, serve(|_, _| {})], &forgetful(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(cursor);
     // On a busy machine, the stream may not open in time at first.
     for _ in 0..10 {
@@ -194,7 +192,7 @@ async fn b182_a_feed_that_cannot_go_on_says_why() {
     let chain = quick_chain();
     let update = |update| serde_json::to_string(&update).unwrap() + "\n";
     let feed = |url| {
-        let nodes = Nodes::new(&[url], &Verifier::new(Arc::clone(&chain))).unwrap();
+        let nodes = Nodes::new(&[url], &forgetful(Arc::clone(&chain))).unwrap();
         nodes.feed(Cursor::genesis(&chain)).stalled_after(Duration::ZERO)
     };
     let problem = Problem::new("history_unavailable", "ask an archive", true);
@@ -223,8 +221,7 @@ async fn b789_calls_that_are_dropped_still_get_past_a_hung_node() {
     let (chain, hung) = (quick_chain(), TcpListener::bind("127.0.0.1:0").unwrap());
     let lines = blocks(&chain, 1..=BLOCKS).into_iter().map(line).collect();
     let urls = [node(lines, Duration::ZERO).0, format!("http://{}", hung.local_addr().unwrap())];
-    let mut feed =
-        Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    let mut feed = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
     for _ in 0..300 {
         if let Ok(Ok(_)) = tokio::time::timeout(2 * SLOT, feed.next()).await {
             return;
@@ -237,7 +234,7 @@ async fn b789_calls_that_are_dropped_still_get_past_a_hung_node() {
 async fn b789_a_feed_with_several_nodes_says_that_the_chain_has_stalled() {
     let (chain, heartbeat) = (quick_chain(), serde_json::to_string(&FeedUpdate::Heartbeat).unwrap() + "\n");
     let urls = [(); 2].map(|()| node(vec![heartbeat.clone(); 1_000], SLOT).0);
-    let nodes = Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap();
+    let nodes = Nodes::new(&urls, &forgetful(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(Cursor::genesis(&chain)).stalled_after(15 * SLOT);
     for _ in 0..20 {
         if let Err(Error::Stalled { .. }) = feed.next().await {

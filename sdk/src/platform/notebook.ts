@@ -1,7 +1,7 @@
 // A folder with a file for each fork that was seen.
 
 import { existsSync, mkdirSync, readFileSync, readdirSync, rmSync } from "node:fs";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 
 import type { Notebook } from "../sightings.js";
 import { replaceFile } from "./files.js";
@@ -19,7 +19,7 @@ export function notebookIn(folder: () => string): Notebook {
     read: () =>
       (exists() ? readdirSync(folder()) : [])
         .filter((name) => name.endsWith(".json"))
-        .map((name) => JSON.parse(readFileSync(join(folder(), name), "utf8"))),
+        .map((name) => [basename(name, ".json"), JSON.parse(readFileSync(join(folder(), name), "utf8"))]),
 
     write(name, sighting) {
       try {

@@ -2,12 +2,17 @@
 
 import type { Chain } from "../chain.js";
 import { ensure } from "../encoding.js";
-import type { Account, Header } from "../formats.js";
+import { loneEnd } from "../evidence.js";
+import type { Account, Cursor, Header } from "../formats.js";
 import { withHandovers } from "../handovers.js";
+import { checkpointOf } from "../header.js";
 import type { Ask } from "../nodes.js";
-import { verifyBalances, verifyFinality, verifyReceiptIn } from "../proofs.js";
+import { cursorAt, verifyBalances, verifyFinality, verifyReceiptIn } from "../proofs.js";
 import { breathe, paced } from "../steps.js";
 import type { Entry, Standing } from "./audit.js";
+
+/** The block that proves some balances, and the node that showed it, for the other nodes to be compared with. */
+export const sources = new WeakMap<Standing, { node: number; cursor: Cursor }>();
 
 export async function standingIn(json: any, addresses: string[], ask: Ask): Promise<Standing> {
   const chain = await ask.complete(json?.finality);
@@ -16,7 +21,15 @@ export async function standingIn(json: any, addresses: string[], ask: Ask): Prom
     accounts.every(({ account }) => addresses.includes(account.address)),
     "a balance is of another account",
   );
-  return standingOf(chain, finality?.header, accounts);
+  const standing = standingOf(chain, finality?.header, accounts);
+  if (finality) {
+    const cursor = cursorAt(chain, standing.height, checkpointOf(finality.header));
+    sources.set(standing, {
+      node: ask.node,
+      cursor: { ...cursor, finalized_by: loneEnd(finality.certificate) },
+    });
+  }
+  return standing;
 }
 
 /** With no header, it is that of the genesis. */

@@ -37,7 +37,7 @@ fn a_verdict_after_a_handover_says_what_it_assumed_and_whom_it_convicts() {
         shell.write("proof.json", &proofs.iter().find(|vector| vector["about"] == about).unwrap()["proof"]);
         shell.ok("verify proof.json --genesis genesis.json")
     };
-    assert!(!verify("a closing block, final through trailing ones").contains("assumes"));
+    assert!(verify("a closing block, final through trailing ones").contains("assumes"));
     assert!(verify("a fork among newcomers").contains("#5 \"validator 5\"\n  #8 \"validator 8\""));
     let said = verify("after every founder has left");
     let origin = shell.read_json("proof.json")["finality"]["header"]["parent"]["hash"].take();

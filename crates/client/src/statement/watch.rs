@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Address, Chain, Cursor, Height};
+use tessel_protocol::{Address, Chain, Cursor, Height, SeenFork};
 use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
-use crate::branch::Mark;
 use crate::endpoint::Lines;
-use crate::feed::{stall, stall_time};
+use crate::feed::{noted_forks, stall, stall_time};
 use crate::lookout::{Lookout, grace};
+use crate::parting::is_spent;
 use crate::resumable::Resumable;
 use crate::{AccountUpdate, Client, Error, Feed, Period, READY_WITHIN_SLOTS, Utc};
 
@@ -115,20 +115,19 @@ impl Watching {
         read
     }
 
-    /// A feed finds the culprits, and learns on the way whether they are retired.
-    async fn check_rivals(&mut self, mark: Mark) -> Result<(), Error> {
-        let Some(fork) = self.lookout.rival(mark).await else { return Ok(()) };
-        let (epoch, verifier) = (fork.epoch, self.nodes[0].verifier().clone());
-        let cursor =
-            Cursor { height: mark.height - 1, forks: vec![fork], ..Cursor::genesis(verifier.chain()) };
+    /// Fails unless the fork, which is near this height, is spent. A feed finds the culprits, and learns that on the way.
+    async fn check_spent(&mut self, fork: SeenFork, height: Height) -> Result<(), Error> {
+        let verifier = self.nodes[0].verifier().clone();
+        verifier.remember(&fork, None);
+        let cursor = Cursor { height, forks: vec![fork.clone()], ..Cursor::genesis(verifier.chain()) };
         let mut nodes = self.nodes.clone();
         nodes.rotate_left(self.serving);
-        if !verifier.latest().is_retired(epoch)
+        if !is_spent(&verifier.latest(), &fork)
             && let Err(proved @ Error::Forked(_)) = Feed::new(nodes, cursor).next().await
         {
             return Err(proved);
         }
-        if verifier.latest().is_retired(epoch) { Ok(()) } else { Err(Error::Diverged) }
+        if is_spent(&verifier.latest(), &fork) { Ok(()) } else { Err(Error::Diverged) }
     }
 
     /// While the watch is behind the clock the nodes take turns, so none can hold it back by doling out true statements.
@@ -147,7 +146,12 @@ impl Watching {
 
     /// The stream is put back only with a statement, so a call that fails or is dropped leaves none half read.
     async fn read_unless_forked(&mut self) -> Result<Statement, Error> {
-        let node = self.nodes[self.serving].clone();
+        if self.standing.is_none() {
+            for fork in noted_forks(&self.nodes, &[]).await? {
+                self.check_spent(fork, self.after.unwrap_or_default()).await?;
+            }
+        }
+        let (node, inquiry) = (self.nodes[self.serving].clone(), self.next_inquiry);
         // Longer than a node that merely has no block takes to say why. The only node is never left.
         let patience = (2 + self.overruns) * stall_time(node.chain());
         let read =
@@ -156,11 +160,25 @@ impl Watching {
         let (statement, lines) =
             read.map_err(|_| Error::Unreachable("it does not finish a statement".into()))??;
         if let Some(mark) = statement.closing.mark {
-            if !statement.postings.is_empty() {
-                self.lookout.ask(self.serving, Some(mark)).await?;
-                self.check_rivals(mark).await?;
-            }
             self.lookout.pass(mark);
+            // An inquiry may have come upon another branch.
+            if !statement.postings.is_empty() || self.next_inquiry != inquiry {
+                self.lookout.ask(self.serving, Some(mark)).await?;
+                self.lookout.retrace(self.serving).await?;
+                if let Some(fork) = self.lookout.rival(mark).await {
+                    self.check_spent(fork, mark.height - 1).await?;
+                }
+            }
+        }
+        // A program that resumes after these balances never learns of an earlier payment to an account that they deny.
+        if self.nodes.len() > 1
+            && lines.is_some()
+            && self.addresses.iter().any(|&it| statement.closing.find(it).is_none())
+        {
+            self.inquire(None)
+                .await
+                .iter()
+                .try_for_each(|(_, other)| statement.closing.check_absences(other))?;
         }
         self.after.get_or_insert(statement.opening.height);
         (self.standing, self.lines, self.overruns) = (Some(statement.closing.clone()), lines, 0);
@@ -204,7 +222,8 @@ impl Watching {
         self.next_inquiry = Instant::now() + lately(self.nodes[0].chain());
         let period = Period { from: Some(self.after? + 1), to: Some(opening.height), ..Period::default() };
         for (node, shown) in self.inquire(Some(opening.height)).await {
-            let Some(&address) = denied.iter().find(|&&it| shown.find(it).is_some()) else { continue };
+            let found = denied.iter().find(|&&it| shown.mark == opening.mark && shown.find(it).is_some());
+            let Some(&address) = found else { continue };
             let mut late = Statement {
                 opening: opening.clone(),
                 postings: Vec::new(),
@@ -212,7 +231,9 @@ impl Watching {
             };
             if self.after != Some(opening.height) {
                 match self.nodes[node].statement(address, period).await {
-                    Ok(its) if its.closing.find(address).is_some() => late.postings = its.postings,
+                    Ok(its) if its.closing.mark == opening.mark && its.closing.find(address).is_some() => {
+                        late.postings = its.postings
+                    }
                     _ => continue,
                 }
             }

@@ -2,7 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 use std::thread;
+
+use tessel_client::Verifier;
+use tessel_protocol::Chain;
 
 /// A node that hands each request's path and connection to `answer`.
 pub fn serve(answer: impl Fn(&str, TcpStream) + Clone + Send + 'static) -> String {
@@ -23,4 +27,9 @@ pub fn serve(answer: impl Fn(&str, TcpStream) + Clone + Send + 'static) -> Strin
 
 pub fn say(mut stream: &TcpStream, body: &str) {
     _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+}
+
+/// It notes no forks, since the tests share their chains.
+pub fn forgetful(chain: Arc<Chain>) -> Verifier {
+    Verifier::new(chain).noting_forks_in(None)
 }

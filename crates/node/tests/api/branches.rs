@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tessel_client::Nodes;
-use tessel_protocol::{Cursor, Height, Wallet};
+use tessel_protocol::{Cursor, Height, Round, Wallet};
 use tessel_replica::Input;
 
 use crate::stage::WALLETS;
@@ -75,5 +75,54 @@ fn b787_no_transfer_is_called_paid_once_a_node_has_proved_why_it_halted() {
         assert!(matches!(nodes.send(&paid, Instant::now() + LONG).await, Err(Error::Forked(_))));
         assert!(was_told(&other));
         assert!(matches!(other.client.pipeline().submit(paid).settled().await, Err(Error::Forked(_))));
+    });
+}
+
+#[test]
+fn b880_a_branch_that_ends_below_the_start_stops_a_feed_and_a_watch() {
+    let (private, public) = (branch(900, 6), branch(1, 2));
+    private.core().receive(private.transfer(0, 1, |it| it.amount = 5));
+    private.core().finalize();
+    private.run(async {
+        let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+        let mut alone = private.client.feed(Cursor::genesis(&private.chain));
+        while alone.next().await.unwrap().finality.header.height < Height(5) {}
+        assert!(matches!(nodes.feed(alone.cursor()).next().await, Err(Error::Forked(_))));
+        let mut watch = nodes.watch(&[Wallet::dev(WALLETS - 1).address()], Some(Height(5)));
+        watch.next().await.unwrap();
+        assert!(matches!(watch.next().await, Err(Error::Forked(_))));
+    });
+}
+
+#[test]
+fn b884_a_branch_that_is_hundreds_of_blocks_ahead_stops_a_feed() {
+    let (private, public) = (branch(900, 1), branch(1, 280));
+    let beat = private.handle.status().final_beat + private.chain.beats_per_slot();
+    private.core().finalize_in(Round(12), beat, [0; 3]);
+    private.run(async {
+        let mut alone = private.client.feed(Cursor::genesis(&private.chain));
+        alone.next().await.unwrap();
+        let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+        assert!(matches!(nodes.feed(alone.cursor()).next().await, Err(Error::Forked(_))));
+    });
+}
+
+#[test]
+fn b883_a_watch_takes_no_new_account_from_another_nodes_branch() {
+    let (public, private, shop) = (branch(1, 2), branch(900, 1), Wallet::dev(WALLETS + 1).address());
+    private
+        .core()
+        .receive(private.transfer(1, 0, |it| (it.to, it.fee) = (shop, private.chain.fees().with_opening())));
+    private.core().finalize();
+    public.run(async {
+        assert!(private.client.balances(&[shop], None).await.unwrap().find(shop).is_some());
+        let nodes = Nodes::new(&[&public.url, &private.url], public.client.verifier()).unwrap();
+        let mut watch = nodes.watch(&[shop, Wallet::dev(2).address()], Some(Height(2)));
+        watch.next().await.unwrap();
+        // Denied accounts are asked for again after five slots.
+        tokio::time::sleep(5 * public.chain.slot_duration().max(Duration::from_secs(2))).await;
+        public.core().receive(public.payment(2, 0));
+        public.core().finalize();
+        assert!(matches!(watch.next().await, Err(Error::Forked(_))));
     });
 }

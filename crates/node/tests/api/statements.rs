@@ -316,7 +316,10 @@ fn b710_a_watch_gets_the_transfers_of_an_account_that_a_node_has_denied() {
         let mut found = Vec::new();
         for height in BLOCKS + 1..BLOCKS + 9 {
             trade(&stage, height..=height);
-            found.extend(watch.next().await.iter().flat_map(listed));
+            let Ok(statement) = watch.next().await else { continue };
+            found.extend(listed(&statement));
+            // B885: a program may resume after any statement.
+            assert_eq!(found, expected(&stage, SHOP, 26, statement.closing.height.0).await);
         }
         assert_eq!(found, expected(&stage, SHOP, 26, BLOCKS + 8).await);
     });

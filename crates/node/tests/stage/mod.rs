@@ -118,7 +118,7 @@ impl Stage {
         assert!(core.lock().unwrap().publisher.set(publisher).is_ok());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let client = Client::new(&url, Verifier::new(chain.clone())).unwrap();
+        let client = Client::new(&url, Verifier::new(chain.clone()).noting_forks_in(None)).unwrap();
         Self {
             server: Server::start(listener, handle.clone(), limits).unwrap(),
             chain,
