@@ -1,12 +1,14 @@
-# B768. A bad sector in the log failed every start
+# B768. A bad sector in the log fails every start
 
-**Fixed.** Found by a model that read what the code assumes of Linux.
+**Open.** Found by a model that read what the code assumes of Linux.
 
-So did one in a body since the newest snapshot, in a recent pack, or in a layer that every snapshot shares. No answer was wrong.
+So does one in a body since the newest snapshot, in a recent pack, or in a layer that every snapshot shares. The operator must move the store aside. No answer is wrong.
 
-**Cause.** A read that fails was never a reason to go back, since B86 and B105. A disk that fails for a minute looks the same.
+**Cause.** A read that fails is never a reason to go back, since B86 and B105.
 
-**Fix.** The node notes a file whose read fails twice in a row, which it cannot do on a disk that fails as a whole. At the third opening the bad pages of that file read as zeros, and are mended as rot is. A start makes those three openings itself, a second apart.
-The only validator of a chain does not give up its log or its headers unless it has an upstream, since nobody could give them back.
+**Tried, and undone.** At the third opening that met it, an unreadable page read as zeros and was mended as rot. An independent test, by a model, then made reads fail for six seconds while writes worked.
+Four validators on that disk wrote empty packs over sound ones, and a lone one dropped its only snapshots. Payments with receipts were in no store, which is worse than the bug.
 
-**Test.** `b768_the_third_start_goes_back_before_a_bad_sector_unless_nobody_could_give_the_rest`, which is `known_b768` turned round.
+A fix must give nothing up until a peer has shown the confirmed height, and a node cannot yet talk to peers without its store.
+
+**Test.** `known_b768_a_bad_sector_in_the_log_fails_every_start`.

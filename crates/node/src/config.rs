@@ -386,22 +386,16 @@ impl Config {
         Ok(store)
     }
 
-    /// The store for the node itself, and its state. Some damage is mended only by the opening after the one that met it, and a bad sector by the third.
+    /// The store for the node itself, and its state. Some damage is mended only by the opening after the one that met it.
     pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
         let open = || {
             self.open_store_to_run(chain)
                 .and_then(|store| Ok((store.clone(), self.load_state(chain, &store)?)))
         };
-        for _ in 0..2 {
-            match open() {
-                Err(error) if error.downcast_ref().is_some_and(StoreError::is_damage) => {
-                    tracing::warn!("the store did not open, so it is tried again; check the disk");
-                    std::thread::sleep(std::time::Duration::from_secs(1));
-                }
-                opened => return opened,
-            }
+        match open() {
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Damaged(_))) => open(),
+            opened => opened,
         }
-        open()
     }
 
     /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.

@@ -127,7 +127,7 @@ fn by_epoch(cases: impl Iterator<Item = Arc<Evidence>>) -> BTreeMap<u32, Arc<Evi
     cases.map(|it| (it.epoch_number(), it)).collect()
 }
 
-pub(crate) fn follow(chain: &Chain, handovers: &[Arc<Handover>]) -> Result<Chain, StoreError> {
+fn follow(chain: &Chain, handovers: &[Arc<Handover>]) -> Result<Chain, StoreError> {
     let mut later = handovers.iter().skip(chain.epoch().number as usize);
     later.try_fold(chain.clone(), |chain, it| chain.after(it)).map_err(StoreError::damaged)
 }

@@ -18,7 +18,7 @@ impl Store {
     /// The node cannot go on, and the next start must look for the cause.
     pub(crate) fn suspect_packs(&self, error: StoreError) -> StoreError {
         let folder = &self.shared.folder;
-        if self.shared.options.heals && error.is_damage() {
+        if self.shared.options.heals && matches!(error, StoreError::Damaged(_)) {
             folder.fs.create(&folder.path.join(MARK)).ok();
         }
         error

@@ -10,8 +10,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
-use crate::bad_sectors::Watched;
-use crate::evidence::{self, EvidenceFile};
+use crate::evidence::EvidenceFile;
 use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS};
 use crate::fs::{Fs, OsFs, if_found};
 use crate::guards::Confirmed;
@@ -170,7 +169,7 @@ impl Store {
         guards: Option<(&Path, &Chain)>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let mut folder = Folder { fs, path: path.into() };
+        let folder = Folder { fs, path: path.into() };
         let lock = lock(&folder)?;
         let fs = Arc::clone(&folder.fs);
         let noted = guards.map(|(beside, _)| Confirmed::read(&*fs, beside, chain)).transpose()?;
@@ -178,14 +177,6 @@ impl Store {
         migration::run(&folder, chain, noted.frame)?;
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
-        if options.heals {
-            let is_alone = || {
-                let handovers = Manifest::read(&folder, chain.id()).ok()??.epochs.handovers;
-                Some(evidence::follow(chain, &handovers).ok()?.size() == 1)
-            };
-            folder.fs =
-                Arc::new(Watched::over(&folder, || options.has_upstreams || is_alone() == Some(false))?);
-        }
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());

@@ -555,36 +555,14 @@ fn b762_a_pack_that_cannot_be_mended_in_place_is_written_anew() {
     assert!(content(&data.disk, &pack) == whole);
 }
 
+/// Peers have those blocks, but a read that fails is never a reason to go back.
 #[test]
-fn b768_the_third_start_goes_back_before_a_bad_sector_unless_nobody_could_give_the_rest() {
-    let cases = ["data/store/log", "data/store/eras", "data/store/snapshots", "data/store/headers"];
-    for (folder, has_upstreams) in cases.map(|it| (it, true)).into_iter().chain([(cases[0], false)]) {
-        let data = Data::with(6);
-        data.commit(6..7);
-        let bad = files_in(&data.disk, folder).pop().unwrap().0;
-        let (disk, first) = (Arc::downgrade(&data.disk), bad.with_added_extension("draft"));
-        data.disk.set_hook(move |call, path| match call {
-            Call::Read(_) if path == bad => Err(io::Error::from_raw_os_error(EIO)),
-            // A new file has other sectors.
-            Call::Write(_) if path == first => {
-                disk.upgrade().unwrap().set_hook(|_, _| Ok(()));
-                Ok(())
-            }
-            _ => Ok(()),
-        });
-        let start = || {
-            let store = data.open_with(Options { has_upstreams, ..HEALING })?;
-            data.world.load(&store).and_then(|_| write(&store, |_| ()))
-        };
-        assert_eq!([(); 3].map(|()| start().is_ok()), [false, false, has_upstreams], "{folder}");
-        data.disk.set_hook(|_, _| Ok(()));
-        let (applied, confirmed) = data.heights();
-        // Without its snapshot it executes every block again.
-        let goes_back = has_upstreams && folder != cases[2];
-        assert_eq!((applied < 7, confirmed), (goes_back, Height(7)), "{folder}");
-        data.commit(applied..8);
-        assert_eq!(data.heights(), (8, Height(8)));
-    }
+fn known_b768_a_bad_sector_in_the_log_fails_every_start() {
+    let data = Data::with(3);
+    data.commit(3..4);
+    let segment = data.segment();
+    data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path == segment);
+    assert!((0..5).all(|_| data.open_with(HEALING).is_err()));
 }
 
 #[test]
