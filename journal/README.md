@@ -28,6 +28,11 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
 [A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md) are listed apart.
 [Tests that changed with the Rust client's search for forks](changed-tests/forks.md) are listed apart.
+So are these: [Tests that changed when clients began to compare their nodes' pasts](changed-tests/clients-and-a-second-past.md).
+So are these: [Tests that changed with the fixes for old blocks](changed-tests/last-copies.md).
+So are these: [Tests that changed with rule E13](changed-tests/spent-forks.md).
+So are these: [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md).
+So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
 
 ## Runs
 
@@ -149,7 +154,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
 | [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
 | [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
-| [86](86-listening-after-a-reboot.md) | Can a third of old images be stopped while someone who knows better is up? | Yes: listen for a slot, or for 11 s if a third have rebooted | It uses up what promise 5 had to spare after a power cut of all |
+| [86](86-listening-after-a-reboot.md) | Can a third of old images be stopped while someone who knows better is up? | Yes: listen for a slot, or for 11 s if a third have rebooted | No: [330](330-waiting-for-witnesses.md) waits for witnesses instead |
 | [89](89-an-append-only-log.md) | What stores blocks, if not a database? | A log whose full segments are linked into eras, and which mends itself or goes back | Yes |
 | [90](90-packs-of-headers.md) | How small can the headers be that every node keeps? | Compressed pages by round, with few finalize certificates | Yes |
 | [91](91-snapshots-in-layers.md) | How are snapshots kept as files, and would logging blocks' changes mend B37? | In layers that merge. No: it would spare 3% | Yes |
@@ -261,7 +266,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [260](260-a-payment-companys-tasks-timed.md) | Do payrolls and statements meet their targets on new inputs? | Timed on three busy cores | The command line does, and the SDK misses four |
 | [235](235-the-guides-tried-from-outside.md) | Is the manual enough to pay, keep books and change a seat? | A short trial on three devnets | Yes, on small inputs. Large ones were not tried |
 | [230](230-reading-parts-and-presuming.md) | Can parts or a presumed block win a vote for a bad block? | None was found, by reading | One fault of liveness, fixed |
-| [300](300-the-journal-against-the-chain.md) | What if the journal of payments lacks one? | Fetch the wallet's unknown transfers, and refuse the ids that equal one | Yes |
+| [300](300-the-journal-against-the-chain.md) | What if the journal of payments lacks one? | Fetch the wallet's unknown transfers, and refuse the ids that equal one | Yes, with the records of [335](335-one-record-for-each-nonce.md) |
 | [305](305-how-long-a-feed-waits-for-a-node.md) | How long does the SDK's feed wait for a node? | A whole turn, of up to 10 s | Yes |
 | [315](315-looking-without-writing.md) | How does a tool look at a store without writing? | Through a file system that drops every change | Yes |
 | [316](316-whose-eras.md) | Which store owns a linked folder of eras? | The one that its file `owner` names | Yes |
@@ -269,6 +274,12 @@ and [the last verdict on each promise](runs/promises.md).
 | [310](310-one-record-of-what-is-held.md) | Who knows which bodies a node holds? | The store's manifest alone, which everything else reads | Yes |
 | [326](326-what-the-fixes-cost-a-transfer.md) | What did the fixes since bf61214a cost a transfer? | Nothing that three runs could tell | Yes |
 | [320](320-asking-the-other-nodes.md) | What does a Rust feed ask its other nodes? | For evidence and their own blocks, and an error is no answer | Yes |
+| [330](330-waiting-for-witnesses.md) | When may a validator sign again after a reboot? | Once enough validators that are sure of their disks have answered, or everyone twice | Yes |
+| [335](335-one-record-for-each-nonce.md) | Which files must a journal have, to pay no id twice? | None: each nonce has one record, and what is missing is fetched or refused | Yes |
+| [336](336-which-payment-a-send-means.md) | Which payment does a `send` with no id mean? | The one that it finds at its start, before any wait | Yes |
+| [340](340-clients-and-a-second-past.md) | How does a client tell a second past from the true one? | It compares all its nodes' handovers, and follows hashes into old epochs | Yes |
+| [350](350-pruning-on-proof.md) | When may a node prune an era? | Once enough others have proved that they can read all of it | Yes |
+| [351](351-handing-old-blocks-back.md) | How does a last copy come back from a node that nobody knows? | That node asks its upstreams what they lack | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -482,8 +493,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Fixed |
-| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | In part |
-| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | In part |
+| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Fixed |
+| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Fixed |
 | [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |
 | [B260](B260-a-block-after-a-known-fork.md) | The Rust feed yielded blocks after another of its nodes had proof of a fork | Fixed |
 | [B261](B261-a-proxy-for-ones-own-machine.md) | With a company's `http_proxy`, no client could reach a node on its own machine | Fixed |
@@ -512,7 +523,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B334](B334-a-fee-capped-by-the-genesis.md) | `tessel send --fee` refused the least fee of a chain whose fees had risen | Fixed |
 | [B335](B335-old-fees-just-after-a-handover.md) | Just after fees fell, a node still asked for the old ones | Fixed |
 | [B380](B380-seats-full-of-gaps.md) | After a stall, one busy client was never paid again | Fixed |
-| [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | Open |
+| [B390](B390-a-second-past.md) | Keys that have left can sign a second past for whoever lacks the later handovers | In part |
 | [B391](B391-a-body-lost-to-a-trailing-block.md) | A request for a trailing block made a store give up the body of a final one | Fixed |
 | [B392](B392-a-disk-from-before-the-seat.md) | A newcomer's disk from before its seat counts as empty | Open |
 | [B445](B445-a-fork-that-the-feed-forgot.md) | The Rust feed went on crediting after a fork across a handover that it could not prove | Fixed |
@@ -532,7 +543,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B421](B421-the-last-collector-was-believed.md) | One hostile collector could send everyone to colluders for a withheld block | Fixed |
 | [B400](B400-rival-orders-among-followers.md) | Followers of each other passed rival orders around without end | Fixed |
 | [B490](B490-a-stranger-on-the-other-branch.md) | A newcomer on one branch never learned of a fork, and a follower learned late | Fixed, but for a node that is many epochs behind (B492) |
-| [B492](B490-a-stranger-on-the-other-branch.md) | A node that is dozens of epochs behind learns of a fork late | Open |
+| [B492](B490-a-stranger-on-the-other-branch.md) | A node that is dozens of epochs behind learns of a fork late | In part |
 | [B540](B540-catching-up-on-a-full-core.md) | A node that was behind drowned in the answers that it had asked for | Fixed |
 | [B550](B550-an-allowance-spent-on-peers.md) | A former leader spent its allowance on its peers' transfers, so a busy wallet's backlog drained slowly | Fixed |
 | [B600](B600-rows-that-were-commented-out.md) | Rows that were commented out were paid | Fixed |
@@ -563,7 +574,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B629](B629-a-proxy-and-a-leak-in-the-sdk.md) | The SDK obeyed `HTTP_PROXY`, and its feed leaked | Fixed |
 | [B629](B629-small-faults-of-the-command-line.md) | Four small faults of the command line | Fixed |
 | [B630](B630-a-look-that-emptied-a-backup.md) | Looking at a backup took its old blocks out | Fixed |
-| [B631](B631-a-copy-that-deleted-the-original.md) | A copy of a store deleted the original's eras | In part |
+| [B631](B631-a-copy-that-deleted-the-original.md) | A copy of a store deleted the original's eras | Fixed |
 | [B635](B635-a-short-backup.md) | A backup that lacked a file passed the runbook's test | Fixed |
 | [B638](B638-an-import-that-was-pruned.md) | The next start undid an import | Fixed |
 | [B640](B640-forgetting-on-a-full-disk.md) | `history forget` freed nothing on a full disk | Fixed |
@@ -625,58 +636,58 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B765](B765-a-second-store.md) | An old release made a second store in a migrated home | Fixed |
 | [B766](B766-an-export-from-a-copy.md) | `signer export` worked on a copy of a running home | Fixed |
 | [B767](B767-small-untruths-in-the-pages.md) | Four small untruths in the pages | Fixed |
-| [B768](B768-a-bad-sector-in-the-log.md) | A bad sector in the log fails every start | Open |
+| [B768](B768-a-bad-sector-in-the-log.md) | A bad sector in the log fails every start | Fixed |
 | [B770](B770-an-import-without-empty-blocks.md) | An import left out lost blocks that were empty | Fixed |
 | [B771](B771-a-refused-migration.md) | A refused migration had already rewritten the signing record | Fixed |
 | [B772](B772-forgetting-on-the-next-chain.md) | A home that was used again gave up the next chain's eras | Fixed |
 | [B773](B773-an-import-that-needed-its-own-blocks.md) | An import needed the very blocks that it was to put back | Fixed |
-| [B774](B774-a-newcomer-without-upstreams.md) | A newcomer that loses its store needs an upstream | Open |
+| [B774](B774-a-newcomer-without-upstreams.md) | A newcomer that loses its store needs an upstream | In part |
 | [B775](B775-leaving-a-read-only-disk.md) | Moving the eras off a read-only disk left a node that did not start | Fixed |
 | [B776](B776-an-init-that-failed-halfway.md) | A founder's `init` that failed halfway could not be run again | Fixed |
 | [B800](B800-a-leaver-that-fetched-no-more.md) | A validator that became a follower could wait for one body for ever | Fixed |
 | [B801](B801-catching-up-on-one-core.md) | Catching up on one core | Open |
-| [B655](B655-a-halt-on-a-chain-that-has-grown.md) | On a chain that has grown, under a third can halt everyone | Open |
-| [B656](B656-one-old-key-halts-the-chain.md) | One key that has left, with liars under a third, halts every node | Open |
-| [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | Open |
-| [B668](B668-evidence-without-bound.md) | Evidence grows at no cost to the offender | Open |
-| [B669](B669-turns-won-by-rotating.md) | Colluders can win turns, and keep a stolen key seated | Open |
-| [B679](B679-a-starved-lane.md) | One client stops a node from forwarding others' transfers | Open |
-| [B680](B680-work-that-costs-no-points.md) | One client takes the API's threads for almost no points | Open |
-| [B681](B681-stalled-readers.md) | Stalled readers hold the kernel's memory outside every limit | Open |
-| [B682](B682-a-cancellation-that-stays-behind.md) | Cancelling a transfer that has waited four slots often fails | Open |
+| [B655](B655-a-halt-on-a-chain-that-has-grown.md) | On a chain that has grown, under a third can halt everyone | Fixed |
+| [B656](B656-one-old-key-halts-the-chain.md) | One key that has left, with liars under a third, halts every node | In part |
+| [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | Fixed |
+| [B668](B668-evidence-without-bound.md) | Evidence grows at no cost to the offender | Fixed |
+| [B669](B669-turns-won-by-rotating.md) | Colluders can win turns, and keep a stolen key seated | In part |
+| [B679](B679-a-starved-lane.md) | One client stops a node from forwarding others' transfers | Fixed |
+| [B680](B680-work-that-costs-no-points.md) | One client takes the API's threads for almost no points | Fixed |
+| [B681](B681-stalled-readers.md) | Stalled readers hold the kernel's memory outside every limit | Fixed |
+| [B682](B682-a-cancellation-that-stays-behind.md) | Cancelling a transfer that has waited four slots often fails | Fixed |
 | [B710](B710-a-watch-that-trusted-its-first-answer.md) | A watch trusted its first answer | Fixed |
 | [B711](B711-pending-at-a-node-that-has-left.md) | A validator that had left called transfers pending for ever | Fixed |
 | [B712](B712-a-batch-with-too-long-an-answer.md) | A payroll was paid, and its receipts could not be fetched | Fixed |
 | [B713](B713-final-transfers-called-refused.md) | At its rate limit, a pipeline called final transfers refused | Fixed |
-| [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | Open |
+| [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | In part |
 | [B811](B811-a-young-chain-begins-anew.md) | A young chain can begin anew under the same id | Open |
 | [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
-| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | Open |
-| [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | Open |
+| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | In part |
+| [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | In part |
 | [B815](B815-branches-that-never-meet.md) | After changes of seat, two branches may never meet | Open |
 | [B816](B816-a-fork-behind-a-checkpoint.md) | A node cannot prove a fork from before its checkpoint until it has those headers | Open |
-| [B817](B817-a-name-that-is-taken-first.md) | A stranger can block a join or a rotation | Open |
+| [B817](B817-a-name-that-is-taken-first.md) | A stranger can block a join or a rotation | In part |
 | [B818](B818-two-proposals-and-no-offence.md) | Two proposals are no offence if one closes an epoch of version 3 | Open |
-| [B819](B819-a-false-last-part.md) | A hostile leader can waste a whole body's execution | Open |
+| [B819](B819-a-false-last-part.md) | A hostile leader can waste a whole body's execution | Fixed |
 | [B820](B820-replays-just-after-a-start.md) | Recorded datagrams are taken once more just after a restart | Open |
-| [B821](B821-no-place-for-an-honest-askers-state.md) | Colluders can take all the places for kept states | Open |
-| [B822](B822-secrets-in-the-wrong-place.md) | A secret that is typed in the wrong place can be printed or sent | Open |
+| [B821](B821-no-place-for-an-honest-askers-state.md) | Colluders can take all the places for kept states | Fixed |
+| [B822](B822-secrets-in-the-wrong-place.md) | A secret that is typed in the wrong place can be printed or sent | In part |
 | [B823](B823-five-that-stayed-behind.md) | Five validators of 1,200 fell behind for good | Open |
-| [B825](B825-two-starts-after-a-power-cut.md) | A power cut as an epoch closes costs two starts | Open |
+| [B825](B825-two-starts-after-a-power-cut.md) | A power cut as an epoch closes costs two starts | Fixed |
 | [B826](B826-late-recoveries-with-no-known-cause.md) | Some simulated recoveries with changes of seat are late | Open |
 | [B827](B827-a-dead-third-on-slow-links.md) | With a third dead on slow links, payers wait for over three slots | Open |
 | [B828](B828-starved-leaders-are-skipped.md) | On starved hosts, live leaders are skipped | Open |
 | [B829](B829-no-upgrade-one-by-one.md) | Builds with a wire before version 5 cannot be upgraded one by one | Open |
 | [B830](B830-the-pause-before-shorter-beats.md) | The pause before shorter beats has two gaps | Open |
-| [B831](B831-a-transfer-over-the-limit.md) | Batches and streams take a transfer of over 2,000 bytes | Open |
-| [B832](B832-a-cut-that-leaves-no-trace.md) | A file of payments that is cut short can still be paid | Open |
+| [B831](B831-a-transfer-over-the-limit.md) | Batches and streams take a transfer of over 2,000 bytes | Fixed |
+| [B832](B832-a-cut-that-leaves-no-trace.md) | A file of payments that is cut short can still be paid | In part |
 | [B833](B833-a-feed-that-paused.md) | At the peak load, a feed's stream brought nothing for 5 s | Open |
 | [B840](B840-replay-and-the-code-disagree.md) | The replayed spec and the code disagree in six places | Open |
 | [B841](B841-rules-with-no-spec.md) | Some rules are in no specification | Open |
 | [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | Open |
 | [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | Open |
 | [B844](B844-runs-that-were-never-made.md) | The promises are not shown at full scale on the present rules | Open |
-| [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | In part |
+| [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | Fixed |
 | [B633](B633-a-forgotten-loss.md) | An archive forgot part of a loss, and said that it was whole | Fixed |
 | [B634](B634-short-statements.md) | Statements left out transfers after bodies were fetched again | Fixed |
 | [B636](B636-a-loss-from-before-the-start.md) | A follower never fetched a body that it knew was lost when it started | Fixed |
@@ -691,8 +702,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B744](B744-a-keeper-denies-its-own-eras.md) | A validator that was fetching its eras again denied their transfers | Fixed |
 | [B745](B745-receipts-after-a-flipped-bit.md) | After a flipped bit in the log, some receipts got 503 | Open |
 | [B746](B746-an-era-in-many-pieces.md) | Of an era in over 128 pieces, the rest was never fetched | Fixed |
-| [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | In part |
-| [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Open |
+| [B747](B747-a-rotten-registry.md) | One flipped bit in the registry of seats stopped a chain of one validator | Fixed |
+| [B748](B748-the-window-after-a-snapshot.md) | A node that takes a snapshot does not fetch the rest of its `keep_hours` | Fixed |
 | [B777](B777-an-undoing-that-lost-an-import.md) | Undoing a `forget` did not save imported eras | Fixed |
 | [B778](B778-a-backup-with-a-short-log.md) | A backup whose log was cut short was listed as sound | Fixed |
 | [B779](B779-eras-copied-into-themselves.md) | A copied store copied its eras into themselves | Fixed |
@@ -724,13 +735,43 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B789](B789-a-feed-under-a-timeout.md) | A Rust feed under a timeout stopped in silence | Fixed |
 | [B790](B790-a-handover-that-could-convict.md) | The Rust feed did not use its own handover to name the culprits | Fixed |
 | [B791](B791-a-leaver-deaf-to-a-fork.md) | A validator that had left was deaf to the other branch of a fork | Fixed |
-| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
+| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | Fixed |
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
-| [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Open |
-| [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | Open |
-| [B834](B834-lost-headers-and-upstreams.md) | A validator does not fetch lost headers from its upstreams | Open |
-| [B715](B715-payments-written-off.md) | A failing node turned the comparison with the chain off for good | In part |
-| [B716](B716-a-backup-made-while-paying.md) | A journal that was copied while it paid can pay again once restored | Open |
+| [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Fixed |
+| [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | In part |
+| [B834](B834-lost-headers-and-upstreams.md) | A validator does not fetch lost headers from its upstreams | Fixed |
+| [B715](B715-payments-written-off.md) | A failing node turned the comparison with the chain off for good | Fixed |
+| [B716](B716-a-backup-made-while-paying.md) | A journal that was copied while it paid can pay again once restored | Fixed |
 | [B717](B717-a-row-equal-to-a-held-back-one.md) | A held-back row let an equal row be paid again | Fixed |
-| [B718](B718-a-month-rewritten.md) | An id that a spreadsheet rewrote as a month or a decimal is paid again | Open |
+| [B718](B718-a-month-rewritten.md) | An id that a spreadsheet rewrote as a month or a decimal is paid again | Fixed |
 | [B719](B719-a-plus-before-a-split-amount.md) | A plus hid that a comma had split an amount | In part |
+| [B850](B850-a-wait-for-witnesses.md) | After a wide reboot the chain waits while anyone stays away | Open |
+| [B851](B851-an-old-block-before-the-closing-one.md) | A validator that was epochs behind answered between two old blocks | Fixed |
+| [B852](B852-a-second-question-on-the-slowest-links.md) | A power cut from which all return can take over five slots on the slowest links | Open |
+| [B853](B853-a-lost-disk-counted-for-everyone.md) | A validator that had lost its disk counted towards everyone | Fixed |
+| [B854](B854-a-founders-home-that-was-copied-away.md) | A founder's home stayed sure after a copy of it had run elsewhere | Fixed |
+| [B855](B855-a-standing-word-for-a-new-record.md) | `never_restored` vouched for a record that was made or imported | Fixed |
+| [B856](B856-a-risk-advised-first.md) | A wiped validator advised a risk where starting a peer would do | Fixed |
+| [B860](B860-a-hurried-command-that-waited-for-the-genesis.md) | Hurrying a `send` that still waited for its genesis paid twice | Fixed |
+| [B861](B861-rewritten-ids-in-one-direction.md) | Rounded ids and dates were recognized in one direction only | Fixed |
+| [B862](B862-again-hid-another-commands-try.md) | `--again` hid another command's try, whose repeat then paid anew | Fixed |
+| [B863](B863-a-receipt-that-nobody-read.md) | A `send` whose caller had died counted its receipt as shown | Fixed |
+| [B864](B864-two-forms-of-an-id-together.md) | Two forms of one id were both paid if they came together | In part |
+| [B865](B865-a-repeat-that-waited-its-turn.md) | A repeated `send` that waited its turn paid anew once it was hurried | Fixed |
+| [B866](B866-a-look-up-with-no-lasting-home.md) | With no lasting home, an order after `tessel receipt` was called paid and was not | Fixed |
+| [B867](B867-a-key-that-a-gateway-repeats.md) | The Rust client showed a URL's key if a gateway repeated it | Fixed |
+| [B868](B868-a-first-row-taken-for-a-title.md) | A broken first row was taken for a title, and left unpaid | Fixed |
+| [B869](B869-an-id-with-a-nonce-not-hurried.md) | A waiting `send --id --nonce` could not be hurried | Fixed |
+| [B880](B880-a-branch-that-ends-below-the-start.md) | A Rust feed or watch missed a branch that ended below its start | In part |
+| [B881](B881-the-sdks-watch-and-two-branches.md) | The SDK's watch compared no branches | Fixed |
+| [B882](B882-the-next-node-was-not-compared.md) | The SDK's feed did not compare a page with the node that it turned to | Fixed |
+| [B883](B883-a-denied-account-from-another-branch.md) | A Rust watch took a new address's payments from any node's branch | Fixed |
+| [B884](B884-a-branch-far-ahead.md) | A Rust feed or watch missed a branch that was over 256 blocks ahead | Fixed |
+| [B885](B885-a-denied-account-and-a-restart.md) | A watch that resumed missed a first deposit that one node had denied | Fixed |
+| [B920](B920-a-keeper-started-as-a-follower.md) | A keeper that was started as a follower pruned its eras | Fixed |
+| [B921](B921-a-checkpoint-in-a-lost-pack.md) | A node whose checkpoint was in a lost pack claimed a fork | Fixed |
+| [B922](B922-backups-that-passed.md) | `history list` passed backups from which a node did not come back | Fixed |
+| [B923](B923-a-move-off-a-failing-disk.md) | One bad sector kept the eras from moving off a failing disk | Fixed |
+| [B924](B924-a-gap-that-peers-offered.md) | The log said that no peer had bodies that were being fetched | Fixed |
+| [B925](B925-room-for-a-migration.md) | A migration did not look at the room on the disk of eras | Fixed |
+| [B940](B940-a-key-in-the-search-box.md) | The pages' search sent a pasted secret key to the node | Fixed |

@@ -68,6 +68,7 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 - [The keep vote, sitting out, and the hurry](84-the-keep-vote.md) (84)
 - [The entry vote](85-the-entry-vote.md) (85)
 - [Listening after a reboot](86-listening-after-a-reboot.md) (86)
+- [Waiting for witnesses](330-waiting-for-witnesses.md) (330)
 
 Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-skip-votes-leave-no-mark.md),
 [B4](B04-a-move-leaves-a-record.md), [B5](B05-killed-as-it-retires.md), [B18](B18-nodes-without-stores.md),
@@ -79,7 +80,9 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B670](B670-old-votes-before-a-checkpoint.md), [B671](B671-a-witness-before-the-checkpoint.md), [B675](B675-a-second-export.md),
 [B676](B676-a-store-behind-a-handover.md), [B677](B677-a-lost-block-and-no-advice.md), [B766](B766-an-export-from-a-copy.md),
 [B771](B771-a-refused-migration.md), [B776](B776-an-init-that-failed-halfway.md), [B811](B811-a-young-chain-begins-anew.md),
-[B825](B825-two-starts-after-a-power-cut.md).
+[B825](B825-two-starts-after-a-power-cut.md), [B850](B850-a-wait-for-witnesses.md), [B851](B851-an-old-block-before-the-closing-one.md),
+[B852](B852-a-second-question-on-the-slowest-links.md), [B853](B853-a-lost-disk-counted-for-everyone.md), [B854](B854-a-founders-home-that-was-copied-away.md),
+[B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md).
 
 ## Clocks
 
@@ -243,6 +246,8 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [How is history fetched, when peers may lie about what they have?](96-a-loop-that-liars-cannot-block.md) (96)
 - [History for clients and operators](100-history-for-clients-and-operators.md) (100)
 - [One record of what a node holds](310-one-record-of-what-is-held.md) (310)
+- [Pruning on proof](350-pruning-on-proof.md) (350)
+- [Handing old blocks back](351-handing-old-blocks-back.md) (351)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
@@ -256,7 +261,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B770](B770-an-import-without-empty-blocks.md), [B772](B772-forgetting-on-the-next-chain.md), [B773](B773-an-import-that-needed-its-own-blocks.md),
 [B810](B810-pruning-on-the-keepers-word.md),
 [B777](B777-an-undoing-that-lost-an-import.md), [B778](B778-a-backup-with-a-short-log.md),
-[B834](B834-lost-headers-and-upstreams.md).
+[B834](B834-lost-headers-and-upstreams.md), [B920](B920-a-keeper-started-as-a-follower.md), [B921](B921-a-checkpoint-in-a-lost-pack.md),
+[B922](B922-backups-that-passed.md), [B923](B923-a-move-off-a-failing-disk.md), [B924](B924-a-gap-that-peers-offered.md),
+[B925](B925-room-for-a-migration.md).
 
 ## The API and proofs
 
@@ -286,6 +293,8 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [How are files, URLs and slips read?](106-what-people-hand-a-command.md) (106)
 - [Paying a file once](151-paying-a-file-once.md) (151)
 - [What if the journal lacks a payment?](300-the-journal-against-the-chain.md) (300)
+- [Which files must a journal have, to pay no id twice?](335-one-record-for-each-nonce.md) (335)
+- [Which payment does a `send` with no id mean?](336-which-payment-a-send-means.md) (336)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
 [B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),
@@ -311,7 +320,11 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B624](B624-a-proxy-that-refuses-streams.md), [B626](B626-timeouts-that-were-not-kept.md), [B782](B782-questions-to-the-first-node-only.md),
 [B785](B785-pins-of-nodes-never-asked.md),
 [B714](B714-a-lost-journal-and-other-terms.md),
-[B715](B715-payments-written-off.md), [B716](B716-a-backup-made-while-paying.md), [B717](B717-a-row-equal-to-a-held-back-one.md), [B718](B718-a-month-rewritten.md), [B719](B719-a-plus-before-a-split-amount.md).
+[B715](B715-payments-written-off.md), [B716](B716-a-backup-made-while-paying.md), [B717](B717-a-row-equal-to-a-held-back-one.md), [B718](B718-a-month-rewritten.md), [B719](B719-a-plus-before-a-split-amount.md),
+[B860](B860-a-hurried-command-that-waited-for-the-genesis.md), [B861](B861-rewritten-ids-in-one-direction.md), [B862](B862-again-hid-another-commands-try.md),
+[B863](B863-a-receipt-that-nobody-read.md), [B864](B864-two-forms-of-an-id-together.md), [B865](B865-a-repeat-that-waited-its-turn.md),
+[B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
+[B869](B869-an-id-with-a-nonce-not-hurried.md).
 
 ## The clients and the withdrawal queue
 
@@ -327,6 +340,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 - [A journal that stops growing](202-a-journal-that-stops-growing.md) (202)
 - [The pages, at five blocks a second](203-the-pages.md) (203)
 - [How long the SDK's feed waits for a node](305-how-long-a-feed-waits-for-a-node.md) (305)
+- [How a client tells a second past from the true one](340-clients-and-a-second-past.md) (340)
 
 Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
@@ -344,7 +358,9 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B623](B623-a-late-handover-called-a-lie.md), [B780](B780-a-slow-nodes-proof.md), [B781](B781-a-watch-blind-to-forks.md),
 [B783](B783-one-bad-gateway.md), [B784](B784-a-pipeline-that-outlived-its-owner.md), [B786](B786-two-branches-unseen.md),
 [B787](B787-a-halted-node-passed-over.md), [B788](B788-a-fork-at-a-closing-block.md), [B789](B789-a-feed-under-a-timeout.md),
-[B790](B790-a-handover-that-could-convict.md), [B792](B792-a-cursor-of-another-chain.md).
+[B790](B790-a-handover-that-could-convict.md), [B792](B792-a-cursor-of-another-chain.md), [B880](B880-a-branch-that-ends-below-the-start.md),
+[B881](B881-the-sdks-watch-and-two-branches.md), [B882](B882-the-next-node-was-not-compared.md), [B883](B883-a-denied-account-from-another-branch.md),
+[B884](B884-a-branch-far-ahead.md), [B885](B885-a-denied-account-and-a-restart.md).
 
 ## The bridge
 
@@ -376,7 +392,8 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 [B164](B164-a-restore-that-raced-the-unit.md), [B184](B184-what-an-operator-was-not-told.md), [B189](B189-a-log-that-nobody-read.md),
 [B644](B644-two-scrapes.md), [B645](B645-a-stale-count-of-copies.md), [B678](B678-a-devnet-with-a-leaver.md),
 [B683](B683-a-page-that-advised-paying-twice.md), [B684](B684-final-rounds-shown-as-missed.md), [B685](B685-a-link-to-the-wrong-validator.md),
-[B686](B686-a-tag-that-was-cut.md), [B687](B687-a-pause-blamed-on-the-chain.md), [B767](B767-small-untruths-in-the-pages.md).
+[B686](B686-a-tag-that-was-cut.md), [B687](B687-a-pause-blamed-on-the-chain.md), [B767](B767-small-untruths-in-the-pages.md),
+[B940](B940-a-key-in-the-search-box.md).
 
 ## Speed, as measured
 
