@@ -636,7 +636,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B765](B765-a-second-store.md) | An old release made a second store in a migrated home | Fixed |
 | [B766](B766-an-export-from-a-copy.md) | `signer export` worked on a copy of a running home | Fixed |
 | [B767](B767-small-untruths-in-the-pages.md) | Four small untruths in the pages | Fixed |
-| [B768](B768-a-bad-sector-in-the-log.md) | A bad sector in the log fails every start | Fixed |
+| [B768](B768-a-bad-sector-in-the-log.md) | A bad sector in the log fails every start | Open |
 | [B770](B770-an-import-without-empty-blocks.md) | An import left out lost blocks that were empty | Fixed |
 | [B771](B771-a-refused-migration.md) | A refused migration had already rewritten the signing record | Fixed |
 | [B772](B772-forgetting-on-the-next-chain.md) | A home that was used again gave up the next chain's eras | Fixed |
