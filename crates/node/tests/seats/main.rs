@@ -4,6 +4,7 @@ mod evidence;
 mod history;
 mod leavers;
 #[path = "../../../client/tests/serving/mod.rs"]
+#[allow(dead_code, reason = "the client's tests use the rest")]
 mod serving;
 
 use std::collections::BTreeMap;
