@@ -1,6 +1,6 @@
 # 192. Retired keys
 
-2027-01-08.
+2027-01-08. [Entry 345](345-spent-forks.md) has replaced its test.
 
 **The problem.** Any fork halted a node for good, whatever its epoch. Keys that have left can sign one at no cost.
 

@@ -20,7 +20,6 @@ All four seeds now pass. The simulator draws these calls' delays apart, so a run
 
 **What is left.** Two branches still never meet if no honest node on one knows a key or names an upstream on the other. A client that sees both must then hand the proof in.
 
-**B492 is open.** A node can verify a fork only once it has followed the handovers to that epoch, and it takes those one at a time. In seed 9324529 a new node was 26 epochs behind, and had the evidence after 20.007 s.
-Fetching the handovers in one call might mend it, and was not tried. `known_b492` shows it.
+**B492.** In seed 9324529 a new node was 26 epochs behind, and had the evidence after 20.007 s. An upstream showed a later fork only if it was itself behind that epoch, so the asker went there one handover at a time. It now always does, and the asker fetches the handovers in pages. The simulator does so too, though with no delay for the pages. `b492` in `lab/tests/reseating.rs` failed with the simulator's change alone. A validator with no upstream still goes one handover at a time.
 
 **Tests.** `b490` and `b491` in `lab/tests/reseating.rs`, and `b490` on real nodes in `node/tests/seats/main.rs`. Each failed without the fix. The real nodes' test covers fetching the proof, and only the simulated one covers the polls and handing in.

@@ -6,4 +6,6 @@
 
 **Cause.** A closing header has version 4, and evidence that held one could not be read by clients of version 3. [Entry 111](111-verifying-handovers.md) chose those clients. It ends with that chain's first handover.
 
+**Why it is not mended.** Released validators would distrust a peer that sent them such an offence, and released clients would refuse a file that held one, with any fork in it. A fix must wait for a new version of the wire.
+
 **Test.** `known_b818` in `crates/protocol/tests/seats.rs`.
