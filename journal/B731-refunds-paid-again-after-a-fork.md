@@ -8,6 +8,8 @@
 
 **Fix.** The relayer also notes the vault's untagged payments. After a fork, `refunds` leaves out a deposit that a later payment of the same amount to its sender matches, and names both on standard error.
 
-**What is left.** Refunds that an earlier release's relayer saw are not noted. An equal payment for another reason is taken for a refund.
+The list now comes from a node's store ([B734](B734-deposits-unread-before-a-halt.md)), so it has the refunds that no relayer noted.
 
-**Test.** B731 in `bridge/test/setbacks.test.ts`. Seen to fail without the fix. `known_b731` shows the first remainder.
+**What is left.** An equal untagged payment for another reason is taken for a refund. The two are the same bytes on the chain, so no reader of it can tell them apart.
+
+**Test.** B731 in `bridge/test/setbacks.test.ts`. `known_b731` shows the rest.

@@ -6,8 +6,8 @@
 
 **Cause.** The list comes from the relayer's files and the feed, and halted nodes serve no blocks.
 
-**Fix.** In part. If the fork's votes build on blocks after the relayer's cursor, `refunds` prints what it has and exits 1. Reading the blocks one by one was built and removed, since a halted node refuses those too.
+**Fix.** `tessel state --transfers` writes the vault's transfers from a stopped archive's store, up to the successor's block, and `refunds --transfers` lists from those. After a fork, a list from the relayer's files always exits 1.
 
-**What is left.** **Open:** such deposits must be found from the vault's balances. So must those that a successor keeps from after the fork, on a branch that the relayer did not read. Listing them needs a command that reads a stopped node's store.
+**What failed.** A halted node refuses single blocks too. Judging by the rounds of the fork's votes whether the relayer was behind still passed a short list, if the fork was found late.
 
-**Test.** `known_b734` in `bridge/test/setbacks.test.ts`.
+**Test.** B734 in `bridge/test/setbacks.test.ts`, and in `cli/tests/user/founding.rs`.

@@ -18,8 +18,6 @@ export interface Progress {
   minted: Proof[];
   /** How many transfers `leave` has noted. */
   left: number;
-  /** Set if a fork stopped the feed before it had read all that the branches may share. */
-  isCutShort?: true;
 }
 
 const leftOf = (file: string): string => `${file}.left`;

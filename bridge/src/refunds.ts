@@ -28,7 +28,7 @@ export async function allRefunds(
     await loadProgress(file, bridge),
     [] as Transfer[],
   ];
-  const { cursor, isCutShort } = progress;
+  const { cursor } = progress;
   // What was left under this name for an earlier bridge may still be there.
   for await (const each of unpaidIn(file, progress))
     if (each.chain === bridge.chain.id && [each.from, each.to].includes(vault)) dealings.push(each);
@@ -45,16 +45,45 @@ export async function allRefunds(
     dealings.filter(({ from }) => from !== vault),
     frozenIn,
   );
-  // A relayer reads no more once the contract is frozen, so its file may know nothing of the fork.
-  const mayHaveMissedFork = !client && frozenIn !== undefined && !cursor.forks;
-  const advice = "later deposits from the vault's balances, with `tessel state --height`";
-  let lack: string | undefined;
-  if (isCutShort)
-    lack = `this list is not whole: the relayer was at height ${cursor.height} when the chain halted. Find ${advice}`;
-  else if (mayHaveMissedFork)
-    lack = `this list may not be whole: the bridge is frozen, and the relayer stopped at height ${cursor.height} without seeing a fork. If the chain has not forked, give a URL. If it has, find ${advice}`;
-  const listed = cursor.forks || mayHaveMissedFork ? lessRefunded(owed, dealings, vault, warn) : owed;
-  return { rows: listed.map(rowOf), lack };
+  // A relayer reads no more after a fork or a freeze, and cannot tell what it has missed.
+  const mayHaveForked = cursor.forks !== undefined || (!client && frozenIn !== undefined);
+  if (!mayHaveForked) return { rows: owed.map(rowOf), lack: undefined };
+  const why = cursor.forks
+    ? "for a fork."
+    : "as the bridge is frozen. If the chain has not forked, give a URL.";
+  return {
+    rows: lessRefunded(owed, dealings, vault, warn).map(rowOf),
+    lack: `this list may not be whole: the relayer stopped at height ${cursor.height} ${why} After a fork, do not pay it: give --transfers FILE, from \`tessel state --of ${vault} --transfers FILE\``,
+  };
+}
+
+/** What `tessel state --transfers` writes. */
+interface Extract {
+  chain: string;
+  address: string;
+  after: number;
+  transfers: Transfer[];
+}
+
+/** What is owed after a fork, by the vault's transfers in the blocks that the successor keeps. */
+export async function refundsAfterFork(bridge: Bridge, json: unknown, warn: Warn): Promise<Refunds> {
+  const [{ chain, address, after, transfers }, vault] = [Object(json) as Extract, await vaultOf(bridge)];
+  if (chain !== bridge.chain.id || address !== vault)
+    throw new Error(`--transfers must be from \`tessel state --of ${vault}\`, on the bridge's chain`);
+  const [{ height }, frozenIn] = [await bridge.firstCursor(), await bridge.finalFreeze()];
+  if (after > height)
+    throw new Error(`--transfers lacks blocks ${height + 1} to ${after}: take it from an archive's store`);
+  if (frozenIn === undefined)
+    throw new Error("the bridge may still mint: freeze it, and run this again once that is final");
+  const owed = await owedAmong(
+    bridge,
+    transfers.filter(({ from }) => from !== vault),
+    frozenIn,
+  );
+  return {
+    rows: lessRefunded(owed, dealingsIn({ transfers }, vault), vault, warn).map(rowOf),
+    lack: undefined,
+  };
 }
 
 export const rowOf = (deposit: Transfer): string =>

@@ -205,30 +205,16 @@ export async function carry(
       saveProgress(file, progress);
     }
   } catch (error) {
-    if (error instanceof Forked) {
-      const evidence = error.evidence as Evidence;
-      if (isBefore(progress.cursor, evidence)) saveProgress(file, { ...progress, isCutShort: true });
-      return evidence;
-    }
+    if (error instanceof Forked) return error.evidence as Evidence;
     if (!isFrozen(error)) throw error;
   }
   return undefined;
 }
 
-/** Whether both of a fork's votes build on blocks that are later than the cursor. */
-function isBefore({ checkpoint }: Cursor, { charges }: Evidence): boolean {
-  const votes = charges.flatMap(({ offence }) =>
-    offence.kind === "votes" ? [offence.first.vote, offence.second.vote] : [],
-  );
-  return votes.every(
-    (vote) => checkpoint.round < (vote.kind === "justify" ? vote.source.round : vote.target.round - 1),
-  );
-}
-
 export const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
 const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
 /** The vault's deposits, and those of its payments that may be refunds. */
-export const dealingsIn = ({ transfers }: FeedBlock, vault: string): Transfer[] =>
+export const dealingsIn = ({ transfers }: Pick<FeedBlock, "transfers">, vault: string): Transfer[] =>
   transfers.filter(
     (each) => isDeposit(each, vault) || (each.from === vault && each.to !== vault && !each.tag),
   );

@@ -7,7 +7,7 @@ import { test } from "node:test";
 
 import { type Client, Forked, type Transfer, Wallet } from "tessel-sdk";
 
-import { type Proof, Refused } from "../src/bridge.js";
+import { type Bridge, type Proof, Refused } from "../src/bridge.js";
 import { Reverted } from "../src/evm.js";
 import { follow } from "../src/follow.js";
 import { carry, relay } from "../src/relay.js";
@@ -44,6 +44,12 @@ async function stage(changes: Partial<Transfer> = {}) {
   };
 }
 
+/** What the command prints before it says that a relayer's files cannot give the whole list after a fork. */
+async function partial(run: Promise<unknown>): Promise<{ stdout: string; stderr: string }> {
+  await assert.rejects(run, { stderr: /may not be whole/ });
+  return run.catch((failure) => failure);
+}
+
 test("B722: a mint that a reorganization drops is made again, and forgotten only once it is final", async () => {
   const { bridge, file, options, deposits, nothing } = await stage();
   const before = await evm.provider.send("evm_snapshot", []);
@@ -64,7 +70,7 @@ test("B616: refunds lists the mints that were dropped before a freeze", async ()
   await carry(bridge, forkedIn(1), options);
   await bridge.freeze(forge.fork());
   await finalizeAll(evm);
-  assert.equal((await refunds()).stdout.match(/^refund-.*,5$/gm)?.length, 5);
+  assert.equal((await partial(refunds())).stdout.match(/^refund-.*,5$/gm)?.length, 5);
 });
 
 test("B616: refunds fails while a freeze is not shown to be final", async (t) => {
@@ -84,7 +90,7 @@ test("B616: refunds fails while a freeze is not shown to be final", async (t) =>
     response.end(JSON.stringify({ id, ...reply }));
   });
   await assert.rejects(refunds({ EVM_RPC }), { stdout: "", stderr: /no finalized block/ });
-  assert.equal((await refunds()).stdout, "id,to,amount\n");
+  assert.equal((await partial(refunds())).stdout, "id,to,amount\n");
 });
 
 test("B616: refunds fails unless it has all the deposits that the relayer left", async () => {
@@ -184,7 +190,7 @@ test("B731: after a fork, refunds leaves out what the vault has paid back", asyn
     options,
   );
   await carry(bridge, forkedIn(1), options);
-  const { stdout, stderr } = await refunds();
+  const { stdout, stderr } = await partial(refunds());
   assert.match(stdout, /^id,to,amount\nrefund-.*,9\n$/);
   assert.match(stderr, /paid it back.*,7$/m);
 });
@@ -199,10 +205,33 @@ test("B732: refunds lists nothing that was left under the same name for another 
   assert.match((await refunds()).stdout, /^id,to,amount\nrefund-.*,5\n$/);
 });
 
-test("known_b734: refunds cannot list what the relayer had not read before a halt, and fails", async () => {
-  const { bridge, options, refunds } = await stage();
-  await carry(bridge, forkedIn(50), options);
-  await assert.rejects(refunds(), { stdout: "id,to,amount\n", stderr: /this list is not whole/ });
+test("B734: after a fork, a relayer's file never passes for the whole list", async () => {
+  for (const round of [1, 50]) {
+    const { bridge, options, refunds } = await stage();
+    await carry(bridge, forkedIn(round), options);
+    await assert.rejects(refunds(), { stdout: "id,to,amount\n", stderr: /may not be whole.*--transfers/ });
+  }
+});
+
+/** The list after a fork, from a store that has the blocks after a height. */
+async function refundsFrom({ bridge }: { bridge: Bridge }, transfers: Transfer[], after = 0) {
+  await bridge.freeze(forge.fork());
+  await finalizeAll(evm);
+  const file = saved(
+    "vault.json",
+    JSON.stringify({ chain: forge.chain.id, address: VAULT, after, transfers }),
+  );
+  return command(["refunds", "--transfers", file], { EVM_RPC: evm.rpc, BRIDGE: bridge.address });
+}
+
+test("B731, B734: a store gives the deposits and refunds that no relayer has noted", async () => {
+  const scene = await Scene.set(evm);
+  const [minted, unread] = [forge.deposit(scene.tag), forge.deposit(scene.tag, { nonce: "1", amount: "9" })];
+  const refunded = forge.deposit(0n, { tag: null, nonce: "2", amount: "7" });
+  await scene.redeem(forge.receipt([minted]));
+  const transfers = [minted, unread, refunded, { ...refunded, from: VAULT, to: refunded.from }];
+  assert.match((await refundsFrom(scene, transfers)).stdout, /^id,to,amount\nrefund-.*,9\n$/);
+  await assert.rejects(refundsFrom(scene, transfers, 3), { stdout: "", stderr: /lacks blocks 1 to 3/ });
 });
 
 test("B735: a frozen bridge hands out no tag", async () => {
@@ -213,12 +242,10 @@ test("B735: a frozen bridge hands out no tag", async () => {
   });
 });
 
-test("known_b731: after a fork, a refund that only an earlier release's relayer saw is listed again", async () => {
-  const { bridge, file, options, refunds } = await stage();
-  // That release noted the deposit, and nothing of its refund.
-  writeFileSync(`${file}.left`, `\n${JSON.stringify(forge.deposit(0n, { tag: null, amount: "7" }))}`);
-  await carry(bridge, forkedIn(1), options);
-  assert.match((await refunds()).stdout, /^refund-.*,7$/m);
+test("known_b731: after a fork, an equal payment from the vault is taken for a refund", async () => {
+  const deposit = forge.deposit(0n, { tag: null, amount: "7" });
+  const wages = { ...deposit, from: VAULT, to: deposit.from };
+  assert.equal((await refundsFrom(await stage(), [deposit, wages])).stdout, "id,to,amount\n");
 });
 
 test("B736: if somebody else froze the bridge, refunds leaves out what was paid back, and fails", async () => {

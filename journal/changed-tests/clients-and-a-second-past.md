@@ -12,3 +12,4 @@ Nobody else has checked these yet.
 | The SDK's tests that trust signatures | Ran at today's date | Run a day after their genesis | Handovers that are ahead of the clock do not count |
 | Tests that share a chain | | Note no forks, or have their own folder | One test's fork would stop the others |
 | `a_verdict_after_a_handover_…` | A verdict in epoch 0 of rules 3 stated no assumption | It states it | That very chain's founders leave later |
+| Two of B616 and one of B731, in `bridge/test/setbacks.test.ts` | A relayer's file gave exit 0 after a fork | It gives the same rows, and exit 1 | Exit 0 was [B734](../B734-deposits-unread-before-a-halt.md) |

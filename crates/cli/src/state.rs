@@ -26,6 +26,13 @@ pub struct Arguments {
     /// added to its owner's.
     #[arg(long, value_name = "FILE")]
     balances: Option<PathBuf>,
+    /// A new file for the transfers from or to the address --of, as `bridge refunds --transfers` reads it. It has those
+    /// of all the blocks that the store keeps, up to that block.
+    #[arg(long, value_name = "FILE", requires = "of")]
+    transfers: Option<PathBuf>,
+    /// The address for --transfers.
+    #[arg(long, value_name = "ADDRESS", requires = "transfers")]
+    of: Option<Address>,
 }
 
 impl Arguments {
@@ -48,9 +55,28 @@ impl Arguments {
         );
         let (block, mut deposits) = (header.as_ref().map_or(chain.origin(), Header::checkpoint), Vec::new());
         let mut text = format!("height {height}, round {}, block {}", block.round, block.hash);
-        if let Some(path) = &self.balances {
+        let latest = || {
             let first = founding::read_accounts(&config.accounts, &chain)?;
-            let state = store.state_at(&chain, height, &store.load_state(&chain, || Ok(first))?)?.context(
+            anyhow::Ok(store.load_state(&chain, || Ok(first))?)
+        };
+        if let Some((path, address)) = self.transfers.as_ref().zip(self.of) {
+            let (after, state, mut transfers) = (store.history_start()? - 1, latest()?, Vec::new());
+            for at in after.0 + 1..=height.0 {
+                let all = store.transfers(Height(at), &state)?;
+                let all = all.with_context(|| format!("this store lacks block {at}; use another"))?;
+                transfers
+                    .extend(all.list().iter().copied().filter(|it| it.from == address || it.to == address));
+            }
+            text += &format!(
+                "\nWrote the {} transfers after height {after} to {}.",
+                transfers.len(),
+                path.display()
+            );
+            let list = json!({ "chain": chain.id(), "address": address, "after": after, "height": height, "transfers": transfers });
+            files::create(path, format!("{list}\n").as_bytes(), files::PUBLIC)?;
+        }
+        if let Some(path) = &self.balances {
+            let state = store.state_at(&chain, height, &latest()?)?.context(
                 "this store lacks blocks between that one and its last; use an archive's, or one that stopped sooner",
             )?;
             let registry_after =

@@ -451,6 +451,16 @@ fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
             .map(|(wallet, balance)| format!("{},{balance}", Wallet::dev(wallet).address()));
         assert_eq!(Vec::from_iter(shell.read(&format!("{height}.csv")).lines().skip(1)), Vec::from_iter(due));
     }
+    // B734
+    for (height, amounts) in [(&shared["height"], &["100"][..]), (&header["height"], &["100", "20"])] {
+        state(
+            height.as_u64().unwrap(),
+            &format!("--of {} --transfers {height}.json", Wallet::dev(2).address()),
+        );
+        let list: serde_json::Value = serde_json::from_str(&shell.read(&format!("{height}.json"))).unwrap();
+        let listed = list["transfers"].as_array().unwrap().iter().map(|it| it["amount"].as_str().unwrap());
+        assert_eq!((Vec::from_iter(listed), list["after"].as_u64()), (amounts.to_vec(), Some(0)));
+    }
     shell.ok("keys new --home v0 --name v0 --address host:1");
     let founded = shell
         .ok(&format!("genesis --name anew --balances {}.csv --out anew v0/entry.json", shared["height"]));
