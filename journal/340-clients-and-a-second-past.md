@@ -14,6 +14,8 @@ An epoch is old if the set has changed since, and either 32 handovers have follo
 
 **Cost.** A new client of a chain that is over an epoch old makes one or two more requests of each node. A node that hangs delays its first proof by 4 s, once. Each old block costs a request to each node. While a node is down or lies, an old epoch costs its headers once.
 
+A hung node may be the honest one, so a first payment cannot both ignore it and be safe. In Rust, `send` ignores it while the client knows only a genesis with no epochs. If that chain has since been upgraded and its founders have left, they can forge the receipt for a program that has asked for no other proof first, not even its nonce.
+
 **Forks are noted on disk** as soon as they are verified, and before the client asks whether they are spent. The next start judges the note again, and drops it if so. A cursor holds both certificates of a fork, so that E13 can tell its culprits. An earlier release's cursor has none, and keeps the old test.
 
 **The bridge's contract** refuses a fork whose culprits have been under a third for 31 handovers, or whose epoch is retired. That differs from E13 in two ways. It knows no slots, so it counts only handovers. And P214 promises that a retired epoch cannot freeze it, though nodes may still halt on such a fork. Watchers then sign nothing, so nothing is minted, and they must close the bridge.

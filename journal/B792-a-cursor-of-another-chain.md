@@ -10,4 +10,6 @@
 
 A cursor at a closing block is no exception. So that [B788](B788-a-fork-at-a-closing-block.md) does not return, such a fork is noted on disk with the cursor's origin. The note stops a later feed once handovers show that origin to be of this chain.
 
+**Left.** Such a fork no longer travels in the cursor, so a program whose notes do not last forgets it. `known_b792` shows that. A cursor that named its chain would mend it.
+
 **Test.** `b792_…` in `client/tests/handovers.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** The client follows the hashes back to that node's height, and leaves a server that does not show them. Beyond 20,000 blocks it takes the server's word, or a node that is catching up would cost it every header.
 
+**Left.** A server can lie beyond those blocks. The SDK takes its word for any block before the feed's start, which `known_b880` in `sdk/test/forks.test.ts` shows.
+
 **Test.** `b880_…` in `node/tests/api/branches.rs`.

@@ -45,7 +45,7 @@ async function stage(changes: Partial<Transfer> = {}) {
 }
 
 /** What the command prints before it says that a relayer's files cannot give the whole list after a fork. */
-async function partial(run: Promise<unknown>): Promise<{ stdout: string; stderr: string }> {
+async function partial<Output>(run: Promise<Output>): Promise<Output> {
   await assert.rejects(run, { stderr: /may not be whole/ });
   return run.catch((failure) => failure);
 }
@@ -67,7 +67,6 @@ test("B616: refunds lists the mints that were dropped before a freeze", async ()
   const before = await evm.provider.send("evm_snapshot", []);
   await carry(bridge, deposits, options);
   await evm.provider.send("evm_revert", [before]);
-  await carry(bridge, forkedIn(1), options);
   await bridge.freeze(forge.fork());
   await finalizeAll(evm);
   assert.equal((await partial(refunds())).stdout.match(/^refund-.*,5$/gm)?.length, 5);

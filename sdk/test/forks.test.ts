@@ -257,3 +257,12 @@ test("B881: a watch stops while another node shows another branch", async (t) =>
   const watch = new Client(chain, urls).watch([pinned("a tagged transfer").transfer.to], { after: 2 });
   await assert.rejects(watch.next(), Forked);
 });
+
+test("known_b880: a server that lies about its past hides a branch that ends below the cursor", async (t) => {
+  const [served, other] = [branch(t, run(8, 2)), branch(t, run(4, 7))];
+  const lie = { "/v1/blocks/": { header: other.at(-1)!.finality.header } };
+  const urls = [await showing(t, served, [], lie), await showing(t, other, [])];
+  const feed = new Client(chain, urls).blocks(cursorAfter(served.slice(0, 6)));
+  t.after(() => feed.return(undefined));
+  assert.equal((await feed.next()).value.cursor.height, 7);
+});

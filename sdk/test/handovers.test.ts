@@ -211,6 +211,17 @@ test("B240: a client that holds one handover makes evidence of another", async (
   assert.ok(error instanceof Forked && verifyEvidence(chain, error.evidence).fork, String(error));
 });
 
+test("a feed whose nodes show two handovers yields nothing, and proves the fork", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const branches = [branch(chain, [1, 2, 4, 6], 4), branch(chain, [1, 3, 7, 8, 9], 7)];
+  const urls = await Promise.all(branches.map((each) => nodeOf(t, each)));
+  await assert.rejects(
+    new Client(chain, urls, { onTrouble() {} }).blocks(chain.firstCursor, options).next(),
+    (error) => error instanceof Forked && verifyEvidence(chain, error.evidence).fork,
+  );
+});
+
 test("B510: a fork that a cursor records is dropped once its signers prove retired", async (t) => {
   trustSignatures(t);
   const chain = new Chain(first.genesis);

@@ -1,6 +1,6 @@
 //! Requests whose answers are verified.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -80,7 +80,7 @@ impl Client {
     /// from the node, "busy" too, is returned as [`Outcome::Refused`].
     pub async fn submit(&self, signed: &SignedTransfer, wait: Duration) -> Result<Outcome, Error> {
         match self.call(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
-            Ok(status) => self.check(signed.transfer.id(), status).await,
+            Ok(status) => self.for_payment().check(signed.transfer.id(), status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -333,6 +333,16 @@ impl Client {
 
     pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
         found(self.heed(self.endpoint.get(path).await).await)
+    }
+
+    /// A payment waits for no other node while the chain is not known to have epochs, without which no key can leave.
+    /// journal/340 has what that gives up.
+    fn for_payment(&self) -> Cow<'_, Self> {
+        let latest = self.verifier.latest();
+        match self.panel.is_some() && latest.epoch().number == 0 && latest.closing_slot().is_none() {
+            true => Cow::Owned(Self { panel: None, ..self.clone() }),
+            false => Cow::Borrowed(self),
+        }
     }
 
     /// A request on which a payment depends.

@@ -207,7 +207,7 @@ async fn retired_keys_do_not_lead_a_feed_astray_that_resumes() {
 #[tokio::test]
 async fn a_new_client_asks_whether_a_forks_signers_are_retired() {
     let chain = chain();
-    for (left, halts) in [(&[1, 2][..], true), (&[0, 1, 2], false)] {
+    for (left, halts) in [(&[1, 2][..], true), (&[1, 2, 3], true), (&[0, 1, 2], false)] {
         let client = Client::new(&node(&chain, &[1, 2], 2, left).0, forgetful(Arc::clone(&chain))).unwrap();
         assert_eq!(client.try_fork().await.unwrap().is_some(), halts);
     }
@@ -319,4 +319,14 @@ async fn known_b781_a_program_that_can_write_no_note_and_saves_no_cursor_forgets
     let run = |url| Client::new(url, forgetful(chain())).unwrap().feed(saved[1].clone());
     assert_eq!(run(&other).next().await.err(), Some(Error::Diverged));
     assert!(run(&ours).next().await.is_err(), "the fork was forgotten");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the fork was forgotten")]
+async fn known_b792_a_fork_that_rests_on_a_cursors_word_does_not_travel_in_that_cursor() {
+    let ((ours, saved), (other, _)) =
+        (node(&chain(), &[1, 2, 4], 2, &[]), node(&chain(), &[1, 3, 7], 0, &[]));
+    let mut feed = Client::new(&other, forgetful(chain())).unwrap().feed(saved[1].clone());
+    assert_eq!(feed.next().await.err(), Some(Error::Diverged));
+    assert!(anew(&chain(), &feed, &[ours]).next().await.is_err(), "the fork was forgotten");
 }
