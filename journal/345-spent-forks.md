@@ -22,6 +22,6 @@ So an epoch of under 100 members keeps the old count as a second way to be spent
 
 **Masking.** A file held one fork, and a later one was dropped if it named nobody new. A spent fork could then hide a live one. The live one now goes first in the file, which keeps the format. Counting all the file's culprits together was rejected, since nodes pass on one offence at a time.
 
-**No separate record of the halt was added.** The verdict depends only on the evidence and the handovers that are saved beside it, and a halted node takes no more handovers.
+**No separate record of the halt was added.** The verdict depends only on the evidence and the handovers that are saved beside it, and a halted node takes no more handovers. One that is still being written counts, or a restart could undo the halt.
 
 **Checked by** `spec/checks/Halting.tla`, for sets of up to ten and 31 handovers, in up to 103,468 states. Each of its five conditions fails a check when it is dropped. Traces are not replayed against it. [vectors-halting.json](../docs/vectors-halting.json) pins the code, and the lab's `haunt` attacks it.

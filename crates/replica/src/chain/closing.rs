@@ -42,6 +42,11 @@ impl Blocks {
         }
     }
 
+    /// E13: what a fork is judged by. A handover that is being written counts, or the next start could undo a halt.
+    pub fn furthest(&self, chain: &Chain) -> Chain {
+        self.store.furthest(self.closed_into().unwrap_or(chain))
+    }
+
     /// Whether the next finalize certificate may close the epoch.
     pub fn is_about_to_close(&self) -> bool {
         let last = self.certificates.best().justified.as_ref().and_then(|it| self.get(&it.vote.target()));

@@ -108,7 +108,7 @@ impl Closed {
         chain: &Chain,
         offence: Offence,
     ) {
-        let furthest = blocks.store().furthest(&cx.chain);
+        let furthest = blocks.furthest(&cx.chain);
         if self.evidence_in(blocks, chain).is_some_and(|it| it.would_grow(&offence, &furthest)) {
             match offence.verify(chain) {
                 Ok(offence) => self.add(cx, blocks, chain, &offence),
@@ -120,7 +120,7 @@ impl Closed {
     /// Records an offence that was verified in this epoch, if it is news. The one that halts this node goes to everyone.
     pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
         let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
-        let furthest = blocks.store().furthest(&cx.chain);
+        let furthest = blocks.furthest(&cx.chain);
         let cases = Vec::from_iter(blocks.store().cases().into_iter().chain(self.evidence.values().cloned()));
         if offence.is_redundant(chain.epoch().number, &cx.chain, &cases)
             || !Arc::make_mut(&mut evidence).add(offence, &furthest)

@@ -21,7 +21,7 @@ pub enum Lookout {
     Call(Arc<Message>),
     /// For [`Input::Offence`](crate::Input::Offence).
     Found { epoch: u32, offence: Verified<Offence> },
-    /// What is said to be a fork in a later epoch. The host fetches the upstream's handovers for a [`LaterFork`](crate::LaterFork).
+    /// What is said to be a fork in a later epoch. The host fetches the upstream's handovers for a [`Way`](crate::Way).
     Later { epoch: u32, offence: Offence },
 }
 

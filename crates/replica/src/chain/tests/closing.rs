@@ -28,6 +28,8 @@ fn the_next_epoch_begins_at_the_closing_block_once_the_handover_is_synced() {
     bench.finalize(&trailing);
     assert_eq!(bench.blocks.anchor().checkpoint, closing.checkpoint());
     assert!(bench.blocks.next_epoch(bench.cx.now).unwrap().is_none());
+    // E13: forks are judged by it already.
+    assert_eq!(bench.blocks.furthest(&bench.cx.chain).origin(), closing.checkpoint());
     bench.sync();
     assert_eq!(bench.blocks.next_epoch(bench.cx.now).unwrap().unwrap().origin(), closing.checkpoint());
     assert_eq!(bench.blocks.store().handover(0).unwrap().finality.last(), &trailing);
