@@ -8,4 +8,4 @@
 
 **Fix.** A departure lasts until both its slot and its 31st epoch. That changes which blocks are valid, so a chain under version 6 must vote for 7. The registry's format is the same, and earlier departures count too. It caused [B903](B903-a-deposit-frozen-without-end.md) and [B904](B904-a-genesis-that-the-sdk-refused.md).
 
-**Test.** `b665_…` in `crates/protocol/tests/seats.rs`, with longer epochs and with shorter ones.
+**Test.** `b665_…` in `crates/protocol/tests/seats.rs`, with longer epochs and with shorter ones. `known_b665_…` shows it under version 6.

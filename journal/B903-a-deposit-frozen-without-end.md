@@ -6,6 +6,6 @@
 
 **Cause.** Version 7 counts handovers, and none then comes by time.
 
-**Fix.** Version 7 refuses that change, and the status names the epoch too. Paying by time alone would have broken P237.
+**Fix.** Version 7 refuses that change, also as the way to it from version 6, and the status names the epoch too. Paying by time alone would have broken P237.
 
 **Test.** `b903_…` in `protocol/tests/changes.rs`, seen to fail without the fix.

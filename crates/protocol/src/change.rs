@@ -52,7 +52,7 @@ pub enum ChangeError {
     Parameters(#[from] ParameterError),
     #[error("`deposit` and `seats` mean nothing under version {0} of the rules, and cannot change")]
     NoSeats(Rules),
-    #[error("`epoch_slots` cannot become 0 on a chain with seats, since no deposit would ever thaw")]
+    #[error("`epoch_slots` cannot be 0 under these rules, since no deposit would ever thaw")]
     Endless,
     #[error("its deadline is before its earliest slot")]
     Deadline,
@@ -94,7 +94,7 @@ impl Change {
         if to.rules <= Rules::V5 && (to.deposit, to.seats) != (from.deposit, from.seats) {
             return Err(ChangeError::NoSeats(to.rules));
         }
-        if to.rules >= Rules::V7 && to.epoch_slots == 0 && from.epoch_slots > 0 {
+        if to.rules >= Rules::V7 && to.epoch_slots == 0 && from.rules >= Rules::V6 {
             return Err(ChangeError::Endless);
         }
         deadline.is_none_or(|deadline| earliest <= deadline).then_some(()).ok_or(ChangeError::Deadline)

@@ -86,11 +86,12 @@ fn the_rules_never_fall() {
 }
 
 #[test]
-fn b903_epochs_that_thaw_deposits_cannot_be_made_endless() {
-    let timed = Parameters { rules: Rules::V7, epoch_slots: 100, ..NEW };
-    let (_, chain) = after(&founded(), 9, timed);
-    let change = fixture::change(&chain, Parameters { epoch_slots: 0, ..timed });
-    assert_eq!(change.check(&chain), Err(ChangeError::Endless));
+fn b903_epochs_that_thaw_deposits_cannot_be_endless() {
+    for (rules, epoch_slots) in [(Rules::V7, 100), (Rules::V6, 0)] {
+        let (_, chain) = after(&founded(), 9, Parameters { rules, epoch_slots, ..NEW });
+        let change = fixture::change(&chain, Parameters { rules: Rules::V7, epoch_slots: 0, ..NEW });
+        assert_eq!(change.check(&chain), Err(ChangeError::Endless));
+    }
 }
 
 #[test]

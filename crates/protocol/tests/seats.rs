@@ -415,6 +415,19 @@ fn known_b814_a_fork_that_stays_hidden_until_it_is_spent_halts_nobody() {
 }
 
 #[test]
+fn known_b665_under_version_6_longer_epochs_free_a_deposit_after_two() {
+    let mut world = World::under(5, fixture::PARAMETERS.with_seats(EPOCH_SLOTS, DEPOSIT, 5));
+    world.order(0, claim(0)).and(world.order(0, SeatAction::Leave {})).unwrap();
+    world.close(&[]);
+    let longer = fixture::PARAMETERS.with_seats(31 * EPOCH_SLOTS, DEPOSIT, 5);
+    let approval = Approval::new(fixture::change(&world.chain, longer), Slot(EPOCH_SLOTS));
+    world.block(1, Some(fixture::approved(&world.chain, approval, &[1, 2, 3, 4]))).unwrap();
+    world.block(longer.epoch_slots, None).unwrap();
+    assert_eq!((world.chain.epoch().number, world.chain.rules()), (3, Rules::V6));
+    assert_eq!(world.order(0, SeatAction::Withdraw { amount: 1 }), Ok(()), "B665 seems to be mended");
+}
+
+#[test]
 fn b665_a_deposit_stays_frozen_for_both_31_epochs_and_their_time() {
     for (epoch_slots, thawing_epoch) in [(31 * EPOCH_SLOTS, 32), (EPOCH_SLOTS / 2, 64)] {
         let (mut world, withdraw) = (World::new(5, 5), SeatAction::Withdraw { amount: 1 });
