@@ -280,6 +280,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [340](340-clients-and-a-second-past.md) | How does a client tell a second past from the true one? | It compares all its nodes' handovers, and follows hashes into old epochs | Yes |
 | [350](350-pruning-on-proof.md) | When may a node prune an era? | Once enough others have proved that they can read all of it | Yes |
 | [351](351-handing-old-blocks-back.md) | How does a last copy come back from a node that nobody knows? | That node asks its upstreams what they lack | Yes |
+| [345](345-spent-forks.md) | For how long does a fork halt the chain? | While its culprits are a third of the set, and for 31 epochs more | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -775,3 +776,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B924](B924-a-gap-that-peers-offered.md) | The log said that no peer had bodies that were being fetched | Fixed |
 | [B925](B925-room-for-a-migration.md) | A migration did not look at the room on the disk of eras | Fixed |
 | [B940](B940-a-key-in-the-search-box.md) | The pages' search sent a pasted secret key to the node | Fixed |
+| [B900](B900-a-deposit-for-a-void-order.md) | A signed order that had become void paid its deposit | Fixed |
+| [B901](B901-two-leavers-that-never-spoke.md) | Two leavers on two branches never found the fork | Fixed |
+| [B902](B902-a-candidate-that-moved.md) | A candidate that moved was seated and never heard | Fixed |
+| [B903](B903-a-deposit-frozen-without-end.md) | Endless epochs froze a deposit without end | Fixed |
+| [B904](B904-a-genesis-that-the-sdk-refused.md) | The SDK and the black box refused every new chain | Fixed |

@@ -113,6 +113,7 @@ Bugs: [B28](B28-ready-with-a-slow-clock.md), [B40](B40-clocks-a-day-ahead.md), [
 - [Retired keys](192-retired-keys.md) (192), [B390](B390-a-second-past.md), [B490](B490-a-stranger-on-the-other-branch.md) and [B391](B391-a-body-lost-to-a-trailing-block.md)
 - [A thousand random changes of seat](193-random-changes-of-seat.md) (193) and [B392](B392-a-disk-from-before-the-seat.md)
 - [Testing seats](195-testing-seats.md) (195), [replay across handovers](196-replay-across-handovers.md) (196), [an owner's commands](197-an-owners-commands.md) (197) and [B400](B400-rival-orders-among-followers.md)
+- [Spent forks](345-spent-forks.md) (345)
 
 Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-without-its-handovers.md), [B242](B242-a-record-with-no-witness.md),
 [B243](B243-two-starts-across-a-handover.md), [B333](B333-an-approval-that-came-back.md), [B334](B334-a-fee-capped-by-the-genesis.md),
@@ -120,7 +121,9 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 [B652](B652-deposits-after-a-fork.md), [B655](B655-a-halt-on-a-chain-that-has-grown.md), [B656](B656-one-old-key-halts-the-chain.md),
 [B665](B665-longer-epochs-free-a-deposit.md), [B669](B669-turns-won-by-rotating.md), [B774](B774-a-newcomer-without-upstreams.md),
 [B817](B817-a-name-that-is-taken-first.md), [B829](B829-no-upgrade-one-by-one.md), [B830](B830-the-pause-before-shorter-beats.md),
-[B658](B658-a-number-with-its-last-holders-window.md), [B666](B666-beats-that-ran-out.md), [B673](B673-a-stranded-founder.md).
+[B658](B658-a-number-with-its-last-holders-window.md), [B666](B666-beats-that-ran-out.md), [B673](B673-a-stranded-founder.md),
+[B900](B900-a-deposit-for-a-void-order.md), [B901](B901-two-leavers-that-never-spoke.md), [B902](B902-a-candidate-that-moved.md),
+[B903](B903-a-deposit-frozen-without-end.md), [B904](B904-a-genesis-that-the-sdk-refused.md).
 
 ## Spreading blocks, and the transport
 
