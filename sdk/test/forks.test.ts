@@ -245,6 +245,7 @@ test("B728: a feed credits nothing of a branch while another node shows another,
 
 test("B882: a page is compared with the node that the feed is about to turn to", async (t) => {
   const blocks = branch(t, [2]);
+  t.mock.method(chain, "slotNow", () => 1000);
   // Slower than the chain, so the feed leaves this node.
   const slow = await showing(t, blocks, [], { "/v1/feed": () => sleep(2500, { blocks }) });
   await provedFork([slow, await showing(t, branch(t, [1, 3]), [])], chain.firstCursor);
