@@ -129,6 +129,16 @@ fn b635_b641_a_body_that_has_rotted_or_gone_is_not_listed_and_keeps_no_other_fro
 
 #[test]
 fn b638_b777_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up() {
+    expect_an_import_to_stay(&[]);
+}
+
+#[test]
+fn b638_b777_an_import_that_was_given_up_and_taken_back_stays_too() {
+    expect_an_import_to_stay(&[65, 1]);
+}
+
+/// After the import, `history forget` is run with each of these heights.
+fn expect_an_import_to_stay(forgotten_below: &[u64]) {
     let (paid, address) = (Paid::new(64), free_addresses(1).unwrap()[0]);
     let (shell, url) = (&paid.shell, format!("http://{address}"));
     let file = shell.json("history export --home v0 --out saved --to 64")["files"][0].take();
@@ -146,8 +156,9 @@ fn b638_b777_what_is_imported_stays_on_a_node_that_prunes_until_it_is_given_up()
     };
     follow_until("height", 64);
     shell.ok(&format!("history import --home f {}", file.as_str().unwrap()));
-    shell.ok("history forget --home f --below 65 --yes");
-    shell.ok("history forget --home f --below 1 --yes");
+    for below in forgotten_below {
+        shell.ok(&format!("history forget --home f --below {below} --yes"));
+    }
     let first = follow_until("history_start", 128);
     assert!(first[0] == 1 && first[1].as_u64() >= Some(64), "{first}");
     shell.ok("history forget --home f --below 65 --yes");

@@ -99,12 +99,12 @@ impl Command {
         let variable = target.starts_with("TESSEL_").then_some((target, &*value));
         let output = shell.output(line.iter().chain(more), variable);
         _ = fs::remove_file(shell.path("new")).or_else(|_| fs::remove_dir_all(shell.path("new")));
+        assert!(output.status.code().is_some_and(|it| it < 100), "{line:?} crashed: {output:?}");
         // A file that was made has that name from then on.
         let made = shell.path(PASSWORD);
         if fs::remove_file(&made).or_else(|_| fs::remove_dir_all(&made)).is_ok() {
             return String::new();
         }
-        assert!(output.status.code().is_some_and(|it| it < 100), "{line:?} crashed: {output:?}");
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
     }
 }

@@ -137,6 +137,10 @@ fn b680_every_byte_that_a_client_sends_costs_points() {
         )
     };
     for request in [
+        format!(
+            "POST /v1/transfers/batch HTTP/1.1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{padded}",
+            padded.len()
+        ),
         in_chunks("transfers/batch", &padded, 30_000),
         in_chunks("transfers/batch", &padded, 3_999),
         in_chunks("evidence", &padded, 30_000),
