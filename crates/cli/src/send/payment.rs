@@ -215,7 +215,7 @@ impl Payment<'_> {
         )
     }
 
-    async fn try_anew(self, nonce: Option<u64>, mut own: Vec<Try>) -> Result<Printout> {
+    async fn try_anew(mut self, nonce: Option<u64>, mut own: Vec<Try>) -> Result<Printout> {
         ensure!(
             self.has_turn,
             "nothing new was sent: the transfer to be hurried has failed, and another command is paying from this \
@@ -237,6 +237,9 @@ impl Payment<'_> {
                 return self.paid(receipt, None);
             }
             let new = self.sign(draft, &own)?;
+            if self.arguments.again {
+                self.intent.note_signed_again(self.arguments.fee);
+            }
             let sent = Sent::to(&self.nodes, &new.signed, self.deadline, self.format).await;
             own.push(new);
             match self.fate(&sent, &own)? {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::gateway::{Scene, Transfers};
-use crate::shell::until;
+use crate::shell::{Background, until};
 
 const OUTSIDE: &str = "which is not in this journal, has PAID";
 const HOME: &str = "home/.local/state/tessel";
@@ -293,6 +293,51 @@ fn b862_the_repeat_of_a_command_that_had_again_finishes_its_own_payment() {
             (Some(nonce), 2)
         );
     }
+}
+
+/// Two equal orders are made, and `second` waits. Its user tries to hurry it, and later repeats the first.
+fn expect_two_payments_after_a_hurry(scene: &Scene, second: Background, end_stall: impl FnOnce()) {
+    let hurry = scene.shell.start(&scene.send("--fee 9").replace(&scene.gateway.url, &scene.node)).end();
+    end_stall();
+    assert_eq!(second.end().code(), Some(0));
+    scene.shell.ok(&scene.send(""));
+    assert_eq!((scene.payments(), hurry.code()), (2, Some(1)));
+}
+
+#[test]
+fn b870_a_hurry_is_refused_while_two_equal_payments_share_a_nonce_and_one_is_running() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    gateway.state().transfers = Transfers::Lost;
+    let second = shell.start(&scene.send("--again --valid-for 100000 --timeout 900"));
+    until(|| second.errors().contains("waiting for finality"));
+    expect_two_payments_after_a_hurry(scene, second, || gateway.state().transfers = Transfers::Passed);
+}
+
+#[test]
+fn b870_a_hurry_is_refused_while_a_command_with_again_has_signed_nothing() {
+    for first in ["", "--again"] {
+        let scene @ Scene { shell, .. } = &Scene::with_payer();
+        scene.interrupt(Transfers::Lost, &scene.send(first));
+        let turn = fs::File::open(shell.path("payer.key")).unwrap();
+        turn.lock().unwrap();
+        let second = shell.start(&scene.send("--again --timeout 900"));
+        until(|| second.errors().contains("Waiting for another command"));
+        expect_two_payments_after_a_hurry(scene, second, || turn.unlock().unwrap());
+    }
+}
+
+#[test]
+fn b870_a_command_with_again_is_hurried_once_it_has_a_nonce_of_its_own() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Unanswered, &scene.send(""));
+    gateway.state().transfers = Transfers::Lost;
+    let second = shell.start(&scene.send("--again --timeout 900"));
+    until(|| second.errors().contains("waiting for finality"));
+    assert_eq!(shell.json(&scene.send("--fee 9").replace(&gateway.url, node))["transfer"]["nonce"], "1");
+    gateway.state().transfers = Transfers::Passed;
+    assert_eq!(second.end().code(), Some(0));
+    assert_eq!((shell.json(&scene.send(""))["transfer"]["nonce"].as_str(), scene.payments()), (Some("0"), 2));
 }
 
 #[test]
