@@ -138,6 +138,24 @@ test("B718: ids that count up are all paid, and one with an exponent is not", as
   assert.equal(ledger.amounts.length, ids.length);
 });
 
+/** Pays `before` with other terms and then `paid`, and returns the payment of `again` with the terms of `paid`. */
+async function payAfter(before: string, paid: string, again: string): Promise<unknown> {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  await assert.doesNotReject(queue.pay({ ...order(before), amount: "6" }).then(() => queue.pay(order(paid))));
+  return queue.pay(order(again));
+}
+
+test("B871: an id that may have lost digits is refused though the one before it is known", async () => {
+  await assert.rejects(payAfter("other", "1234567890123419", "1234567890123420"), Invalid);
+  await assert.rejects(payAfter("1234567890123419", "1234567890123423", "1234567890123420"), Invalid);
+  await assert.rejects(payAfter("2027.1", "2027.20", "2027.2"), Invalid);
+});
+
+test("known_b871: an id that follows a known one is paid though its rounded form was", async () => {
+  await assert.doesNotReject(payAfter("1234567890123422", "1234567890123420", "1234567890123423"));
+});
+
 test("known_b864: such an id is paid once only the id of the other is left", async () => {
   const [ledger, journal] = stage();
   await (await ledger.open(journal)).pay(order("007"));

@@ -32,9 +32,15 @@ export class Spellings {
       /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
         ? other.to === order.to
         : termsOf(other) === termsOf(order) && !areSwapped(form, plain(other.id));
-    const isCounted = orderOf(predecessorOf(form) ?? "") && (/[.,]/.test(form) || form.length > KEPT_DIGITS);
-    const ids = [loose(form), ...(isCounted ? [] : valuesOf(form).sought)].flatMap((key) => this.#under(key));
+    const ids = [...this.near(order.id), ...this.#ofEqualValue(form, !!orderOf(predecessorOf(form) ?? ""))];
     return ids.flatMap((id) => orderOf(id) ?? []).find(isLikely);
+  }
+
+  /** Ids that count up pass their own shortened forms, as `7.10` does `7.1`. But any id may itself have lost digits. */
+  #ofEqualValue(form: string, isCounted: boolean): string[] {
+    const all = () => valuesOf(form).sought.flatMap((key) => this.#under(key));
+    if (isCounted && /[.,]/.test(form)) return all().filter((id) => plain(id).length >= form.length);
+    return isCounted && form.length > KEPT_DIGITS ? this.#under(`rounds to ${form}`) : all();
   }
 
   #under(key: string): string[] {
