@@ -33,6 +33,7 @@ So are these: [Tests that changed with the fixes for old blocks](changed-tests/l
 So are these: [Tests that changed with rule E13](changed-tests/spent-forks.md).
 So are these: [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md).
 So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
+So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
 
 ## Runs
 
@@ -781,3 +782,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B902](B902-a-candidate-that-moved.md) | A candidate that moved was seated and never heard | Fixed |
 | [B903](B903-a-deposit-frozen-without-end.md) | Endless epochs froze a deposit without end | Fixed |
 | [B904](B904-a-genesis-that-the-sdk-refused.md) | The SDK and the black box refused every new chain | Fixed |
+| [B870](B870-a-hurry-that-took-the-earlier-order.md) | A hurry took the earlier of two equal orders, whose repeat then paid a third time | Fixed |
+| [B871](B871-a-rounded-id-that-seemed-to-count-up.md) | A rounded id was paid again if the id before it was known | In part |

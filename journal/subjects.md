@@ -327,7 +327,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B860](B860-a-hurried-command-that-waited-for-the-genesis.md), [B861](B861-rewritten-ids-in-one-direction.md), [B862](B862-again-hid-another-commands-try.md),
 [B863](B863-a-receipt-that-nobody-read.md), [B864](B864-two-forms-of-an-id-together.md), [B865](B865-a-repeat-that-waited-its-turn.md),
 [B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
-[B869](B869-an-id-with-a-nonce-not-hurried.md).
+[B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md).
 
 ## The clients and the withdrawal queue
 
