@@ -18,3 +18,23 @@ The waits are of `tessel-lab drill` on `scenarios/load/peak`, with seed 1, cut t
 Every pair of ranges overlaps. A payroll took one block longer in two runs of three, as it should: its first transfer now [goes alone](B709-a-stale-node-and-a-lost-journal.md). The p99 at 3,000 a second may have risen by 2%, which three runs cannot tell.
 
 The chains were new, so this does not show what it costs to read a long history once after each start. Nothing was measured among 1,200.
+
+## After the wait for witnesses, and the changes to the pool and the API
+
+The same method, but that each run paid two payrolls from one wallet.
+
+| | bf61214a | bb79dd1a |
+|---|---|---|
+| Median wait at 3,000 a second | 555 to 597 ms | 553 to 571 ms |
+| p99 | 813 to 892 ms | 809 to 843 ms |
+| Cores for each validator | 0.32 to 0.34 | 0.30 to 0.34 |
+| Most memory | 89 to 90 MB | 98 to 99 MB |
+| Median wait at 10,000 a second | 619 to 645 ms | 614 to 625 ms |
+| p99 | 867 to 942 ms | 878 to 942 ms |
+| Cores for each validator | 0.62 to 0.65 | 0.62 to 0.63 |
+| Most memory | 114 to 116 MB | 128 to 129 MB |
+| `tessel pay`, 50,000 rows | 2.04 to 2.24 s | 2.42 to 2.44 s |
+| 50,000 more | 2.13 to 2.16 s | 2.21 to 2.42 s |
+| Twenty of `tessel send --id`, in turn | 3.95 to 3.97 s | 3.92 to 3.96 s |
+
+The waits and the cores overlap. A validator takes 9 to 14 MB more, for a reason that was not traced, and a payroll takes 0.2 s longer.

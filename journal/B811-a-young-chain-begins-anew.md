@@ -2,7 +2,7 @@
 
 **Open.** Found by a model that read the journal for faults that were left.
 
-**How it shows.** In a chain's first week every validator loses its disk, reboots and runs `tessel init` again. They finalize another block 1, and earlier receipts are void.
+**How it shows.** In a chain's first week every validator loses its disk, reboots and runs `tessel init` again. They finalize another block 1, and earlier receipts are void. One who does so is enough if the others never ran, or come back as images from before the genesis, as an independent attack by a model showed.
 
 **Cause.** They cannot be told from founders who are all late, whom [B193](B193-late-founders.md) lets start. Followers that hold the old blocks are not asked, and a validator need know of none.
 

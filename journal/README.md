@@ -34,6 +34,7 @@ So are these: [Tests that changed with rule E13](changed-tests/spent-forks.md).
 So are these: [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md).
 So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
 So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
+So are these: [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md).
 
 ## Runs
 
@@ -650,7 +651,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B801](B801-catching-up-on-one-core.md) | Catching up on one core | Open |
 | [B655](B655-a-halt-on-a-chain-that-has-grown.md) | On a chain that has grown, under a third can halt everyone | Fixed |
 | [B656](B656-one-old-key-halts-the-chain.md) | One key that has left, with liars under a third, halts every node | In part |
-| [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | Fixed |
+| [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | In part |
 | [B668](B668-evidence-without-bound.md) | Evidence grows at no cost to the offender | Fixed |
 | [B669](B669-turns-won-by-rotating.md) | Colluders can win turns, and keep a stolen key seated | In part |
 | [B679](B679-a-starved-lane.md) | One client stops a node from forwarding others' transfers | Fixed |
@@ -784,3 +785,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B904](B904-a-genesis-that-the-sdk-refused.md) | The SDK and the black box refused every new chain | Fixed |
 | [B870](B870-a-hurry-that-took-the-earlier-order.md) | A hurry took the earlier of two equal orders, whose repeat then paid a third time | Fixed |
 | [B871](B871-a-rounded-id-that-seemed-to-count-up.md) | A rounded id was paid again if the id before it was known | In part |
+| [B857](B857-a-wiped-starter-counted-itself.md) | A wiped starter counted itself towards everyone | Fixed |
+| [B858](B858-a-standing-word-for-a-late-founder.md) | `never_restored` vouched for a founder's home that had been copied away | Fixed |
+| [B859](B859-an-image-that-was-found-out.md) | One image that was found out kept everyone waiting after a power cut | Fixed |

@@ -82,7 +82,8 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B771](B771-a-refused-migration.md), [B776](B776-an-init-that-failed-halfway.md), [B811](B811-a-young-chain-begins-anew.md),
 [B825](B825-two-starts-after-a-power-cut.md), [B850](B850-a-wait-for-witnesses.md), [B851](B851-an-old-block-before-the-closing-one.md),
 [B852](B852-a-second-question-on-the-slowest-links.md), [B853](B853-a-lost-disk-counted-for-everyone.md), [B854](B854-a-founders-home-that-was-copied-away.md),
-[B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md).
+[B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
+[B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md).
 
 ## Clocks
 

@@ -63,17 +63,25 @@ impl Signer {
 
     /// If a founder starts well after the genesis and has signed nothing, a copy of its home may have run in its place.
     pub fn doubt_a_late_founder(&mut self, now: Time) -> Result<(), SignerError> {
-        let is_late = now > self.chain.genesis().start + FOUNDERS_GRACE_MS;
-        if is_late
-            && self.assurance() == Assurance::Sure
-            && self.record_marks() == Some(Marks::default())
-            && self.record_epoch() == 0
-            && self.mirrored().is_none()
-        {
+        if self.is_late_founder(now) && self.assurance() == Assurance::Sure && self.mirrored().is_none() {
             self.record.mirror.doubt();
             self.assure(Assurance::Unsure)?;
         }
         Ok(())
+    }
+
+    /// The operator never restores a disk. That says nothing of a lost record, or of a copy that has run elsewhere.
+    pub fn take_standing_word(&mut self, now: Time) -> Result<(), SignerError> {
+        if self.record_marks().is_none() || self.is_late_founder(now) {
+            return Ok(());
+        }
+        self.vouch(Assurance::Sure)
+    }
+
+    fn is_late_founder(&self, now: Time) -> bool {
+        now > self.chain.genesis().start + FOUNDERS_GRACE_MS
+            && self.record_marks() == Some(Marks::default())
+            && self.record_epoch() == 0
     }
 
     /// The store keeps a held block of this round, with which the epoch is still open. If no earlier life can have got

@@ -369,6 +369,19 @@ fn b854_a_founder_that_first_starts_long_after_the_genesis_is_unsure_unless_vouc
     assert_eq!(start_after(3_600_000), Assurance::Sure);
 }
 
+#[test]
+fn b858_a_standing_word_vouches_for_no_founder_that_first_starts_long_after_the_genesis() {
+    let machine = Machine { chain: credulous_chain(1), folder: tempfile::tempdir_in("/dev/shm").unwrap() };
+    let start_after = |ms| {
+        let (mut signer, now) =
+            (machine.open(HERE), machine.chain.genesis().start + Duration::from_millis(ms));
+        signer.doubt_a_late_founder(now).and_then(|()| signer.take_standing_word(now)).unwrap();
+        signer.assurance()
+    };
+    machine.open(HERE).found().unwrap();
+    assert_eq!([60_001, 60_000].map(start_after), [Assurance::Unsure, Assurance::Sure]);
+}
+
 /// Its process ends once an entry has reached the file, and before the mirror has noted that.
 struct KilledInWrite(FileMedium, bool);
 

@@ -15,6 +15,7 @@ pub struct Node {
     pub is_sure: bool,
     pub takes_risk: bool,
     pub is_late_founder: bool,
+    pub was_image: bool,
     pub voted: Vec<Vote>,
     pub kept: Round,
     /// The justified blocks that are here.
@@ -39,6 +40,7 @@ impl Node {
             is_sure: true,
             takes_risk: false,
             is_late_founder: false,
+            was_image: false,
             voted: Vec::new(),
             kept: Round(0),
             blocks: BTreeMap::from([(checkpoint.round, head)]),
@@ -84,6 +86,7 @@ impl Node {
             is_sure: self.is_sure && self.marks.is_some(),
             takes_risk: self.takes_risk,
             is_late_founder: self.is_late_founder,
+            was_image: self.was_image,
             voted: self.voted.clone(),
             skipped: Round(0),
             kept: self.kept,

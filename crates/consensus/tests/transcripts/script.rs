@@ -75,6 +75,7 @@ impl Stage {
             ["it", "is", "a", "late", "founder"] => {
                 (self.node.marks, self.node.is_late_founder) = (None, true)
             }
+            ["it", "was", "an", "image"] => (self.node.marks, self.node.was_image) = (None, true),
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
                 self.node.marks.as_mut().unwrap().proposal = Round(number(round))

@@ -46,6 +46,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         is_sure: signer.marks().is_some() && signer.assurance() == Assurance::Sure,
         takes_risk: signer.assurance() == Assurance::Risked,
         is_late_founder: signer.loss() == Some(Loss::FoundedLate),
+        was_image: signer.loss() == Some(Loss::Behind),
         voted: signer.last_votes(),
         skipped: signer.skipped(),
         kept: signer.kept(),
