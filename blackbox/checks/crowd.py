@@ -27,6 +27,8 @@ def all_proofs_verify(record):
         value = event["value"]
         if "header" in value:
             yield from attempt(event, verifier.finality, value)
+        elif "handovers" in value and value.get("kind") == "evidence":
+            yield from attempt(event, verifier.saved, value)
         elif "kind" in value:
             yield from attempt(event, getattr(verifier, value["kind"]), value)
     for event in record["balance"]:

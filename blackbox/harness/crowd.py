@@ -71,11 +71,15 @@ class Crowd:
         self.tasks.add(task := asyncio.create_task(job))
         task.add_done_callback(done)
 
-    async def close(self):
+    async def stop(self) -> None:
+        """Ends all calls, and records the handovers that their proofs need."""
         for task in (tasks := list(self.tasks)):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await asyncio.gather(*map(self.follow, self.cluster.up(self.cluster.nodes)))
+
+    async def close(self):
+        await self.stop()
         await self.http.close()
         await self.quiet.close()
         self.note_signed()

@@ -161,7 +161,6 @@ async def fork_across_seats(s: CrowdStage) -> None:
     await open_chain(s, size=8, seats=8, is_relayed=True)
     net, guilty, honest = s.net, s.all[:3], ["v3", "v5"]
     s.note("may_fork")
-    s.waive("one_block_at_each_height", "nobody_is_accused", "catches_up_first", why="it forks")
     for owner in range(3, 8):
         escrow = (await order(s, "claim", owner, f"v{owner}", at="v3"))["escrow"]
         await net.ask("v3", "send", "--from", f"dev:{FIRST_OWNER + owner}", "--to", escrow, "--amount", DEPOSIT)
@@ -183,6 +182,11 @@ async def fork_across_seats(s: CrowdStage) -> None:
         s.require(await s.first_word(f"{name}-shop", ["running"], RETURN_S), "a follower does not catch up")
         feeds.append(asyncio.create_task(net.ask(f"{name}-shop", "watch", f"dev:{FIRST_OWNER}", prefix=FEED_LIMIT)))
 
+    async def both_say(key: str, value: object) -> bool:
+        return [(await s.get(name, "/v1/status")).get(key) for name in honest] == [value, value]
+
+    # The checks follow the handovers of one branch, so the crowd's record ends here.
+    await s.crowd.stop()
     net.pause(*guilty)
     twins = [net.copy_key(name, f"{name}-twin", with_disk=True) for name in guilty]
     sides = [*guilty, "v3", "v4"], [*twins, "v5", "v6"]
@@ -192,10 +196,10 @@ async def fork_across_seats(s: CrowdStage) -> None:
     net.start(*twins)
     for stays, leaves in (3, 4), (5, 6):
         await order(s, "leave", leaves, at=f"v{stays}")
-    await s.reach(lambda: all(s.crowd.status[it].get("validators") == 6 for it in honest), RETURN_S, "both have left")
+    await s.reach(lambda: both_say("validators", 6), RETURN_S, "both have left")
     net.kill(*guilty, *twins)
     net.heal()
-    have_halted = await until(lambda: all(s.crowd.status[name]["phase"] == "halted" for name in honest), RETURN_S)
+    have_halted = await until(lambda: both_say("phase", "halted"), RETURN_S)
     s.expect(have_halted, "the two sides do not both halt")
     for name, feed in zip(honest, await asyncio.gather(*feeds), strict=True):
         s.expect(feed.returncode == 1 and "fork" in feed.stderr, f"the feed at {name} ends with: {feed.stderr}")
@@ -203,10 +207,13 @@ async def fork_across_seats(s: CrowdStage) -> None:
         verdict = net.attempt("verify", f"{name}.json", "--genesis", net.genesis_file).stdout
         named = [each for each in s.all if each in verdict.replace(f"{name}.json", "")]
         s.expect("FORKED" in verdict and named == guilty, f"the evidence of {name} says: {verdict}")
+        proved = Verifier(net.genesis).saved(json.loads((net.folder / f"{name}.json").read_text()))
+        s.expect(proved == ({0, 1, 2}, True), f"by formats.md, the evidence of {name} proves {proved}")
         net.kill(name)
         net.tessel("state", "--home", net.nodes[name].home, "--height", shared, "--balances", f"{name}.csv")
         rows = dict(line.partition(",")[::2] for line in (net.folder / f"{name}.csv").read_text().splitlines())
         s.expect(all(rows[owner] == str(due) for owner, due in owed.items()), f"{name} gives a deposit to nobody")
+    net.kill(*net.nodes)
     anew = "--name", "devnet", "--start", net.genesis["start"] // 1000 + 3600, "--balances", "v3.csv", "--out", "anew"
     founded = net.attempt("genesis", *anew, *(f"{name}/entry.json" for name in s.all[3:]))
     s.expect(founded.returncode == 0, f"no new chain can be founded: {founded.stderr}")
