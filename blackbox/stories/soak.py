@@ -59,6 +59,8 @@ class Soak:
         self.s.net.kill(name)
         start_faulty(self.s, name, do="unread", path="/data/store", at=(at := self.s.rng.randrange(1, 8_000)))
         await sleep(5)
+        # A node stays unhealthy once a client has met the failure.
+        self.s.net.kill(name)
         return f"call {at}"
 
     async def flipped_bit(self, name: str, deletes: bool = False) -> str:
@@ -66,6 +68,8 @@ class Soak:
         self.s.net.kill(name)
         folders = [files for part in PARTS if (files := used_files(node, f"store/{part}"))]
         file, length = rng.choice(list(rng.choice(folders).items()))
+        # It may go back behind what it has shown.
+        self.s.note("fault", action="replace_disk", node=name, by="a damaged store")
         if deletes:
             file.unlink()
         else:

@@ -76,6 +76,8 @@ fn lose_and_mend(validator: Node, config: &Config) {
     let validator = start(config);
     let store = validator.handle().store();
     until("it is whole", || (1..=256).all(|height| store.reads_back(Height(height)).unwrap()));
+    let closing = store.handover(1).unwrap();
+    assert!(store.finalization(closing.finality.last()).unwrap().is_some(), "B926");
     for header in headers {
         assert!(store.justification(&header).unwrap().is_some());
         assert_eq!(store.finality_proof(header.height).unwrap().unwrap().header, header);

@@ -19,7 +19,9 @@ pub fn is_between_proofs(header: &Header) -> bool {
 pub fn is_covered_nearby(store: &Store, header: &Header) -> Result<bool, StoreError> {
     let last = Round(header.round.0 | (TOLERATED_DESCENDANTS - 1));
     for ahead in (1..=last.0 - header.round.0).rev() {
-        if let Some(later) = store.final_header(header.height + ahead)?.filter(|it| it.round <= last)
+        if let Some(later) = store
+            .final_header(header.height + ahead)?
+            .filter(|it| it.round <= last && it.epoch() == header.epoch())
             && store.finalization(&later)?.is_some()
         {
             return Ok(true);

@@ -32,6 +32,19 @@ impl Store {
         self.recent()
     }
 
+    /// A pack that was filled in again may lack a certificate that closed its epoch, and the handover has those too.
+    pub(crate) fn certificate_at(&self, key: Key) -> Result<Option<Item>, StoreError> {
+        let of_handover = || {
+            let handover = self.handover(key.epoch())?;
+            let carried =
+                handover.finality.descendants.iter().filter_map(|it| it.parent_certificate.as_ref());
+            let mut all = carried.chain([&handover.finality.certificate]);
+            all.find(|it| Key::of_vote(key.epoch(), &it.vote) == key)
+                .map(|it| Item::Certificate(it.clone().into()))
+        };
+        Ok(self.item(key)?.or_else(of_handover))
+    }
+
     pub(crate) fn item(&self, key: Key) -> Result<Option<Item>, StoreError> {
         let recent = self.begin_look_up();
         let found = recent.items.get(&key).map(|(item, _)| item.clone());

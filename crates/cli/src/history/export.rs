@@ -18,7 +18,7 @@ use crate::printout::{Format, Printout};
 impl Stopped {
     pub fn export(&self, folder: &Path, heights: Range<Height>, format: Format) -> Result<Printout> {
         files::create_folder(folder)?;
-        let (state, mut files, mut damaged) = (self.state()?, Vec::new(), Heights::new());
+        let (state, mut files, mut damaged) = (self.best_state()?, Vec::new(), Heights::new());
         for era in Era::covering(&self.config.limits(), heights.start..heights.end.min(self.last + 1)) {
             damaged.extend(within(&self.store.lost(), era.heights()));
             if let Some(path) = self.save(era, folder, &state, &mut damaged)? {

@@ -112,6 +112,8 @@ struct Stopped {
     chain: Chain,
     store: Store,
     last: Height,
+    /// The store's folder, unless that is within the home.
+    outside: Option<PathBuf>,
 }
 
 impl Home {
@@ -122,10 +124,25 @@ impl Home {
     fn open(&self, open_store: fn(&Config, &Chain) -> Result<Store>) -> Result<Stopped> {
         let config = Config::read(&self.home)?;
         ensure!(config.store_path().is_dir(), "there is no store at {}", config.store_path().display());
+        let home = std::fs::canonicalize(if self.home.is_dir() {
+            &self.home
+        } else {
+            tessel_node::files::folder_of(&self.home)
+        })?;
+        let outside = Some(std::fs::canonicalize(config.store_path())?).filter(|it| !it.starts_with(&home));
+        if let Some((named, own)) = outside.as_ref().zip(std::fs::canonicalize(home.join("data/store")).ok())
+        {
+            ensure!(
+                *named == own,
+                "this home has a store in {}, but its config names the one in {}: set `data` there to the one that you mean",
+                own.display(),
+                named.display()
+            );
+        }
         let chain = founding::read_chain(&config.genesis)?;
         let store = open_store(&config, &chain)?;
         let last = store.applied()?.map_or(Height(0), |tip| tip.height);
-        Ok(Stopped { config, chain: store.follow(&chain)?, store, last })
+        Ok(Stopped { config, chain: store.follow(&chain)?, store, last, outside })
     }
 }
 
@@ -140,6 +157,15 @@ impl Stopped {
 
     fn state(&self) -> Result<State> {
         self.config.load_state(self.chain.at_genesis(), &self.store)
+    }
+
+    /// Any state checks the blocks up to its own, and those later ones that name no newer account.
+    fn best_state(&self) -> Result<State> {
+        let chain = self.chain.at_genesis();
+        let genesis = || {
+            founding::read_accounts(&self.config.accounts, chain).map_err(tessel_store::StoreError::damaged)
+        };
+        self.state().or_else(|_| Ok(self.store.state_by(chain, genesis, self.last, |_| None)?.1))
     }
 
     fn list(&self, is_quick: bool) -> Result<Printout> {
@@ -168,6 +194,12 @@ impl Stopped {
             flaws.push("its registry of seats, in store/registries, is damaged or missing".into());
         }
         text.extend(flaws.iter().map(|flaw| format!("\nWarning: {flaw}.")));
+        if let Some(folder) = &self.outside {
+            text += &format!(
+                "\nWarning: that store is in {}, so this home is no backup of it.",
+                folder.display()
+            );
+        }
         if let Some(folder) = &borrowed {
             text += &format!(
                 "\nWarning: this copy has only a link to the original's old blocks, in {}. Copy with `cp -RL`.",

@@ -247,3 +247,35 @@ fn b922_a_backup_with_a_damaged_file_that_a_start_reads_is_not_sound_and_a_lost_
     drop(paid.run_until(|_| true));
     assert!(fs::read_to_string(paid.shell.path("v0/data/store/imported")).unwrap().starts_with("[[1,"));
 }
+
+#[test]
+fn b927_a_wrong_digit_in_what_was_given_up_gives_up_no_more() {
+    let paid = Paid::new(64);
+    paid.shell.ok("history forget --home v0 --below 65 --yes");
+    let file = paid.shell.path("v0/data/forget-below");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replacen('6', "7", 1)).unwrap();
+    paid.shell.fails("history list --home v0", "forget-below is damaged");
+}
+
+#[test]
+fn b928_a_backup_whose_config_names_the_original_store_is_not_called_sound() {
+    let paid = Paid::new(8);
+    paid.copy("-RL", "backup");
+    let (file, data) =
+        (paid.shell.path("backup/config.toml"), format!("data = {:?}", paid.shell.path("v0/data")));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("data = \"data\"", &data)).unwrap();
+    paid.shell.fails("history list --home backup", "but its config names the one in");
+    fs::remove_dir_all(paid.shell.path("backup/data")).unwrap();
+    assert!(paid.shell.ok("history list --home backup").contains("this home is no backup of it"));
+}
+
+#[test]
+fn b929_a_damaged_body_that_the_state_rests_on_keeps_no_other_from_being_exported() {
+    let paid = Paid::new(64);
+    paid.copy("-RL", "backup");
+    for folder in ["eras/000000000000", "outgoing"] {
+        fs::remove_dir_all(paid.shell.path("backup/data/store").join(folder)).ok();
+    }
+    paid.shell.fails("history export --home backup --out saved", "all the others were saved");
+    assert!(fs::read_dir(paid.shell.path("saved")).unwrap().next().is_some());
+}

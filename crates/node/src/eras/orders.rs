@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tessel_protocol::{Chain, Height, bls::PublicKey};
+use tessel_protocol::{Chain, Hash, Height, bls::PublicKey};
 use tessel_replica::Era;
 use tessel_store::fs::{Fs, OsFs, if_found};
 use tessel_store::{Heights, Inventory, Store};
@@ -25,7 +25,18 @@ impl Config {
         if words.next().is_some_and(|named| named != chain.id().to_string()) {
             return Ok(Height(0));
         }
-        height.with_context(|| format!("{} holds no height: delete it to keep every era", path.display()))
+        // Earlier releases wrote no checksum.
+        let height = height.ok().filter(|&height| words.next().is_none_or(|sum| sum == checksum(height)));
+        height.with_context(|| format!("{} is damaged: delete it to keep every era", path.display()))
+    }
+
+    /// Gives the note of an earlier release its checksum, if the disk has room.
+    pub(crate) fn guard_forgetting(&self, chain: &Chain) -> Result<()> {
+        let height = self.forgotten_below(chain)?;
+        if height > Height(1) && !files::read_text(&self.forgetting_path())?.contains(&checksum(height)) {
+            self.note_forgetting(height, chain).ok();
+        }
+        Ok(())
     }
 
     /// It takes effect at the next start, and can be undone until then. But if the disk has no room even for that note,
@@ -58,7 +69,7 @@ impl Config {
             let remove = OsFs.remove(&path).and_then(|()| files::sync_name(&path));
             return remove.with_context(|| format!("cannot remove {}", path.display()));
         }
-        files::overwrite(&path, format!("{height} {}\n", chain.id()).as_bytes())
+        files::overwrite(&path, format!("{height} {} {}\n", chain.id(), checksum(height)).as_bytes())
     }
 
     /// Removes the files of the eras that are given up, before a start needs any room. Returns the height below which the
@@ -106,7 +117,8 @@ impl Config {
 
     fn note_imported(&self, heights: &Heights) -> Result<()> {
         let runs = Vec::from_iter(heights.iter().map(|run| [run.start, run.end - 1]));
-        files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs)?)
+        // Twice, so that a wrong digit takes no height off the list.
+        files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs.repeat(2))?)
     }
 
     /// Others may have pruned on the proofs of the key that last ran on this store. So if that has had a seat, and the
@@ -147,6 +159,10 @@ impl Config {
     fn imported_path(&self) -> PathBuf {
         self.store_path().join("imported")
     }
+}
+
+fn checksum(height: Height) -> String {
+    Hash::of("tessel/forget-below", &height).to_string()
 }
 
 fn all_in(store: &Store) -> Heights {

@@ -45,8 +45,9 @@ impl Store {
         end: Height,
         spare: impl Fn(Height) -> Option<Bytes>,
     ) -> Result<(Height, State), StoreError> {
-        let (mut height, state) =
-            self.load_newest(chain)?.map_or_else(|| genesis().map(|it| (Height(0), it)), Ok)?;
+        let newest =
+            self.load_newest(chain).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })?;
+        let (mut height, state) = newest.map_or_else(|| genesis().map(|it| (Height(0), it)), Ok)?;
         let (mut replay, mut expected) = (Replay::after(&state.summary()), state.summary());
         while height < end
             && let Some(header) = self.header_at(height + 1)?
