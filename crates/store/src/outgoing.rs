@@ -13,10 +13,12 @@ use parking_lot::Mutex;
 use tessel_protocol::Height;
 
 use crate::files::{ERAS, Folder, OUTGOING};
-use crate::fs::{Draft, if_found};
+use crate::fs::{Draft, if_found, is_bad_read};
 use crate::manifest::Manifest;
 use crate::record::Place;
 use crate::{Store, StoreError};
+
+const PIECE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ErasDisk {
@@ -116,7 +118,9 @@ impl Store {
         for ((era, segment), file) in files.into_iter().filter(|((_, segment), _)| *segment < folded) {
             let is_copied = is_needed(era);
             if is_copied {
-                self.copy_out(&file.path, era, segment)?;
+                if !self.copy_out(&file.path, era, segment)? {
+                    continue;
+                }
                 outgoing.files.lock().insert((era, segment), Waiting { is_copied, ..file.clone() });
             }
             if !is_copied || file.last < self.recent().manifest.shelf.first_replayed() {
@@ -134,15 +138,21 @@ impl Store {
         Ok(())
     }
 
-    fn copy_out(&self, path: &Path, era: u64, segment: u64) -> Result<(), StoreError> {
+    /// False if some of the file cannot be read. It then stays, since the next read may work and it may be the last copy.
+    fn copy_out(&self, path: &Path, era: u64, segment: u64) -> Result<bool, StoreError> {
         let fs = &*self.shared.folder.fs;
-        let Some(source) = if_found(fs.open(path))? else { return Ok(()) };
+        let Some(source) = if_found(fs.open(path))? else { return Ok(true) };
         let (size, copy) = (source.size()?, if_found(fs.open(&self.era_folder(era).numbered(segment)))?);
         if copy.map(|copy| copy.size()).transpose()? != Some(size) {
             let mut draft = Draft::new(fs, &self.make_way(era, segment)?)?;
-            draft.push_file(&*source)?;
+            while draft.size() < size {
+                match source.read(draft.size(), PIECE_BYTES.min(size - draft.size()) as usize) {
+                    Err(error) if is_bad_read(&error) => return Ok(false),
+                    piece => draft.push(piece?)?,
+                }
+            }
             draft.finish()?;
         }
-        Ok(())
+        Ok(true)
     }
 }

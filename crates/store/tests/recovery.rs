@@ -673,3 +673,37 @@ fn known_b930_sound_bodies_stay_lost_once_the_headers_of_their_pack_are_back() {
     assert!(find(&data.disk, &data.blocks[0].body).0.starts_with("data/store/eras"));
     assert!(store.lost().contains(&Height(1)), "B930 seems to be mended");
 }
+
+#[test]
+fn b932_reads_that_fail_on_the_way_to_the_disk_of_eras_cost_no_body() {
+    let blocks = World::new(100).blocks(5).take(18).collect();
+    let data = Data { blocks, disk: Arc::default(), ..Data::with(0) };
+    let store = data.open_with(Options { eras_disk: ErasDisk::Other, ..HEALING }).unwrap();
+    let commit = |blocks: &[Block]| blocks.iter().for_each(|it| data.world.commit(&store, it, 99).unwrap());
+    data.fail_always(|call, path| matches!(call, Call::Read(_)) && path.starts_with("data/store/outgoing"));
+    commit(&data.blocks[..7]);
+    data.disk.set_hook(|_, _| Ok(()));
+    commit(&data.blocks[7..]);
+    assert!((1..=18).all(|height| store.reads_back(Height(height)).unwrap()));
+}
+
+#[test]
+fn a_start_fails_on_a_disk_of_eras_that_fails() {
+    let data = Data::with(3);
+    data.fail_always(|_, path| path.starts_with("data/store/eras"));
+    for eras_disk in [ErasDisk::Same, ErasDisk::Other] {
+        assert!(data.open_with(Options { eras_disk, ..HEALING }).is_err());
+    }
+}
+
+#[test]
+fn five_starts_whose_reads_fail_lose_nothing() {
+    for folder in ["log", "eras", "snapshots", "headers"].map(|name| Path::new(STORE).join(name)) {
+        let data = Data::with(6);
+        data.commit(6..7);
+        data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path.starts_with(&folder));
+        assert!((0..5).all(|_| data.open_with(HEALING).and_then(|store| data.world.load(&store)).is_err()));
+        data.disk.set_hook(|_, _| Ok(()));
+        assert_eq!(data.heights(), (7, Height(7)));
+    }
+}

@@ -134,7 +134,9 @@ fn eras_that_are_restored_from_a_backup_and_linked_by_hand_are_not_copied_again(
     let (backup, restored) = (copied(&config, "-RL"), disk.join(ERAS));
     let eras = backup.store_path().join(ERAS);
     fs::rename(&eras, &restored).and_then(|()| symlink(&restored, &eras)).unwrap();
-    assert!(place(&backup, Some(&disk)).unwrap().starts_with(&restored));
+    let inode = backup.store_path().join(BODY).metadata().unwrap().ino();
+    let body = place(&backup, Some(&disk)).unwrap();
+    assert!(body.starts_with(&restored) && body.metadata().unwrap().ino() == inode);
 }
 
 #[test]

@@ -586,3 +586,18 @@ fn b834_headers_that_nobody_gives_keep_it_from_no_other_body() {
     });
     assert_eq!(archive.store.held().unwrap(), Heights::from([Height(1)..Height(21), Height(41)..Height(81)]));
 }
+
+/// The upstream is passed over for a while after each body that it denies.
+#[test]
+fn b924_it_does_not_log_that_nobody_has_what_a_peer_offers() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstream) = (away_since(&history, 8, 10), history.store_from(12));
+    archive.run(20 * MINUTE_MS, |peer, request| {
+        let answer = history.answer(&upstream, request).filter(|_| peer == 0)?;
+        let is_denied = record_asked(request).is_some_and(|height| height % 8 == 0);
+        Some(if is_denied { with_page(answer, |page| page.count = 0) } else { answer })
+    });
+    let logged = archive.lacks.iter().flat_map(|lack| lack.heights.start().0..=lack.heights.end().0);
+    assert_eq!(Vec::from_iter(logged.filter(|height| *height > 11 && height % 8 > 0)), [0; 0]);
+    assert!(!archive.lacks.is_empty());
+}
