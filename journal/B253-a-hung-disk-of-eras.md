@@ -1,6 +1,6 @@
 # B253. A hung disk of eras keeps a node from serving its peers
 
-**In part.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
+**Fixed.** Found in [entry 116](116-disks-as-an-operator-meets-them.md), on real processes with two cores.
 
 **Cause.** Reads of old bodies run on the workers' background places, of which two cores have one. Serving peers and restoring a state waited behind a read that never ended. `/health` watched only writes.
 
@@ -11,7 +11,7 @@ A lane of workers for eras was not enough, since any request for shards may turn
 A start still needed that disk for the blocks since its snapshot, and folds waited for it. Now a fold writes to `outgoing` on the store's own disk, and a thread of its own copies from there. Each file also stays there until the oldest snapshot has passed its bodies.
 A start waits 3 s for the disk, and then runs without it. It writes there only once it has seen that the folder is its own.
 
-**Left.** If the disk hangs at a start and then proves to be unmounted, the node runs on, and fetches its old blocks again onto its own disk. No test shows it.
+That brought [B932](B932-zeros-on-the-way-to-the-eras.md) and [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md).
 
 **Cost.** The bodies since the oldest snapshot are on both disks. While the other hangs, new bodies gather on the store's.
 
