@@ -788,3 +788,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B857](B857-a-wiped-starter-counted-itself.md) | A wiped starter counted itself towards everyone | Fixed |
 | [B858](B858-a-standing-word-for-a-late-founder.md) | `never_restored` vouched for a founder's home that had been copied away | Fixed |
 | [B859](B859-an-image-that-was-found-out.md) | One image that was found out kept everyone waiting after a power cut | Fixed |
+| [B926](B926-a-mended-pack-without-its-last-certificate.md) | A node that had mended a lost pack could lead nobody past that handover | Fixed |
+| [B927](B927-a-wrong-digit-in-what-was-given-up.md) | One flipped bit in `forget-below` made an archive delete eras | Fixed |
+| [B928](B928-a-backup-that-named-the-original.md) | The check of a backup read the original store | Fixed |
+| [B929](B929-an-export-that-needed-the-last-state.md) | One damaged recent body kept `history export` from saving anything | Fixed |
+| [B930](B930-bodies-whose-places-are-lost.md) | A lost file of headers costs bodies that are sound on the disk | Fixed |
+| [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Fixed |
+| [B932](B932-zeros-on-the-way-to-the-eras.md) | A read that failed for a moment put zeros on the disk of eras | Fixed |
+| [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Fixed |

@@ -267,7 +267,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B777](B777-an-undoing-that-lost-an-import.md), [B778](B778-a-backup-with-a-short-log.md),
 [B834](B834-lost-headers-and-upstreams.md), [B920](B920-a-keeper-started-as-a-follower.md), [B921](B921-a-checkpoint-in-a-lost-pack.md),
 [B922](B922-backups-that-passed.md), [B923](B923-a-move-off-a-failing-disk.md), [B924](B924-a-gap-that-peers-offered.md),
-[B925](B925-room-for-a-migration.md).
+[B925](B925-room-for-a-migration.md), [B926](B926-a-mended-pack-without-its-last-certificate.md), [B927](B927-a-wrong-digit-in-what-was-given-up.md),
+[B928](B928-a-backup-that-named-the-original.md), [B929](B929-an-export-that-needed-the-last-state.md), [B930](B930-bodies-whose-places-are-lost.md),
+[B931](B931-a-second-restart-after-going-back.md), [B932](B932-zeros-on-the-way-to-the-eras.md), [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md).
 
 ## The API and proofs
 
