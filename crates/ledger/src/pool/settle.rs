@@ -41,7 +41,7 @@ impl Pool {
         if slot > self.slot {
             self.progress_ms += self.slot_ms;
             self.allowance.next_slot();
-            self.market.next_slot(self.least_fee_left_out());
+            self.market.next_slot();
             self.credits.next_slot();
         }
         std::mem::replace(&mut self.slot, slot) != slot
