@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{future, ptr};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{FutureExt, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tessel_client::{AccountStatus, Client, Error, Nodes, Outcome};
 use tessel_node::files;
 use tessel_protocol::{Address, TransferId, Wallet};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::explain;
@@ -96,9 +98,26 @@ impl Receipt {
             unsent => return (nodes.home(), unsent.map(|_| None)),
         }
         let is_paid = |answer: &_| matches!(answer, Ok(Some(Outcome::Finalized { .. })));
-        let answers = canvass(nodes, async |client| client.transfer(self.id, Duration::ZERO).await, is_paid);
-        let best =
-            answers.await.into_iter().min_by_key(|(_, it)| (!is_paid(it), it.is_err(), *it == Ok(None)));
+        let awake = Mutex::new(Vec::new());
+        let ask = async |client: &Client| {
+            let wake = async {
+                _ = client.knows(self.id).await;
+                let place = nodes.clients().iter().position(|it| ptr::eq(it, client));
+                awake.lock().await.extend(place);
+            };
+            tokio::select! {
+                answer = client.transfer(self.id, Duration::ZERO) => answer,
+                never = wake.then(|()| future::pending()) => never,
+            }
+        };
+        let mut answers = canvass(nodes, ask, is_paid).await;
+        // Checking a receipt against the other nodes can outlast the canvass, which is no silence of the node that gave it.
+        for client in awake.into_inner().into_iter().map(|place| &nodes.clients()[place]) {
+            if !answers.iter().any(|(from, answer)| ptr::eq(*from, client) || is_paid(answer)) {
+                answers.push((client, client.transfer(self.id, Duration::ZERO).await));
+            }
+        }
+        let best = answers.into_iter().min_by_key(|(_, it)| (!is_paid(it), it.is_err(), *it == Ok(None)));
         best.map_or((nodes.home(), Ok(None)), |(client, answer)| (client, answer.map_err(Into::into)))
     }
 

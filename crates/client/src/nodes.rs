@@ -136,6 +136,8 @@ impl Nodes {
     /// The nodes in the order in which to ask them about a wallet: those that are up to date, those that are behind, and
     /// those that do not answer. One that denies a wallet which another proves is left out.
     pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> Vec<&Client> {
+        // Every proof waits for this, so within the survey one silent node would make all look silent.
+        _ = timeout(deadline.saturating_duration_since(Instant::now()), self.home().agree()).await;
         let answers = self.survey(wallet, second_opinion(deadline)).await;
         rank(&answers).into_iter().map(|node| &self.clients[node]).collect()
     }

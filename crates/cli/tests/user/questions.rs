@@ -53,6 +53,23 @@ fn b782_a_stale_node_neither_hides_a_payment_that_another_has_nor_passes_for_cur
 }
 
 #[test]
+fn b887_a_hung_node_does_not_make_a_stale_one_the_only_answer() {
+    let Scene { shell, node, gateway, .. } = &Scene::on_devnet("--wallets 2 --slot-ms 400 --epoch-slots 16");
+    let http = free_addresses(1).unwrap()[0];
+    shell.ok(&format!("init --home follower --network net --http {http} --follow {}", gateway.url));
+    let (mut follower, stale) = (shell.start("node --home follower"), format!("http://{http}"));
+    follower.wait_until(|| shell.status(&stale).0 == 0 && shell.status(&stale).1["epoch"].as_u64() > Some(0));
+    gateway.state().node.clear();
+    follower.wait_until(|| shell.status(&stale).0 != 0);
+
+    let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    let hung = TcpListener::bind("127.0.0.1:0").unwrap();
+    let all = format!("--node {stale},{node},http://{} --timeout 120", hung.local_addr().unwrap());
+    assert_eq!(shell.json(&format!("balance dev:1 {all}"))["balance"], "1000000005");
+    shell.ok(&format!("receipt {} {all}", paid["id"].as_str().unwrap()));
+}
+
+#[test]
 fn b785_a_node_that_was_not_asked_is_not_held_to_anothers_chain() {
     let Scene { shell, node, .. } = &Scene::with_wallets(2);
     shell.ok(&format!("balance dev:0 --node {node},http://{}", free_addresses(1).unwrap()[0]));

@@ -41,6 +41,8 @@ struct Watching {
     after: Option<Height>,
     /// When all nodes are next asked for the accounts that are said not to exist.
     next_inquiry: Instant,
+    /// The nodes that let their last inquiry pass.
+    silent: Vec<usize>,
     /// The close of the last statement.
     standing: Option<Standing>,
     lines: Option<Lines>,
@@ -59,6 +61,7 @@ impl Watch {
             addresses: addresses.into(),
             after,
             next_inquiry: Instant::now() + lately(nodes[0].chain()),
+            silent: Vec::new(),
             standing: None,
             lines: None,
             fork: None,
@@ -175,7 +178,7 @@ impl Watching {
             && lines.is_some()
             && self.addresses.iter().any(|&it| statement.closing.find(it).is_none())
         {
-            self.inquire(None)
+            self.inquire_without(self.silent.clone(), None)
                 .await
                 .iter()
                 .try_for_each(|(_, other)| statement.closing.check_absences(other))?;
@@ -187,14 +190,24 @@ impl Watching {
 
     /// The balances of those nodes that give any within a slot.
     async fn inquire(&mut self, height: Option<Height>) -> Vec<(usize, Standing)> {
-        let wait = self.nodes[0].chain().slot_duration().max(LEAST_INQUIRY);
-        let asked = self.nodes.iter().map(|node| timeout(wait, node.balances(&self.addresses, height)));
-        join_all(asked)
-            .await
-            .into_iter()
-            .enumerate()
-            .filter_map(|(node, it)| Some((node, it.ok()?.ok()?)))
-            .collect()
+        self.inquire_without(Vec::new(), height).await
+    }
+
+    /// To wait for a silent node at each statement would keep the watch ever further behind.
+    async fn inquire_without(
+        &mut self,
+        mut silent: Vec<usize>,
+        height: Option<Height>,
+    ) -> Vec<(usize, Standing)> {
+        let (wait, nodes, addresses) =
+            (self.nodes[0].chain().slot_duration().max(LEAST_INQUIRY), &self.nodes, &self.addresses);
+        let asked = Vec::from_iter((0..nodes.len()).filter(|node| !silent.contains(node)));
+        let ask =
+            |node: usize| async move { (node, timeout(wait, nodes[node].balances(addresses, height)).await) };
+        let answers = join_all(Vec::from_iter(asked.into_iter().map(ask))).await;
+        silent.extend(answers.iter().filter(|(_, it)| it.is_err()).map(|(node, _)| node));
+        self.silent = silent;
+        answers.into_iter().filter_map(|(node, it)| Some((node, it.ok()?.ok()?))).collect()
     }
 
     /// The latest balances of any node. From old ones, payments of the past would come as new.
