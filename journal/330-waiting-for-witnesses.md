@@ -32,6 +32,6 @@
 
 **Gain beside safety.** With enough witnesses, a start after a wide reboot listens for one slot, and not for 11 s.
 
-**Checks.** `Witnesses.tla` has skipped rounds, a handover, liars, vouching and both ways through the gate. It passes, and fails with one witness fewer or without any one clause. `Validator.tla` has the gate as it is built, and five planted bugs show that the comparison holds the code to it. Replay requires a sure record to cover all that earlier lives sent.
+**Checks.** `Witnesses.tla` has skipped rounds, a handover, liars, vouching and both ways through the gate. It passes, and fails with one witness fewer or without any one clause. `Validator.tla` has the gate as it is built, and four planted bugs show that the comparison holds the code to it. It missed a fifth, which took a second answer from another run, so only a transcript guards that. Replay requires a sure record to cover all that earlier lives sent.
 In `Witnesses.tla` one validator asks at a time, the set does not change, and the record is not modelled apart from the store.
 [The changed tests](changed-tests/witnesses.md) are listed apart.

@@ -42,3 +42,5 @@ Each test in the first table kept its name and limits, and now has operators who
 | `slow_restarts_rebooted`, `Timed.tla` and the test in `forks` would have failed alike for any cause | Each requires the wait itself. The story then vouches, and goes on |
 
 Two remarks stand. The checker takes the nodes' word on when they became sure, so only fixed tests would notice if they never did. And the exhaustive scopes of `Witnesses.tla` are so short that a validator becomes sure again only if the answers showed no certificate. The longer ones are random walks.
+
+Two more changes have had no second reader. `lopsided.json` heals at 7 s, where it was 6: by chance neither side could go on after the earlier moment, so its planted bug no longer showed. And `the_shape_is_checked` takes 8 for the first unknown version of the rules.
