@@ -35,6 +35,7 @@ So are these: [Tests that changed with the journal of payments](changed-tests/th
 So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
 So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
 So are these: [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md).
+So are these: [A second reading of the changes from 3d151faf to bb79dd1a](changed-tests/third-reading.md).
 
 ## Runs
 
@@ -627,7 +628,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B731](B731-refunds-paid-again-after-a-fork.md) | After a fork, every earlier refund was listed and paid again | In part |
 | [B732](B732-refunds-of-the-old-vault.md) | `bridge refunds` listed an earlier vault's deposits | Fixed |
 | [B733](B733-another-chains-cursor-in-the-sdk.md) | One start against another network wrote a false fork into the SDK's cursor | Fixed |
-| [B734](B734-deposits-unread-before-a-halt.md) | After a fork, a deposit that the relayer had not read is never listed for a refund | In part |
+| [B734](B734-deposits-unread-before-a-halt.md) | After a fork, a deposit that the relayer had not read is never listed for a refund | Fixed |
 | [B735](B735-a-tag-from-a-frozen-bridge.md) | A frozen bridge handed out tags, and a closed one was called forked | Fixed |
 | [B736](B736-refunds-after-anothers-freeze.md) | If somebody else froze the bridge, `refunds` repeated paid refunds, and exited 0 with a short list | Fixed |
 | [B737](B737-a-cancellation-in-another-spelling.md) | After a lost journal, the queue paid a cancelled order in another spelling | In part |
@@ -665,7 +666,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | In part |
 | [B811](B811-a-young-chain-begins-anew.md) | A young chain can begin anew under the same id | Open |
 | [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
-| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | In part |
+| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | Open |
 | [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | In part |
 | [B815](B815-branches-that-never-meet.md) | After changes of seat, two branches may never meet | Open |
 | [B816](B816-a-fork-behind-a-checkpoint.md) | A node cannot prove a fork from before its checkpoint until it has those headers | Open |
@@ -738,7 +739,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B789](B789-a-feed-under-a-timeout.md) | A Rust feed under a timeout stopped in silence | Fixed |
 | [B790](B790-a-handover-that-could-convict.md) | The Rust feed did not use its own handover to name the culprits | Fixed |
 | [B791](B791-a-leaver-deaf-to-a-fork.md) | A validator that had left was deaf to the other branch of a fork | Fixed |
-| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | Fixed |
+| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
 | [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Fixed |
 | [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | In part |
@@ -792,7 +793,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B927](B927-a-wrong-digit-in-what-was-given-up.md) | One flipped bit in `forget-below` made an archive delete eras | Fixed |
 | [B928](B928-a-backup-that-named-the-original.md) | The check of a backup read the original store | Fixed |
 | [B929](B929-an-export-that-needed-the-last-state.md) | One damaged recent body kept `history export` from saving anything | Fixed |
-| [B930](B930-bodies-whose-places-are-lost.md) | A lost file of headers costs bodies that are sound on the disk | Fixed |
-| [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Fixed |
+| [B930](B930-bodies-whose-places-are-lost.md) | A lost file of headers costs bodies that are sound on the disk | Open |
+| [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Open |
 | [B932](B932-zeros-on-the-way-to-the-eras.md) | A read that failed for a moment put zeros on the disk of eras | Fixed |
-| [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Fixed |
+| [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Open |
+| [B872](B872-a-hurry-that-is-refused.md) | One of two equal orders cannot be hurried while its command runs | Open |
+| [B887](B887-a-hung-node-and-a-stale-answer.md) | One hung node made `balance` stale, and `receipt` deny a payment | Fixed |
+| [B888](B888-a-watch-that-waited-for-a-hung-node.md) | With a hung node and an unpaid address, a watch fell ever further behind | Fixed |
+| [B889](B889-a-hung-spare-node.md) | A hung spare node delays a new client's first proof by 8 s | Open |
+| [B941](B941-a-slow-reader-is-reset.md) | A steady reader of under 8 kB a second is cut off | Open |
+| [B942](B942-cheap-transfers-slow-a-payroll.md) | In full blocks, stuck cheap transfers slow a payroll that offers far more | Open |

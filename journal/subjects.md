@@ -174,7 +174,8 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
 [B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
 [B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md),
-[B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md).
+[B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md),
+[B942](B942-cheap-transfers-slow-a-payroll.md).
 
 ## Execution and the state
 
@@ -289,7 +290,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 [B634](B634-short-statements.md), [B661](B661-endless-proofs.md), [B662](B662-proofs-over-a-handover.md),
 [B680](B680-work-that-costs-no-points.md), [B681](B681-stalled-readers.md), [B711](B711-pending-at-a-node-that-has-left.md),
 [B742](B742-caught-up-during-a-look-up.md), [B812](B812-an-account-that-is-denied.md), [B831](B831-a-transfer-over-the-limit.md),
-[B833](B833-a-feed-that-paused.md).
+[B833](B833-a-feed-that-paused.md), [B941](B941-a-slow-reader-is-reset.md).
 
 ## The command line
 
@@ -330,7 +331,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B860](B860-a-hurried-command-that-waited-for-the-genesis.md), [B861](B861-rewritten-ids-in-one-direction.md), [B862](B862-again-hid-another-commands-try.md),
 [B863](B863-a-receipt-that-nobody-read.md), [B864](B864-two-forms-of-an-id-together.md), [B865](B865-a-repeat-that-waited-its-turn.md),
 [B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
-[B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md).
+[B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md),
+[B872](B872-a-hurry-that-is-refused.md).
 
 ## The clients and the withdrawal queue
 
@@ -366,7 +368,8 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B787](B787-a-halted-node-passed-over.md), [B788](B788-a-fork-at-a-closing-block.md), [B789](B789-a-feed-under-a-timeout.md),
 [B790](B790-a-handover-that-could-convict.md), [B792](B792-a-cursor-of-another-chain.md), [B880](B880-a-branch-that-ends-below-the-start.md),
 [B881](B881-the-sdks-watch-and-two-branches.md), [B882](B882-the-next-node-was-not-compared.md), [B883](B883-a-denied-account-from-another-branch.md),
-[B884](B884-a-branch-far-ahead.md), [B885](B885-a-denied-account-and-a-restart.md).
+[B884](B884-a-branch-far-ahead.md), [B885](B885-a-denied-account-and-a-restart.md), [B887](B887-a-hung-node-and-a-stale-answer.md),
+[B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md).
 
 ## The bridge
 

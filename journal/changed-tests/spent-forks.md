@@ -1,6 +1,6 @@
 # Tests that changed with rule E13
 
-Nobody else has checked these yet.
+[A second reader](third-reading.md) checked those up to bb79dd1a.
 
 | Test | Was | Is | Why it is as strict |
 |---|---|---|---|

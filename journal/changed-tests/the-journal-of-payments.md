@@ -1,6 +1,6 @@
 # Tests that changed with the journal of payments
 
-Nobody but their author has checked these yet. All are in `crates/cli/tests/user`, unless their line says otherwise.
+[A second reader](third-reading.md) checked those up to bb79dd1a. All are in `crates/cli/tests/user`, unless their line says otherwise.
 
 | Test | Before | Now | Why it is as strict |
 |---|---|---|---|
