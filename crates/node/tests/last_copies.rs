@@ -60,7 +60,7 @@ fn copy_store(from: &Config, to: &Config) {
 }
 
 /// Deletes the second epoch's headers and every body before the newest snapshot, and waits until all are back.
-fn lose_and_mend(validator: Node, config: &Config) {
+fn lose_and_mend(validator: Node, config: &Config) -> Node {
     until("it has a snapshot", || !validator.handle().store().snapshot_heights().unwrap().is_empty());
     let (store, mut batch) = (validator.handle().store(), tessel_store::Batch::default());
     let headers = store.final_headers(Height(1)..=Height(256)).unwrap();
@@ -82,6 +82,7 @@ fn lose_and_mend(validator: Node, config: &Config) {
         assert!(store.justification(&header).unwrap().is_some());
         assert_eq!(store.finality_proof(header.height).unwrap().unwrap().header, header);
     }
+    validator
 }
 
 #[test]
@@ -110,7 +111,8 @@ fn b632_an_archive_that_no_validator_knows_of_hands_them_back_through_a_follower
         archive.handle().tip().height > Height(256) && history_start(&archive) == Height(1)
     });
     until("the follower has pruned", || history_start(&middle) > Height(128));
-    lose_and_mend(validator, &config);
+    // A follower prunes only while its upstream is there to offer the blocks.
+    let _validator = lose_and_mend(validator, &config);
     until("the follower has pruned again", || {
         !middle.handle().store().held().unwrap().contains(&Height(100))
     });
