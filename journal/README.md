@@ -803,3 +803,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B889](B889-a-hung-spare-node.md) | A hung spare node delays a new client's first proof by 8 s | Open |
 | [B941](B941-a-slow-reader-is-reset.md) | A steady reader of under 8 kB a second is cut off | Open |
 | [B942](B942-cheap-transfers-slow-a-payroll.md) | In full blocks, stuck cheap transfers slow a payroll that offers far more | Open |
+| [B890](B890-a-cursor-with-a-wrong-height.md) | A cursor with a wrong height makes the SDK note a false fork | Open |
+| [B891](B891-old-statements-from-several-nodes.md) | Statements of old epochs are slow with several nodes | Open |
+| [B892](B892-a-bridge-that-stayed-behind.md) | In one long soak the bridge stayed behind | Open |

@@ -369,7 +369,8 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B790](B790-a-handover-that-could-convict.md), [B792](B792-a-cursor-of-another-chain.md), [B880](B880-a-branch-that-ends-below-the-start.md),
 [B881](B881-the-sdks-watch-and-two-branches.md), [B882](B882-the-next-node-was-not-compared.md), [B883](B883-a-denied-account-from-another-branch.md),
 [B884](B884-a-branch-far-ahead.md), [B885](B885-a-denied-account-and-a-restart.md), [B887](B887-a-hung-node-and-a-stale-answer.md),
-[B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md).
+[B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md), [B890](B890-a-cursor-with-a-wrong-height.md),
+[B891](B891-old-statements-from-several-nodes.md).
 
 ## The bridge
 
@@ -387,7 +388,7 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 [B618](B618-a-holder-who-stopped-the-relayer.md), [B619](B619-a-relayer-that-gave-up.md), [B628](B628-a-watcher-without-an-alarm.md),
 [B722](B722-a-mint-that-was-dropped.md), [B729](B729-a-relayer-that-never-froze.md), [B731](B731-refunds-paid-again-after-a-fork.md),
 [B732](B732-refunds-of-the-old-vault.md), [B734](B734-deposits-unread-before-a-halt.md), [B735](B735-a-tag-from-a-frozen-bridge.md),
-[B736](B736-refunds-after-anothers-freeze.md).
+[B736](B736-refunds-after-anothers-freeze.md), [B892](B892-a-bridge-that-stayed-behind.md).
 
 ## Operating a node
 

@@ -7,3 +7,5 @@
 | `b631_a_copy_of_a_store_neither_shares_nor_removes_the_eras_of_the_original` | It no longer excuses a file system with no times of birth | That is mended |
 | `known_b253_a_start_needs_the_disk_of_eras` | Its successor's disk hangs, where this one's failed | The bug is of a disk that hangs. A node is meant to stop if it cannot write there |
 | `store_soak`, after its first long run | Only the archive has long absences. A node is restarted after a failed read. Rot and deleted files count as a replaced disk | An absent validator loses its seat by the rules, P287 keeps a node unhealthy once a client has met damage, and a damaged store may go back |
+
+`b632_an_archive_that_no_validator_knows_of_…` stopped its validator before it waited for the follower to prune again, and so failed in 3 runs of 24. The validator now stays up, and no assertion has changed. This has had no second reader.
