@@ -6,7 +6,7 @@
 
 **Cause.** A cursor names no chain, and its side of a fork was believed.
 
-**Fix.** A fork is recorded only if verified handovers lead to the cursor's origin and its certificate verifies. Otherwise the feed credits nothing, and says that the cursor is another chain's or the chain has forked. Adding the chain's id was rejected, since saved cursors lack it.
+**Fix.** A fork that rests on the cursor is saved only as a [doubt](365-a-fork-that-rests-on-a-cursor.md), which no feed of another chain heeds. The feed credits nothing, and says that the cursor is another chain's or the chain has forked. Adding the chain's id was rejected, since saved cursors lack it.
 
 **What is left.** A cursor that already has such a mark needs its `forks` removed by hand.
 

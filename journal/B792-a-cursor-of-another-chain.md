@@ -6,10 +6,8 @@
 
 **Cause.** A cursor names no chain, and its certificates were believed.
 
-**Fix.** A fork that rests on the cursor's word alone stops that feed, but is saved only if its origin or its certificate is of this chain. Naming the chain in the cursor would have changed the format of both clients.
+**Fix.** A fork that rests on the cursor's word is saved in it as a [doubt](365-a-fork-that-rests-on-a-cursor.md), which names the chain on which it was seen. A feed of any other chain drops it.
 
-A cursor at a closing block is no exception. So that [B788](B788-a-fork-at-a-closing-block.md) does not return, such a fork is noted on disk with the cursor's origin. The note stops a later feed once handovers show that origin to be of this chain.
+The first fix left such a fork out of the cursor, and only noted it on disk. A program whose notes did not last then forgot a true fork, if its cursor was at or past a handover that none of its nodes had.
 
-**Left.** Such a fork no longer travels in the cursor, so a program whose notes do not last forgets it. `known_b792` shows that. A cursor that named its chain would mend it.
-
-**Test.** `b792_…` in `client/tests/handovers.rs`.
+**Test.** `b792_…` in `client/tests/handovers.rs`, and B792 in `sdk/test/handovers.test.ts`. Seen to fail without the fix.

@@ -46,9 +46,10 @@ export async function allRefunds(
     frozenIn,
   );
   // A relayer reads no more after a fork or a freeze, and cannot tell what it has missed.
-  const mayHaveForked = cursor.forks !== undefined || (!client && frozenIn !== undefined);
+  const sawFork = Boolean(cursor.forks ?? cursor.doubt);
+  const mayHaveForked = sawFork || (!client && frozenIn !== undefined);
   if (!mayHaveForked) return { rows: owed.map(rowOf), lack: undefined };
-  const why = cursor.forks
+  const why = sawFork
     ? "for a fork."
     : "as the bridge is frozen. If the chain has not forked, give a URL.";
   return {

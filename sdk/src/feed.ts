@@ -2,10 +2,11 @@
 
 import { Branch, headerAt } from "./branch.js";
 import type { Chain } from "./chain.js";
+import { isAt, isTrue, placeOf } from "./doubts.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
 import { type Parting, loneEnd, partingIn } from "./evidence.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, forked, isSameEnd, reachOf } from "./fork.js";
-import type { Cursor, Evidence, FeedBlock, Finalization } from "./formats.js";
+import type { Cursor, Evidence, FeedBlock, Finalization, Place } from "./formats.js";
 import { checkpointOf, epochOf, roleOf } from "./header.js";
 import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
@@ -24,6 +25,8 @@ const BLOCKS_TOGETHER = 16;
 const CAUGHT_UP_SLOTS = 3;
 
 const SECOND_PAST = "it shows a second past, by keys that have left since";
+const WRONG_CURSOR =
+  "the cursor's height or epoch is not that of its checkpoint. Give a cursor as a feed yielded it, or one from cursorNow()";
 
 /** No block: the cursor stays where it is, and now records a fork. */
 interface ForkStep {
@@ -50,6 +53,8 @@ export class Feed {
   readonly #checkedHeaders = new Map<string, number>();
   #proofs: Proofs = { inherited: [] };
   #branch: Branch | undefined;
+  /** The cursor that the program gave. */
+  #start: Cursor | undefined;
   /** The node that showed the tip of the branch. */
   #server = 0;
   /** For each node, the last of its blocks from before the remembered ones that the serving node was found to share. */
@@ -70,18 +75,18 @@ export class Feed {
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep | ForkStep> {
     const lookout = this.#lookout;
-    this.#branch = new Branch(cursor);
+    this.#branch = new Branch((this.#start = cursor));
     this.#proofs = { inherited: (cursor.ahead ?? []).concat(cursor.finalized_by ?? []) };
     try {
       if (cursor.epoch) await this.#nodes.reachOrigin(cursor.epoch, this.#signal);
-      const { forks, ...unforked } = cursor;
-      this.#inquest = await this.#reopen(forks ?? [], cursor.height);
+      const { forks, doubt, ...unforked } = cursor;
+      const isDoubted = doubt?.chain === this.#nodes.chain.id && isAt(cursor, doubt.place);
+      const saved = [...(forks ?? []), ...(isDoubted ? [{ ...doubt.fork, ifAt: doubt.place }] : [])];
+      this.#inquest = await this.#reopen(saved, cursor.height);
       if (!this.#inquest) cursor = unforked;
       for (;;) {
         if (this.#inquest) {
-          const { chain, sides, isProved } = this.#inquest;
-          if (isProved)
-            yield { cursor: (cursor = withFork(cursor, { epoch: chain.epoch.number, ends: sides })) };
+          yield { cursor: (cursor = await this.#record(this.#inquest, cursor)) };
           await this.#inquire(this.#inquest);
         }
         const serving = this.#pacer.node;
@@ -146,13 +151,36 @@ export class Feed {
     const live = () => [...saved.filter((fork) => !isSpent(fork)), ...sightings.all(isSpent)];
     if (live().length > 0) await this.#nodes.hearOfHandovers(this.#timeoutMs, this.#signal);
     let inquest: Inquest | undefined;
-    for (const fork of live().filter(({ ifOrigin }) => !ifOrigin || epochs.has(ifOrigin))) {
+    for (const fork of live()) {
+      const { ifOrigin, ifAt } = fork;
+      const ownPlace = ifAt && this.#start && isAt(this.#start, ifAt) ? ifAt : undefined;
+      if (!ownPlace && ((ifOrigin && !epochs.has(ifOrigin)) || (ifAt && !(await this.#settle(fork, ifAt)))))
+        continue;
       const chain = await this.#nodes.until(this.#signal, (ask) => ask.reach(fork.epoch));
       const isOfAnotherPast = (fork.evidence?.epoch?.origin ?? chain.origin.hash) !== chain.origin.hash;
-      if (!fork.evidence) inquest ??= new Inquest(chain, [...fork.ends], height, 0);
-      else if (!isOfAnotherPast) throw forked(chain, fork.evidence);
+      if (fork.evidence && !isOfAnotherPast) throw forked(chain, fork.evidence);
+      if (!fork.evidence && (!inquest || inquest.ifAt))
+        inquest = new Inquest(chain, [...fork.ends], height, 0, ownPlace);
     }
     return inquest;
+  }
+
+  /** Whether a place is true, if the nodes can tell. The note of the fork that rests on it then stands alone, or goes. */
+  async #settle({ epoch, ends }: Parting, place: Place): Promise<boolean | undefined> {
+    const verdict = await isTrue(this.#nodes, place, this.#timeoutMs, this.#signal);
+    if (verdict) this.#nodes.sightings.add({ epoch, ends });
+    if (verdict !== undefined) this.#nodes.sightings.remove(sightingOf({ epoch, ends }, place));
+    return verdict;
+  }
+
+  /** The cursor that stops later feeds. Throws if the fork only came of a mistake in it. */
+  async #record(inquest: Inquest, cursor: Cursor): Promise<Cursor> {
+    const [fork, place] = [{ epoch: inquest.chain.epoch.number, ends: [...inquest.sides] }, inquest.ifAt];
+    const verdict = !place || (await this.#settle(fork, place));
+    ensure(verdict !== false, WRONG_CURSOR);
+    if (place && !verdict) return { ...cursor, doubt: { chain: inquest.chain.id, place, fork } };
+    inquest.ifAt = undefined;
+    return withFork(cursor, fork);
   }
 
   #open(inquest: Inquest | undefined): void {
@@ -164,8 +192,7 @@ export class Feed {
     if (closed && sides.length < 2) sides.push(loneEnd(closed));
     ensure(!epochs.isSpent({ epoch: chain.epoch.number, ends: sides }), SECOND_PAST);
     this.#inquest = inquest;
-    const ifOrigin = inquest.isProved ? undefined : this.#branch?.tip.epoch;
-    this.#nodes.sightings.add({ epoch: chain.epoch.number, ends: [...sides], ifOrigin });
+    this.#nodes.sightings.add(sightingOf({ epoch: chain.epoch.number, ends: [...sides] }, inquest.ifAt));
   }
 
   /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
@@ -329,15 +356,15 @@ export class Feed {
     if (ours <= theirs && originOf(chain, cursor) !== chain.origin.hash) chain = chain.previous ?? chain;
     const shared = chain.epoch.number;
     const home = this.#nodes.epochs.chainIn(Math.min(ours, this.#nodes.epochs.latest.epoch.number));
-    const isProved = originOf(home, cursor) === home.origin.hash;
-    if (isProved && cursor.finalized_by) checkOwn(home, cursor.finalized_by);
-    const sides = [ours === shared && cursor.finalized_by, theirs === shared && endOf(block)];
+    const own = originOf(home, cursor) === home.origin.hash && cursor.finalized_by;
+    if (own) checkOwn(home, own);
+    const sides = [ours === shared && own, theirs === shared && endOf(block)];
     return new Inquest(
       chain,
       sides.filter((side) => !!side),
       cursor.height,
       witness,
-      isProved,
+      cursor.checkpoint === this.#start?.checkpoint ? placeOf(cursor) : undefined,
     );
   }
 
@@ -403,10 +430,14 @@ function checkOwn(chain: Chain, { finalize }: Finalization): void {
   }
 }
 
+function sightingOf(fork: Parting, ifAt: Place | undefined): Sighting {
+  return { ...fork, ...(ifAt && { ifOrigin: ifAt.epoch, ifAt }) };
+}
+
 function withFork(cursor: Cursor, { epoch, ends }: Parting): Cursor {
-  const forks = cursor.forks ?? [];
+  const [forks, { doubt: _, ...undoubted }] = [cursor.forks ?? [], cursor];
   if (forks.some((fork) => fork.epoch === epoch)) return cursor;
-  return { ...cursor, forks: [...forks, { epoch, ends: [...ends] }] };
+  return { ...undoubted, forks: [...forks, { epoch, ends: [...ends] }] };
 }
 
 async function foresee(blocks: any[], ask: Ask): Promise<void> {

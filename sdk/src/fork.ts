@@ -6,7 +6,7 @@
 import type { Chain } from "./chain.js";
 import { same } from "./encoding.js";
 import { evidenceBetween, verifyEvidence } from "./evidence.js";
-import { Checkpoint, type Evidence, type FeedBlock, type Finalization, Vote } from "./formats.js";
+import { Checkpoint, type Evidence, type FeedBlock, type Finalization, type Place, Vote } from "./formats.js";
 import { withHandovers } from "./handovers.js";
 import { checkpointOf, epochOf, roleOf } from "./header.js";
 import { Forked } from "./trouble.js";
@@ -67,8 +67,8 @@ export class Inquest {
     readonly height: number,
     /** The node that showed the other branch. */
     readonly witness: number,
-    /** False if one branch is only the cursor's word. That may be another chain's, so nothing is then recorded. */
-    readonly isProved = true,
+    /** The cursor's, while one branch is only its word. */
+    public ifAt?: Place | undefined,
   ) {}
 
   /** Bisects one node's verified blocks for the link at each side, since it may be on either. Always throws. */
@@ -78,7 +78,7 @@ export class Inquest {
   ): Promise<never> {
     const epoch = this.chain.epoch.number;
     const held = this.sides.flatMap(({ justify, finalize }) => [justify, finalize]);
-    const evidence = this.isProved && evidenceBetween(this.chain, held, held);
+    const evidence = evidenceBetween(this.chain, held, held);
     if (evidence) throw forked(this.chain, evidence);
     const closing = await closingBlock();
     if (
@@ -113,8 +113,10 @@ export class Inquest {
         else break;
       }
     }
-    if (!this.isProved)
-      throw new Error("the cursor is of another chain than the genesis, or else the chain has FORKED");
+    if (this.ifAt)
+      throw new Error(
+        "the cursor was changed or is of another chain than the genesis, or else the chain has FORKED",
+      );
     throw new Error("the chain has FORKED, and this node lacks the block that names the culprits");
   }
 }

@@ -209,15 +209,22 @@ export type FeedPage = Json<typeof FeedPage>;
 const Finalization = struct({ justify: Certificate, finalize: Certificate });
 export type Finalization = Json<typeof Finalization>;
 
+const place = { height: u32, checkpoint: Checkpoint, epoch: optional(EpochId) };
+/** What a cursor says of its block. */
+export const Place = struct(place);
+export type Place = Json<typeof Place>;
+
+const SeenFork = struct({ epoch: u32, ends: list(Finalization) });
+
 /** Save it whole. After a fork, its certificates may be the only proof that an honest party holds. */
 export const Cursor = struct({
-  height: u32,
-  checkpoint: Checkpoint,
-  epoch: optional(EpochId),
+  ...place,
   finalized_by: optional(Finalization),
   ahead: optional(list(Finalization)),
   /** The forks that the feed has verified, and the ends of their branches. It credits nothing until their signers are retired. */
-  forks: optional(list(struct({ epoch: u32, ends: list(Finalization) }))),
+  forks: optional(list(SeenFork)),
+  /** A fork of `chain`, if a block of that chain is at `place`. It stops only a feed that starts there. */
+  doubt: optional(struct({ chain: Hash, place: Place, fork: SeenFork })),
 });
 export type Cursor = Json<typeof Cursor>;
 

@@ -3,13 +3,15 @@
 import type { Chain } from "./chain.js";
 import { hash, text } from "./encoding.js";
 import { type Parting, partingIn } from "./evidence.js";
-import type { Cursor, Evidence } from "./formats.js";
+import type { Cursor, Evidence, Place } from "./formats.js";
 
 export interface Sighting extends Parting {
   /** Without handovers. */
   evidence?: Evidence;
   /** One branch was only a cursor's word, and may be of another chain. It is a fork if this origin is of this one. */
   ifOrigin?: Cursor["epoch"];
+  /** That cursor may be wrong too. It is a fork if a block is at this place. */
+  ifAt?: Place | undefined;
 }
 
 /** Where sightings outlive the process. */
@@ -26,8 +28,9 @@ export const notebooks = new WeakMap<Chain, Notebook>();
 export const defaults: { notebookOf?: ((chain: Chain) => Notebook) | undefined } = {};
 
 /** Forks by other signers have other names, or a spent one could mask a live one. */
-function nameOf({ evidence, epoch, ends, ifOrigin }: Sighting): string {
-  const traits = [ifOrigin?.origin, ...ends.map(({ finalize }) => finalize.signers)].join();
+function nameOf({ evidence, epoch, ends, ifOrigin, ifAt }: Sighting): string {
+  const place = ifAt ? [ifAt.height, ifAt.checkpoint.round, ifAt.checkpoint.hash, ifAt.epoch?.number] : [];
+  const traits = [ifOrigin?.origin, ...ends.map(({ finalize }) => finalize.signers), ...place].join();
   return `${evidence ? "evidence" : "branches"}-${epoch}-${hash("", text, traits)}`;
 }
 
@@ -44,6 +47,11 @@ export class Sightings {
     if (this.#held.has(name)) return;
     this.#held.set(name, sighting);
     this.#notebook?.write(name, sighting);
+  }
+
+  remove(sighting: Sighting): void {
+    this.#held.delete(nameOf(sighting));
+    this.#notebook?.remove(nameOf(sighting));
   }
 
   /** Drops those that are spent. They could stop a later client, before that has heard of the handovers. */

@@ -6,7 +6,7 @@ import type { IncomingMessage } from "node:http";
 import { type TestContext, test } from "node:test";
 
 import { encode, ensure, hash } from "../src/encoding.js";
-import { Account, type Handover, Terms } from "../src/formats.js";
+import { Account, type Cursor, type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
 import { Nodes, chainOf, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
 import { blockAt } from "../src/feed.js";
@@ -405,8 +405,12 @@ test("B733: the cursor of another chain is not taken for a fork", async (t) => {
   const told = new AbortController();
   const onTrouble = (_: string, why: unknown) => /FORKED/.test(String(why)) && told.abort(why);
   const client = new Client(other, [await nodeWith(t, [], holding(blocks))], { onTrouble });
+  const onDoubt = ({ doubt, ...rest }: Cursor) => assert.deepEqual([doubt?.chain, rest], [other.id, cursor]);
+  await assert.rejects(
+    client.blocks(cursor, { signal: told.signal, onFork: onDoubt }).next(),
+    /another chain/,
+  );
   const onFork = () => assert.fail("a fork was recorded");
-  await assert.rejects(client.blocks(cursor, { signal: told.signal, onFork }).next(), /another chain/);
   for await (const _ of client.blocks(other.firstCursor, { ...options, onFork })) break;
 });
 
@@ -465,6 +469,94 @@ test("B721: a fork that rested on a cursor's word stops the feed that shows the 
       /forked/i,
     );
   }
+});
+
+/** A program's run up to its first block or trouble. Gives the cursor that it saved last, and what stopped it. */
+async function runOnce(
+  chain: Chain,
+  url: string,
+  cursor: Cursor,
+): Promise<{ cursor: Cursor; why?: unknown }> {
+  const told = new AbortController();
+  const onFork = (forked: Cursor) => void (cursor = JSON.parse(JSON.stringify(forked)));
+  const client = new Client(chain, [url], {
+    onTrouble: (_, why) => /another origin/.test(String(why)) || told.abort(why),
+  });
+  try {
+    for await (const step of client.blocks(cursor, { signal: told.signal, onFork }))
+      return { cursor: step.cursor };
+  } catch (why) {
+    return { cursor, why };
+  }
+  assert.fail("a feed has no end");
+}
+
+/** The chain for a new user, whose notes last if they are `kept`. */
+function newUser(kept: boolean): Chain {
+  const [chain, notes] = [new Chain(first.genesis), new Map<string, Sighting>()];
+  const write = (name: string, note: Sighting) =>
+    void (kept && notes.set(name, JSON.parse(JSON.stringify(note))));
+  notebooks.set(chain, { read: () => [...notes], write, remove: (name) => void notes.delete(name) });
+  return chain;
+}
+
+function cursorsOf(chain: Chain, { blocks, handovers }: ReturnType<typeof branch>): Cursor[] {
+  return blocks.map(({ finality }, at) => {
+    const page = { kind: "feed", blocks: blocks.slice(0, at + 1) };
+    return verifyFeed(chain, finality.header.extension?.epoch ? { ...page, handovers } : page).cursor;
+  });
+}
+
+test("B890: a wrong cursor stops no other feed, nor itself once it is mended", async (t) => {
+  trustSignatures(t);
+  const real = branch(newUser(false), [1, 2, 4, 6, 7, 8, 9, 11], 6);
+  const [cursors, url] = [cursorsOf(newUser(false), real), await nodeOf(t, real)];
+  // This one does not show the header that gives the mistake away.
+  const curt = await nodeWith(t, real.handovers, holding(real.blocks));
+  for (const right of [cursors[1]!, cursors[3]!, cursors[5]!]) {
+    const { height, checkpoint, epoch } = right;
+    const slips = [
+      ...[height - 1, height + 1, 0, 7].map((height) => ({ height })),
+      { epoch: epoch ? undefined : cursors[3]!.epoch },
+      { checkpoint: { ...checkpoint, hash: "1".repeat(64) } },
+    ];
+    const check = async (slip: Partial<Cursor>, shown: string) => {
+      const chain = newUser(true);
+      const { cursor, why } = await runOnce(chain, shown, { ...right, ...slip });
+      assert.ok(why);
+      if (shown === url && "height" in slip) {
+        assert.match(String(why), /not that of its checkpoint/);
+        assert.deepEqual(cursor, { ...right, ...slip });
+      }
+      for (const start of [cursors[0]!, { ...cursor, epoch, ...right }])
+        assert.deepEqual(await runOnce(chain, url, start), { cursor: cursors[start.height] });
+    };
+    await Promise.all(slips.flatMap((slip) => [check(slip, url), check(slip, curt)]));
+  }
+});
+
+test("B890: a fork against a true cursor stops the user's other feeds", async (t) => {
+  trustSignatures(t);
+  const chain = newUser(true);
+  const [ours, theirs] = [branch(chain, [1, 7, 8, 9]), branch(chain, [1, 2, 3, 4])];
+  const cursors = cursorsOf(chain, ours);
+  const liar = await nodeWith(t, [], { "/v1/feed": holding(theirs.blocks)["/v1/feed"] });
+  assert.match(String((await runOnce(chain, liar, cursors[2]!)).why), /FORKED/);
+  assert.ok((await runOnce(chain, await nodeOf(t, ours), cursors[0]!)).why instanceof Forked);
+});
+
+test("B792: a fork that rests on a cursor's word travels in it, and stops it on that chain alone", async (t) => {
+  trustSignatures(t);
+  const [chain, other] = [newUser(false), new Chain({ ...first.genesis, name: "other" })];
+  const ours = branch(chain, [1, 2, 4, 6], 2);
+  const [cursors, own] = [cursorsOf(chain, ours), await nodeOf(t, ours)];
+  for (const start of cursors.slice(1, 3))
+    for (const shown of [chain, other]) {
+      const { cursor } = await runOnce(shown, await nodeOf(t, branch(shown, [1, 3, 7, 8], 3)), start);
+      const later = await runOnce(chain, own, cursor);
+      if (shown === chain) assert.match(String(later.why), /forked/i);
+      else assert.deepEqual(later, { cursor: cursors[start.height] });
+    }
 });
 
 test("forks are spent just when the vectors say", () => {

@@ -49,9 +49,13 @@ pub enum Error {
     #[error(
         "two blocks of one height are final, and this node lacks the block that shows who signed both; \
          stop crediting and paying, save the cursor, and ask again, an archive if need be; but first \
-         check that the cursor is of the same chain as the genesis"
+         check that the cursor is unchanged, and of the same chain as the genesis"
     )]
     Diverged,
+    #[error(
+        "the cursor was changed, or is of another chain than the genesis; give one as a feed of this chain returned it"
+    )]
+    WrongCursor,
     #[error(
         "{url} and another node prove different ends of epoch {epoch}, so the chain has forked, or validators that have \
          left have signed a second past; believe neither until someone you trust says which is true, and then leave \

@@ -3,14 +3,14 @@
 use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures_util::future::join_all;
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, ProofError, SeenFork, Time};
+use tessel_protocol::{Chain, Cursor, FeedBlock, Height, ProofError, SeenFork, Time};
 use tokio::time::timeout;
 
 use crate::branch::Mark;
+use crate::doubts::{is_true, noted_forks};
 use crate::endpoint::Lines;
-use crate::lookout::{EVIDENCE_TIME, Lookout, grace};
+use crate::lookout::{Lookout, grace};
 use crate::pacer::{Pacer, Turn};
 use crate::parting::{Partings, is_past_the_close, is_spent, lone_end, seen_in};
 use crate::resumable::Resumable;
@@ -46,7 +46,8 @@ struct Reading {
     partings: Partings,
     /// Whether a block has followed the first cursor, which is therefore of this chain.
     has_moved: bool,
-    fork: Option<Evidence>,
+    /// The error that every call now returns.
+    end: Option<Error>,
     stall: Duration,
     /// How long nodes have been listened to in vain, since the last block or [`Error::Stalled`].
     starved: Duration,
@@ -62,7 +63,7 @@ struct Link {
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, mut cursor: Cursor) -> Self {
-        let partings = Partings::new(nodes[0].verifier().clone(), std::mem::take(&mut cursor.forks));
+        let partings = Partings::new(nodes[0].verifier().clone(), &mut cursor);
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let stall = stall_time(nodes[0].chain());
@@ -76,7 +77,7 @@ impl Feed {
             lookout: lookout.clone(),
             partings,
             has_moved: false,
-            fork: None,
+            end: None,
             stall,
             starved: Duration::ZERO,
         };
@@ -110,7 +111,7 @@ impl Feed {
     /// One that lets that pass is not waited for until it answers: see [`Self::unheard`].
     ///
     /// [`Error::Forked`] is final. Each call from then on hands the evidence to every node, and returns it.
-    /// A call may be dropped, and the next goes on with it.
+    /// [`Error::WrongCursor`] is final too. A call may be dropped, and the next goes on with it.
     pub async fn next(&mut self) -> Result<FeedBlock, Error> {
         let stall = self.stall;
         let call = move |mut reading: Box<Reading>| async move {
@@ -126,14 +127,13 @@ impl Feed {
 
 impl Reading {
     fn cursor(&self) -> Cursor {
-        let forks = self.forks().into_iter().filter(|it| self.partings.is_proved(it.epoch)).collect();
-        Cursor { forks, ..self.reader.cursor().clone() }
+        self.partings.record_in(self.reader.cursor().clone())
     }
 
     async fn next(&mut self) -> Result<FeedBlock, Error> {
         let start = Instant::now();
-        let error = match self.fork.clone() {
-            Some(evidence) => Error::Forked(evidence.into()),
+        let error = match self.end.clone() {
+            Some(error) => error,
             None => match self.read_unless_forked().await {
                 Ok(block) => {
                     self.note_pace(&block, start.elapsed());
@@ -142,8 +142,10 @@ impl Reading {
                 Err(error) => error,
             },
         };
+        if let Error::Forked(_) | Error::WrongCursor = error {
+            self.end = Some(error.clone());
+        }
         if let Error::Forked(evidence) = &error {
-            self.fork = Some(Evidence::clone(evidence));
             self.partings.replace(seen_in(evidence));
             self.lookout.tell_all(evidence).await;
         }
@@ -178,8 +180,13 @@ impl Reading {
     async fn read_unless_forked(&mut self) -> Result<FeedBlock, Error> {
         self.reach_origin().await;
         if !self.has_moved {
-            let saved = self.partings.live();
-            noted_forks(&self.nodes, &saved).await?.into_iter().for_each(|fork| self.partings.note(fork));
+            let (saved, own) = (self.partings.live(), self.reader.cursor().place());
+            for note in noted_forks(&self.nodes, &saved, Some(own)).await? {
+                match note.if_at {
+                    Some(place) => self.partings.suspect(note.fork, place),
+                    None => self.partings.note(note.fork),
+                }
+            }
         }
         let lookout = self.lookout.alarm();
         tokio::select! {
@@ -204,6 +211,15 @@ impl Reading {
 
     async fn read_or_inquire(&mut self) -> Result<FeedBlock, Error> {
         let read = self.read().await;
+        if !matches!(read, Ok(_) | Err(Error::Forked(_))) {
+            self.partings.settle(&self.nodes).await?;
+        }
+        if read == Err(ProofError::BrokenChain.into())
+            && !self.has_moved
+            && is_true(&self.nodes, self.reader.cursor().place()).await == Some(false)
+        {
+            return Err(Error::WrongCursor);
+        }
         let Err(Error::Proof(_) | Error::Diverged | Error::TwoPasts { .. }) = read else { return read };
         let witness = &self.nodes[self.pacer.serving()];
         let wait = self.circuits() * SEARCH_GRACES * grace(witness.chain());
@@ -345,7 +361,7 @@ impl Reading {
         let verdict = self.reader.offer(&chain, block)?;
         if let Some(sides) = self.reader.sides().cloned().filter(|_| !was_searching) {
             let ours = self.reader.cursor().epoch.map_or(0, |it| it.number);
-            self.note_against_cursor(SeenFork { epoch: ours.min(chain.epoch().number), ends: sides.into() });
+            self.note_against_cursor(SeenFork { epoch: ours.min(chain.epoch().number), ends: sides.into() })?;
         }
         match verdict {
             Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
@@ -354,19 +370,19 @@ impl Reading {
         }
     }
 
-    /// A cursor names no chain, and one of another chain differs from every block of this. So unless something ties it
-    /// to this chain, the feed stops but does not write a fork into it.
-    fn note_against_cursor(&mut self, fork: SeenFork) {
-        let (cursor, verifier) = (self.reader.cursor(), self.nodes[0].verifier());
-        let is_of_this_chain = self.has_moved
-            || match cursor.epoch {
-                Some(own) => verifier.epochs().has(own),
-                None => cursor
-                    .finalized_by
-                    .as_ref()
-                    .is_none_or(|it| it.finalize.check_signature(verifier.chain().at_genesis()).is_ok()),
-            };
-        if is_of_this_chain { self.partings.note(fork) } else { self.partings.suspect(fork, cursor.epoch) }
+    /// Until a block has followed the cursor, it may be wrong, or of another chain.
+    fn note_against_cursor(&mut self, fork: SeenFork) -> Result<(), Error> {
+        let (cursor, founded) = (self.reader.cursor(), self.nodes[0].chain().at_genesis());
+        // A cursor of epoch 0 names no origin, so only its certificate shows whose it is.
+        let own = cursor.finalized_by.as_ref().filter(|_| cursor.epoch.is_none());
+        if self.has_moved {
+            self.partings.note(fork);
+        } else if own.is_some_and(|it| it.finalize.check_signature(founded).is_err()) {
+            return Err(Error::WrongCursor);
+        } else {
+            self.partings.suspect(fork, cursor.place());
+        }
+        Ok(())
     }
 
     /// Notes a parting if the block after the cursor is final in an epoch to which that height does not belong.
@@ -392,7 +408,7 @@ impl Reading {
             return Err(ProofError::BrokenChain.into());
         }
         block.verify(chain, &Cursor::before(chain, header))?;
-        self.note_against_cursor(fork);
+        self.note_against_cursor(fork)?;
         // The reader would credit one that follows. Any other may convict by itself.
         if header.parent == cursor.checkpoint { Err(Error::Diverged) } else { Ok(()) }
     }
@@ -422,19 +438,6 @@ impl Reading {
                 FeedUpdate::Closed { problem } => return Err(Error::Node(problem)),
             }
         }
-    }
-}
-
-/// The forks that earlier runs have noted, and that are not spent. If there are any, or any are `saved` in a cursor, each
-/// node first shows its handovers, for as long as they come.
-pub(crate) async fn noted_forks(nodes: &[Client], saved: &[SeenFork]) -> Result<Vec<SeenFork>, Error> {
-    let (verifier, mut known) = (nodes[0].verifier(), None);
-    loop {
-        let noted = verifier.remembered()?;
-        if noted.is_empty() && saved.is_empty() || known.replace(verifier.latest().epoch().number) == known {
-            return Ok(noted);
-        }
-        join_all(nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.follow()))).await;
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod branch;
 mod client;
+mod doubts;
 mod endpoint;
 mod epochs;
 mod error;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tessel_protocol::{EpochId, Hash, SeenFork};
+use tessel_protocol::{EpochId, Hash, Place, SeenFork};
 
 use crate::Error;
 
@@ -15,6 +15,14 @@ pub(crate) struct Note {
     pub fork: SeenFork,
     /// One branch was only a cursor's word, and may be of another chain. It is a fork if this origin is of this one.
     pub if_origin: Option<EpochId>,
+    /// That cursor may be wrong too. It is a fork if a block is at this place.
+    pub if_at: Option<Place>,
+}
+
+impl Note {
+    pub fn new(fork: SeenFork, if_at: Option<Place>) -> Self {
+        Self { fork, if_origin: if_at.and_then(|place| place.epoch), if_at }
+    }
 }
 
 /// One chain's folder, with a file for each note.
@@ -68,9 +76,12 @@ impl Notes {
         Ok(notes)
     }
 
-    fn path_of(&self, Note { fork, if_origin }: &Note) -> PathBuf {
+    fn path_of(&self, Note { fork, if_origin, if_at }: &Note) -> PathBuf {
         let signers = Vec::from_iter(fork.ends.iter().map(|end| &end.finalize.signers));
-        let name = Hash::of("tessel/fork-note", &(signers, if_origin));
+        let mut name = Hash::of("tessel/fork-note", &(signers, if_origin));
+        if let Some(place) = if_at {
+            name = Hash::of("tessel/fork-note", &(name, place.height, place.checkpoint));
+        }
         self.0.join(format!("{}-{name}.json", fork.epoch))
     }
 }

@@ -3,61 +3,81 @@
 //! Votes under two origins never conflict, and the other branch's later blocks look forged. So the culprits are
 //! sought in the last epoch that both share, where a branch that has left it ends with its closing block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tessel_protocol::{Certificate, EpochId, Offence};
+use tessel_protocol::{Certificate, Doubt, Offence, Place};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Handover, Header, Height, SeenFork};
 use tokio::time::timeout;
 
+use crate::doubts::settle;
 use crate::{Client, Error, FeedReader, HandoverPage, Utc, Verdict, Verifier};
 
 /// The forks that a feed knows of, one for each epoch. Only a quorum can add one.
 pub(crate) struct Partings {
     verifier: Verifier,
     forks: BTreeMap<u32, SeenFork>,
-    /// Those for which one branch is only the cursor's word.
-    unproved: BTreeSet<u32>,
+    /// One for which a branch is only the word of the first cursor.
+    doubt: Option<Doubt>,
 }
 
 impl Partings {
-    pub fn new(verifier: Verifier, forks: Vec<SeenFork>) -> Self {
-        let forks = forks.into_iter().map(|fork| (fork.epoch, fork)).collect();
-        Self { verifier, forks, unproved: BTreeSet::new() }
+    /// Takes them out of the cursor.
+    pub fn new(verifier: Verifier, cursor: &mut Cursor) -> Self {
+        let forks = cursor.forks.drain(..).map(|fork| (fork.epoch, fork)).collect();
+        let doubt = cursor.doubt.take().map(|it| *it);
+        let doubt = doubt.filter(|it| (it.chain, it.place) == (verifier.chain().id(), cursor.place()));
+        Self { verifier, forks, doubt }
     }
 
-    /// `origin` is the cursor's.
-    pub fn suspect(&mut self, fork: SeenFork, origin: Option<EpochId>) {
-        if origin.is_some() {
-            self.verifier.remember(&fork, origin);
-        }
-        if !self.live().iter().any(|it| it.epoch == fork.epoch) {
-            self.unproved.insert(fork.epoch);
-            self.forks.insert(fork.epoch, fork);
+    /// Puts those that are not spent back into it.
+    pub fn record_in(&self, cursor: Cursor) -> Cursor {
+        let forks = Vec::from_iter(self.proved().cloned());
+        let doubt = self.live_doubt().filter(|_| forks.is_empty()).cloned().map(Box::new);
+        Cursor { forks, doubt, ..cursor }
+    }
+
+    pub fn suspect(&mut self, fork: SeenFork, place: Place) {
+        self.verifier.remember(&fork, Some(place));
+        if self.live_doubt().is_none() {
+            self.doubt = Some(Doubt { chain: self.verifier.chain().id(), place, fork });
         }
     }
 
-    pub fn is_proved(&self, epoch: u32) -> bool {
-        !self.unproved.contains(&epoch)
+    /// Fails if the doubt only came of a mistake in the cursor.
+    pub async fn settle(&mut self, nodes: &[Client]) -> Result<(), Error> {
+        let Some(Doubt { place, fork, .. }) = self.live_doubt().cloned() else { return Ok(()) };
+        let Some(is_true) = settle(nodes, &fork, place).await else { return Ok(()) };
+        self.doubt = None;
+        is_true.then(|| self.note(fork)).ok_or(Error::WrongCursor)
     }
 
     /// The first live one of each epoch is kept, so that no node can swell a cursor.
     pub fn note(&mut self, fork: SeenFork) {
-        if self.unproved.remove(&fork.epoch) || !self.live().iter().any(|it| it.epoch == fork.epoch) {
+        if !self.proved().any(|it| it.epoch == fork.epoch) {
             self.replace(fork);
         }
     }
 
     pub fn replace(&mut self, fork: SeenFork) {
         self.verifier.remember(&fork, None);
-        self.unproved.remove(&fork.epoch);
         self.forks.insert(fork.epoch, fork);
     }
 
     /// Those that are not spent, earliest first. While there is one, no block is credited.
     pub fn live(&self) -> Vec<SeenFork> {
-        self.forks.values().filter(|it| !is_spent(&self.verifier.latest(), it)).cloned().collect()
+        let mut live = Vec::from_iter(self.proved().chain(self.live_doubt().map(|it| &it.fork)).cloned());
+        live.sort_by_key(|fork| fork.epoch);
+        live
+    }
+
+    fn proved(&self) -> impl Iterator<Item = &SeenFork> {
+        self.forks.values().filter(|it| !is_spent(&self.verifier.latest(), it))
+    }
+
+    fn live_doubt(&self) -> Option<&Doubt> {
+        self.doubt.as_ref().filter(|it| !is_spent(&self.verifier.latest(), &it.fork))
     }
 
     /// For a feed whose `witness` has shown a block that does not verify, or does not follow. A node has `wait` for each step.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{
-    Chain, EpochId, Evidence, FinalityProof, Handover, Hash, Header, ProofError, Receipt, SeenFork, Transfer,
+    Chain, Evidence, FinalityProof, Handover, Hash, Header, Place, ProofError, Receipt, SeenFork, Transfer,
     Verified,
 };
 
@@ -59,19 +59,22 @@ impl Verifier {
     }
 
     /// Notes a fork, unless it is spent. A note that cannot be written must not keep the fork from being reported.
-    pub(crate) fn remember(&self, fork: &SeenFork, if_origin: Option<EpochId>) {
+    pub(crate) fn remember(&self, fork: &SeenFork, if_at: Option<Place>) {
         if let Some(notes) = self.notes.as_ref().filter(|_| !is_spent(&self.latest(), fork)) {
-            _ = notes.write(&Note { fork: fork.clone(), if_origin });
+            _ = notes.write(&Note::new(fork.clone(), if_at));
         }
     }
 
-    /// The noted forks that are not known to be spent.
-    pub(crate) fn remembered(&self) -> Result<Vec<SeenFork>, Error> {
+    pub(crate) fn forget(&self, note: &Note) {
+        self.notes.iter().for_each(|notes| notes.remove(note));
+    }
+
+    /// The notes of the forks that are not known to be spent.
+    pub(crate) fn remembered(&self) -> Result<Vec<Note>, Error> {
         let Some(notes) = &self.notes else { return Ok(Vec::new()) };
         let mut all = notes.read()?;
         all.extract_if(.., |it| is_spent(&self.latest(), &it.fork)).for_each(|spent| notes.remove(&spent));
-        all.retain(|it| it.if_origin.is_none_or(|origin| self.epochs.has(origin)));
-        Ok(all.into_iter().map(|it| it.fork).collect())
+        Ok(all)
     }
 
     /// Whether evidence of one fork stops a client.

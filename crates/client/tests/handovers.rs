@@ -71,7 +71,7 @@ fn pruned_node(
                 json!({ "headers": headers[headers.len().saturating_sub(256)..] }).to_string()
             }
             "/v1/blocks" if is_pruned.load(Ordering::SeqCst) => "null".into(),
-            "/v1/blocks" => json!(blocks.get(number - 1)).to_string(),
+            "/v1/blocks" => json!(blocks.get(number.wrapping_sub(1))).to_string(),
             _ => json!(evidence).to_string(),
         };
         say(&stream, &body);
@@ -232,14 +232,18 @@ fn noting(chain: &Arc<Chain>, notes: &Path, urls: &[String]) -> Nodes {
 }
 
 #[tokio::test]
-async fn b792_a_start_against_another_chain_leaves_the_cursor_as_it_was() {
+async fn b792_a_start_against_another_chain_leaves_a_cursor_that_works_on_its_own() {
     let other = Chain::new(Genesis { name: "other".into(), ..chain().genesis().clone() }).unwrap();
     for closing in [0, 2] {
-        let (_, cursors) = node(&chain(), &[1, 2, 4], closing, &[]);
+        let (own, cursors) = node(&chain(), &[1, 2, 4, 6], closing, &[]);
         let (url, _) = node(&other, &[1, 2, 4, 6], closing, &[]);
         let mut feed = Nodes::new(&[url], &forgetful(other.clone().into())).unwrap().feed(cursors[2].clone());
         assert!(outcome(&mut feed).await.is_err());
+        assert_eq!(Cursor { doubt: None, ..feed.cursor() }, cursors[2]);
+        let mut feed = anew(&chain(), &feed, &[own]);
         assert_eq!(feed.cursor(), cursors[2]);
+        feed.next().await.unwrap();
+        assert_eq!(feed.cursor(), cursors[3]);
     }
 }
 
@@ -260,7 +264,7 @@ async fn b792_a_cursor_at_a_closing_block_marks_neither_chain_as_forked() {
     let notes = tempfile::tempdir().unwrap();
     let mut feed = noting(&other, notes.path(), &url).feed(cursors[0].clone());
     feed.next().await.unwrap_err();
-    assert_eq!(feed.cursor(), cursors[0]);
+    assert_eq!(Cursor { doubt: None, ..feed.cursor() }, cursors[0]);
     noting(&chain(), notes.path(), &[own]).feed(feed.cursor()).next().await.unwrap();
     noting(&other, notes.path(), &url).feed(Cursor::genesis(&other)).next().await.unwrap();
 }
@@ -322,11 +326,61 @@ async fn known_b781_a_program_that_can_write_no_note_and_saves_no_cursor_forgets
 }
 
 #[tokio::test]
-#[should_panic(expected = "the fork was forgotten")]
-async fn known_b792_a_fork_that_rests_on_a_cursors_word_does_not_travel_in_that_cursor() {
+async fn b792_a_fork_that_rests_on_a_cursors_word_travels_in_that_cursor() {
     let ((ours, saved), (other, _)) =
-        (node(&chain(), &[1, 2, 4], 2, &[]), node(&chain(), &[1, 3, 7], 0, &[]));
-    let mut feed = Client::new(&other, forgetful(chain())).unwrap().feed(saved[1].clone());
-    assert_eq!(feed.next().await.err(), Some(Error::Diverged));
-    assert!(anew(&chain(), &feed, &[ours]).next().await.is_err(), "the fork was forgotten");
+        (node(&chain(), &[1, 2, 4, 6], 2, &[]), node(&chain(), &[1, 3, 7, 8], 0, &[]));
+    for cursor in &saved[1..3] {
+        let mut feed = Client::new(&other, forgetful(chain())).unwrap().feed(cursor.clone());
+        assert_eq!(feed.next().await.err(), Some(Error::Diverged));
+        let later = anew(&chain(), &feed, std::slice::from_ref(&ours)).next().await;
+        assert!(matches!(later, Err(Error::Diverged | Error::Forked(_))), "the fork was forgotten");
+    }
+}
+
+/// Ways to get a cursor wrong, for one that is at, before or after the end of epoch 0.
+fn slips(cursor: &Cursor, closing: &Cursor) -> Vec<Cursor> {
+    let at = |height| Cursor { height, ..cursor.clone() };
+    let mut slips = vec![at(cursor.height - 1), at(cursor.height + 1), at(Height(0)), at(Height(7))];
+    slips.push(Cursor { epoch: closing.epoch.xor(cursor.epoch), ..cursor.clone() });
+    slips.push(at(cursor.height));
+    slips.last_mut().unwrap().checkpoint.hash.0[0] ^= 1;
+    slips
+}
+
+#[tokio::test]
+async fn b890_a_wrong_cursor_stops_no_other_feed_nor_itself_once_it_is_mended() {
+    let (url, cursors) = node(&chain(), &[1, 2, 4, 6, 7, 8, 9, 11], 6, &[]);
+    // This one cannot show the header that gives the mistake away.
+    let (behind, _) = node(&chain(), &[1, 2], 0, &[]);
+    for right in [&cursors[1], &cursors[3], &cursors[5]] {
+        for (wrong, shown) in
+            slips(right, &cursors[3]).into_iter().flat_map(|it| [(it.clone(), &url), (it, &behind)])
+        {
+            let notes = tempfile::tempdir().unwrap();
+            let run = |url: &String| noting(&chain(), notes.path(), std::slice::from_ref(url));
+            let mut feed = run(shown).feed(wrong.clone());
+            let error = feed.next().await.unwrap_err();
+            if *shown == url && (wrong.checkpoint, wrong.epoch) == (right.checkpoint, right.epoch) {
+                assert_eq!((error, feed.cursor()), (Error::WrongCursor, wrong));
+            }
+            let mended = Cursor { forks: feed.cursor().forks, doubt: feed.cursor().doubt, ..right.clone() };
+            for cursor in [cursors[0].clone(), mended] {
+                let mut feed = run(&url).feed(cursor.clone());
+                feed.next().await.unwrap();
+                assert_eq!(feed.cursor(), cursors[cursor.height.0 as usize]);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn b890_a_fork_against_a_true_cursor_stops_the_users_other_feeds() {
+    let is_pruned = Arc::new(AtomicBool::new(true));
+    let (ours, cursors) = pruned_node(&chain(), &[1, 7, 8, 9], 0, &[], Arc::clone(&is_pruned));
+    let (other, _) = pruned_node(&chain(), &[1, 2, 3, 4], 0, &[], is_pruned);
+    let notes = tempfile::tempdir().unwrap();
+    for (url, cursor) in [(other, &cursors[2]), (ours, &cursors[0])] {
+        let mut feed = noting(&chain(), notes.path(), &[url]).feed(cursor.clone());
+        assert!(outcome(&mut feed).await.is_err());
+    }
 }

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use crate::kind::{BlockKind, FeedKind};
 use crate::{Certificate, Chain, Checkpoint, FinalityProof, Header, Height, ProofError, Transfer, merkle};
-use crate::{Descendants, EpochId, Handover, Hash, Role};
+use crate::{ChainId, Descendants, EpochId, Handover, Hash, Role};
 
 /// The last block that a client has taken from the feed. It is all that the client must remember.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,27 @@ pub struct Cursor {
     /// A feed credits nothing while it holds one of these whose signers are not retired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forks: Vec<SeenFork>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Box<Doubt>>,
+}
+
+/// What a cursor says of its block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Place {
+    pub height: Height,
+    pub checkpoint: Checkpoint,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<EpochId>,
+}
+
+/// A fork of `chain`, if a block of that chain is at `place`. It stops only a feed that starts there.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Doubt {
+    pub chain: ChainId,
+    pub place: Place,
+    pub fork: SeenFork,
 }
 
 /// A client has verified that two quorums of this epoch contradict each other.
@@ -73,9 +94,21 @@ impl Cursor {
         Self::at(chain, header.height - 1, header.parent)
     }
 
+    pub fn place(&self) -> Place {
+        Place { height: self.height, checkpoint: self.checkpoint, epoch: self.epoch }
+    }
+
     fn at(chain: &Chain, height: Height, checkpoint: Checkpoint) -> Self {
         let epoch = Self::epoch_of(chain);
-        Self { height, checkpoint, epoch, finalized_by: None, ahead: Vec::new(), forks: Vec::new() }
+        Self {
+            height,
+            checkpoint,
+            epoch,
+            finalized_by: None,
+            ahead: Vec::new(),
+            forks: Vec::new(),
+            doubt: None,
+        }
     }
 
     fn epoch_of(chain: &Chain) -> Option<EpochId> {
@@ -149,7 +182,15 @@ impl FeedBlock {
             }
             _ => (cursor.epoch, Some(self.finalization())),
         };
-        Ok(Cursor { height, checkpoint, epoch, finalized_by, ahead: Vec::new(), forks: Vec::new() })
+        Ok(Cursor {
+            height,
+            checkpoint,
+            epoch,
+            finalized_by,
+            ahead: Vec::new(),
+            forks: Vec::new(),
+            doubt: None,
+        })
     }
 }
 

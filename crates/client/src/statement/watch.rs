@@ -9,8 +9,9 @@ use tessel_protocol::{Address, Chain, Cursor, Height, SeenFork};
 use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
+use crate::doubts::noted_forks;
 use crate::endpoint::Lines;
-use crate::feed::{noted_forks, stall, stall_time};
+use crate::feed::{stall, stall_time};
 use crate::lookout::{Lookout, grace};
 use crate::parting::is_spent;
 use crate::resumable::Resumable;
@@ -150,8 +151,8 @@ impl Watching {
     /// The stream is put back only with a statement, so a call that fails or is dropped leaves none half read.
     async fn read_unless_forked(&mut self) -> Result<Statement, Error> {
         if self.standing.is_none() {
-            for fork in noted_forks(&self.nodes, &[]).await? {
-                self.check_spent(fork, self.after.unwrap_or_default()).await?;
+            for note in noted_forks(&self.nodes, &[], None).await? {
+                self.check_spent(note.fork, self.after.unwrap_or_default()).await?;
             }
         }
         let (node, inquiry) = (self.nodes[self.serving].clone(), self.next_inquiry);
