@@ -217,3 +217,22 @@ async def fork_across_seats(s: CrowdStage) -> None:
     anew = "--name", "devnet", "--start", net.genesis["start"] // 1000 + 3600, "--balances", "v3.csv", "--out", "anew"
     founded = net.attempt("genesis", *anew, *(f"{name}/entry.json" for name in s.all[3:]))
     s.expect(founded.returncode == 0, f"no new chain can be founded: {founded.stderr}")
+
+
+@story(cores=2)
+async def outgrown_images(s: CrowdStage) -> None:
+    """Three join four founders, who then come back as images from when they were alone, with no upstreams."""
+    await open_chain(s, size=4, seats=7, rate=20)
+    s.net.back_up(*s.all)
+    later = ["n0", "n1", "n2"]
+    for owner, name in enumerate(later):
+        add(s, name)
+        await order(s, "join", owner, name)
+    await expect_members(s, [*s.all, *later])
+    s.net.kill(*s.all)
+    s.net.restore(*s.all)
+    s.net.start(*s.all)
+    await s.recover("images of the founders", s.all, least=15, most=15, promised=False)
+    for name in s.all:
+        status = await s.get(name, "/v1/status")
+        s.expect(status["phase"] != "running" and "`upstreams`" in (status.get("detail") or ""), f"{name}: {status}")

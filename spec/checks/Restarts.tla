@@ -93,7 +93,7 @@ Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirr
 GoOnAt(head) ==
     \E held \in {0, head} :
     \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
-                    [marks |-> record, mirrored |-> Mirrored, is_sure |-> FALSE, takes_risk |-> TRUE, was_image |-> FALSE, is_late_founder |-> disk = "founded",
+                    [marks |-> record, mirrored |-> Mirrored, is_sure |-> FALSE, takes_risk |-> TRUE, was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> disk = "founded",
                      voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
                      is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>

@@ -16,6 +16,7 @@ pub struct Node {
     pub takes_risk: bool,
     pub is_late_founder: bool,
     pub was_image: bool,
+    pub may_have_successors: bool,
     pub voted: Vec<Vote>,
     pub kept: Round,
     /// The justified blocks that are here.
@@ -41,6 +42,7 @@ impl Node {
             takes_risk: false,
             is_late_founder: false,
             was_image: false,
+            may_have_successors: false,
             voted: Vec::new(),
             kept: Round(0),
             blocks: BTreeMap::from([(checkpoint.round, head)]),
@@ -87,6 +89,7 @@ impl Node {
             takes_risk: self.takes_risk,
             is_late_founder: self.is_late_founder,
             was_image: self.was_image,
+            may_have_successors: self.may_have_successors,
             voted: self.voted.clone(),
             skipped: Round(0),
             kept: self.kept,

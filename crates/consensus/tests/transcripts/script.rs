@@ -65,6 +65,8 @@ impl Stage {
             }
             ["it", "has", "no", "mirror"] => (self.node.has_mirror, self.node.is_sure) = (false, false),
             ["it", "is", how @ ("sure" | "unsure")] => self.node.is_sure = how == "sure",
+            ["it", "may", "have", "successors"] => self.node.may_have_successors = true,
+            ["it", "has", "no", "successors"] => self.node.may_have_successors = false,
             ["it", "takes", "the", "risk"] => self.node.takes_risk = true,
             ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
             ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),

@@ -23,6 +23,7 @@ mod reassembly;
 mod replay;
 mod seal;
 mod socket;
+mod strangers;
 mod system;
 mod threads;
 

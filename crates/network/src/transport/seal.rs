@@ -49,6 +49,25 @@ pub struct Seals {
     links: RwLock<Vec<Option<Link>>>,
 }
 
+/// What a datagram says of itself, in the clear.
+pub(super) struct Header {
+    pub from: ValidatorId,
+    pub run: u64,
+    pub sequence: u64,
+    pub version: u8,
+}
+
+impl Header {
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        let (from, rest) = datagram.split_first_chunk()?;
+        let (run, rest) = rest.split_first_chunk()?;
+        let mut sequence: [u8; 8] = *rest.first_chunk()?;
+        let version = std::mem::take(&mut sequence[7]);
+        let (from, run) = (ValidatorId(u16::from_le_bytes(*from)), u64::from_le_bytes(*run));
+        Some(Self { from, run, sequence: u64::from_le_bytes(sequence), version })
+    }
+}
+
 pub struct Opened<'a> {
     pub from: ValidatorId,
     /// The key that held that number.
@@ -160,14 +179,11 @@ impl Seals {
 
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
         let (header, body, tag) = split(datagram)?;
-        let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
+        let Header { from, run, sequence, version } = Header::of(header)?;
         let (key, incoming) = self.link(from, |it| (it.peers_key, it.incoming))?;
         let (cipher, nonce) = cipher(&incoming, header)?;
         cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
-        let mut sequence: [u8; 8] = *header.last_chunk()?;
-        let version = std::mem::take(&mut sequence[7]);
-        let run = u64::from_le_bytes(*header[size_of::<u16>()..].first_chunk()?);
-        Some(Opened { from, key, run, sequence: u64::from_le_bytes(sequence), version, frame: body })
+        Some(Opened { from, key, run, sequence, version, frame: body })
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.

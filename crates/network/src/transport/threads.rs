@@ -66,6 +66,7 @@ struct Shared {
     notes: Mutex<Vec<(ValidatorId, SocketAddr, Bytes)>>,
     /// Held from the opening of a batch of datagrams until their delivery.
     receiving: Mutex<()>,
+    highest_stranger: Mutex<Option<ValidatorId>>,
     queued: Condvar,
     stopping: AtomicBool,
 }
@@ -91,6 +92,7 @@ impl Transport {
             joined: Mutex::new(joined(chain)),
             notes: Mutex::default(),
             receiving: Mutex::default(),
+            highest_stranger: Mutex::default(),
             queued: Condvar::new(),
             stopping: AtomicBool::new(false),
             seals,
@@ -145,6 +147,11 @@ impl Transport {
     /// The next note for the directory, and who sealed it.
     pub fn next_note(&self, patience: Duration) -> Option<(ValidatorId, Bytes)> {
         self.notes.lock().recv_timeout(patience).ok()
+    }
+
+    /// See [`Intake::highest_stranger`].
+    pub fn highest_stranger(&self) -> Option<ValidatorId> {
+        *self.shared.highest_stranger.lock()
     }
 
     pub fn counters(&self) -> &Arc<Counters> {
@@ -228,6 +235,7 @@ impl Shared {
             let (now, mut deliveries) = (Instant::now(), Vec::new());
             intake.rate = *self.rate.lock();
             listener.read(|datagram| deliveries.extend(intake.receive(datagram, now)));
+            *self.highest_stranger.lock() = intake.highest_stranger();
             intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
             intake.take_notes().into_iter().for_each(|note| drop(noted.try_send(note)));
             for (to, notice) in [intake.take_notices(), intake.take_challenges()].concat() {

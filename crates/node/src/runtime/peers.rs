@@ -104,6 +104,8 @@ pub(super) struct Peers {
     keys: Keys,
     /// The last whose addresses were taken in this epoch.
     registry: Option<Arc<Registry>>,
+    /// The last that the replica was told of.
+    stranger: Option<ValidatorId>,
     directing: Greeter,
     greeter: Running,
     _porter: Porter,
@@ -156,6 +158,7 @@ impl Peers {
             me,
             keys,
             registry: None,
+            stranger: None,
             directing: greeter.clone(),
             greeter: greeter.start()?,
         })
@@ -166,6 +169,12 @@ impl Peers {
         self.directing.directory.lock().follow(Arc::clone(&chain), Instant::now());
         self.transport.follow(&chain);
         (self.chain, self.registry) = (chain, None);
+    }
+
+    /// A number that has spoken though no validator was known to have it, if it is higher than the last such.
+    pub fn new_stranger(&mut self) -> Option<ValidatorId> {
+        let highest = self.transport.highest_stranger();
+        highest.filter(|_| std::mem::replace(&mut self.stranger, highest) != highest)
     }
 
     /// Takes the addresses that members have joined with.

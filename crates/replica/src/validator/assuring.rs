@@ -4,7 +4,7 @@ use tessel_consensus::witnesses_needed;
 use tessel_protocol::{Role, Round};
 use tessel_signer::{Assurance, Signer};
 
-use super::{Validator, unless_refused};
+use super::{Successors, Validator, unless_refused};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::Event;
@@ -33,9 +33,15 @@ impl Validator {
 
     /// With no record, and too few stores among the others, no witness would help.
     pub fn few_witnesses(&self) -> Option<FewWitnesses> {
-        let may_resume = self.rules.is_oriented() && self.signer.marks().is_some() && !self.rules.may_sign();
-        let (sure, unheard) =
+        let has_way = self.signer.marks().is_some() || self.successors.heard().is_some();
+        let may_resume = self.rules.is_oriented() && has_way && !self.rules.may_sign();
+        let (sure, mut unheard) =
             self.rules.lacks_witnesses().filter(|_| may_resume || self.rules.has_heard_stores())?;
-        Some(FewWitnesses { sure, needed: witnesses_needed(self.signer.chain()), unheard })
+        if self.successors == Successors::ListenedFor && unheard.is_empty() {
+            return None;
+        }
+        let stranger = self.successors.heard();
+        unheard.extend(stranger);
+        Some(FewWitnesses { sure, needed: witnesses_needed(self.signer.chain()), unheard, stranger })
     }
 }

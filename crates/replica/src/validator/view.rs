@@ -47,6 +47,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         takes_risk: signer.assurance() == Assurance::Risked,
         is_late_founder: signer.loss() == Some(Loss::FoundedLate),
         was_image: signer.loss() == Some(Loss::Behind),
+        may_have_successors: false,
         voted: signer.last_votes(),
         skipped: signer.skipped(),
         kept: signer.kept(),

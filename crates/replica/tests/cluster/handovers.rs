@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use tessel_consensus::Signal;
-use tessel_replica::{Event, Message, Phase, Piece, Wait};
+use tessel_protocol::ValidatorId;
+use tessel_replica::{Event, Input, Message, Phase, Piece, Wait};
 
 use crate::harness::{Cluster, MINUTE_MS};
 
@@ -157,4 +158,34 @@ fn b676_a_store_that_is_behind_its_records_epoch_is_not_called_a_missing_record(
     (0..4).for_each(|me| cluster.start(me));
     cluster.run(10 * SLOT_MS);
     assert_eq!(cluster.status(0).wait, Some(Wait::StoreBehind));
+}
+
+/// All four reboot, and are away until their epoch is due to have closed.
+fn after_a_long_power_cut() -> Cluster {
+    let mut cluster = Cluster::with_epochs(8);
+    (0..4).for_each(|me| cluster.reboot(me));
+    cluster.run(10 * SLOT_MS);
+    (0..4).for_each(|me| cluster.start(me));
+    cluster
+}
+
+#[test]
+fn b1050_disks_that_a_later_validator_calls_do_not_go_on_by_themselves() {
+    let (mut cluster, stranger) = (after_a_long_power_cut(), ValidatorId(4));
+    cluster.run(SLOT_MS - 100);
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(stranger)));
+    cluster.expect_a_wait(&[0, 1, 2, 3]);
+    let status = cluster.status(0);
+    assert_eq!(status.few_witnesses.as_ref().unwrap().unheard, [stranger]);
+    assert!(status.explain_doubt().unwrap().contains("`upstreams`"));
+    // Anyone can pass for a stranger, so the operators can overrule that.
+    (0..2).for_each(|me| cluster.vouch(me));
+    assert!(cluster.run_until(5 * SLOT_MS, |it| epoch(it) == 1));
+}
+
+#[test]
+fn b1050_with_no_such_call_they_go_on_within_two_slots() {
+    let mut cluster = after_a_long_power_cut();
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(ValidatorId(3))));
+    assert!(cluster.run_until(2 * SLOT_MS, |it| epoch(it) == 1));
 }
