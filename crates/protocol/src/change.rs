@@ -94,7 +94,9 @@ impl Change {
         if to.rules <= Rules::V5 && (to.deposit, to.seats) != (from.deposit, from.seats) {
             return Err(ChangeError::NoSeats(to.rules));
         }
-        if to.rules >= Rules::V7 && to.epoch_slots == 0 && from.rules >= Rules::V6 {
+        // A chain that came to version 7 with no timed epochs has never seated anyone.
+        let may_hold_deposits = from.rules == Rules::V6 || (from.rules >= Rules::V7 && from.epoch_slots > 0);
+        if to.rules >= Rules::V7 && to.epoch_slots == 0 && may_hold_deposits {
             return Err(ChangeError::Endless);
         }
         deadline.is_none_or(|deadline| earliest <= deadline).then_some(()).ok_or(ChangeError::Deadline)

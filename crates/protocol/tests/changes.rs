@@ -95,6 +95,14 @@ fn b903_epochs_that_thaw_deposits_cannot_be_endless() {
 }
 
 #[test]
+fn b1051_a_chain_that_has_never_had_timed_epochs_can_still_change_its_fees_under_version_7() {
+    let endless = Parameters { rules: Rules::V7, epoch_slots: 0, ..NEW };
+    let (_, chain) = after(&founded(), 9, endless);
+    let change = fixture::change(&chain, Parameters { blocks_per_slot: 5, ..endless });
+    assert_eq!(change.check(&chain), Ok(()));
+}
+
+#[test]
 fn a_block_keeps_its_date_in_every_later_epoch() {
     let founded = founded();
     let (first, second) = after(&founded, 42, NEW);
