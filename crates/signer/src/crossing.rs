@@ -35,8 +35,16 @@ impl Signer {
 
     /// The witness of a sound record that is still in an earlier epoch.
     pub fn witness_to_carry(&self) -> Option<Checkpoint> {
-        let is_earlier = self.record.history().is_ok_and(|it| it.epoch_number() < self.chain.epoch().number);
-        self.witness().filter(|_| is_earlier)
+        self.witness().filter(|_| self.record_is_earlier())
+    }
+
+    /// Whether a sound record was left in an earlier epoch, since it had been made by rejoining and had no witness yet.
+    pub fn record_lacks_a_witness(&self) -> bool {
+        self.record_is_earlier() && self.witness().is_none()
+    }
+
+    fn record_is_earlier(&self) -> bool {
+        self.record.history().is_ok_and(|it| it.epoch_number() < self.chain.epoch().number)
     }
 
     /// Whether a sound record has been in a later epoch than the store has reached.

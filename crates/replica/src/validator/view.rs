@@ -46,7 +46,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         is_sure: signer.marks().is_some() && signer.assurance() == Assurance::Sure,
         takes_risk: signer.assurance() == Assurance::Risked,
         is_late_founder: signer.loss() == Some(Loss::FoundedLate),
-        was_image: signer.loss() == Some(Loss::Behind),
+        was_image: signer.loss() == Some(Loss::Behind) || signer.record_lacks_a_witness(),
         may_have_successors: false,
         voted: signer.last_votes(),
         skipped: signer.skipped(),

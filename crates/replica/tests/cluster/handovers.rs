@@ -89,6 +89,13 @@ fn b671_a_record_that_has_been_through_a_handover_counts_before_any_old_header_h
 
 /// The closing block is from before the reboot, so it has met nobody's challenge (E5).
 fn cut_power_as_an_epoch_closes() -> Cluster {
+    let mut cluster = reboot_as_an_epoch_closes();
+    (0..3).for_each(|me| cluster.start(me));
+    cluster
+}
+
+/// Validator 3 was down before.
+fn reboot_as_an_epoch_closes() -> Cluster {
     let mut cluster = Cluster::with_epochs(4);
     cluster.cut_power(3);
     let closes = cluster.chain.start_of(cluster.chain.closing_slot().unwrap());
@@ -100,8 +107,23 @@ fn cut_power_as_an_epoch_closes() -> Cluster {
     assert_eq!(epoch(&cluster), 0);
     (0..3).for_each(|me| cluster.reboot(me));
     cluster.link = Box::new(|_, _, _| true);
-    (0..3).for_each(|me| cluster.start(me));
     cluster
+}
+
+fn goes_on(cluster: &Cluster) -> bool {
+    epoch(cluster) > 0 && cluster.status(0).finalized.round > cluster.status(0).chain.origin().round
+}
+
+/// It rejoins on a trailing block, so its new record has no witness and is not carried.
+#[test]
+fn b1052_an_image_that_is_found_out_as_an_epoch_closes_keeps_nobody_waiting() {
+    let mut cluster = reboot_as_an_epoch_closes();
+    cluster.reboot(3);
+    let mut signer = cluster.signer(1);
+    signer.give_up_record(&signer.last_votes()[0]).unwrap();
+    drop(signer);
+    (0..4).for_each(|me| cluster.start(me));
+    assert!(cluster.run_until(5 * SLOT_MS, goes_on));
 }
 
 #[test]
@@ -113,8 +135,6 @@ fn known_b850_a_power_cut_as_an_epoch_closes_ends_in_a_wait() {
 fn b825_a_power_cut_as_an_epoch_closes_costs_under_five_slots() {
     let mut cluster = cut_power_as_an_epoch_closes();
     (0..3).for_each(|me| cluster.vouch(me));
-    let goes_on =
-        |it: &Cluster| epoch(it) > 0 && it.status(0).finalized.round > it.status(0).chain.origin().round;
     assert!(cluster.run_until(5 * SLOT_MS, goes_on));
 }
 
