@@ -13,6 +13,7 @@ import {
   type Order,
   type Signer,
   Wallet,
+  type Withdrawals,
   transferId,
 } from "../src/index.js";
 import { Books } from "../src/withdrawals/books.js";
@@ -132,10 +133,13 @@ test("B864: of two such ids that are asked for together, the second is refused",
 test("B718: ids that count up are all paid, and one with an exponent is not", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);
-  const ids = Array.from({ length: 30 }, (_, at) => [`7.${at + 1}`, `${10n ** 17n + BigInt(at)}`]).flat();
-  await Promise.all(ids.map((id) => queue.pay(order(id))));
+  const orders = Array.from({ length: 30 }, (_, at) => {
+    const numbers = [`7.${at + 1}`, `${10n ** 17n + BigInt(at)}`];
+    return numbers.flatMap((id) => [order(id, `${100 + at}`), order(`w-${id}`)]);
+  }).flat();
+  await Promise.all(orders.map((each) => queue.pay(each)));
   await assert.rejects(queue.pay(order("1.23457E+11")), Invalid);
-  assert.equal(ledger.amounts.length, ids.length);
+  assert.equal(ledger.amounts.length, orders.length);
 });
 
 /** Pays `before` with other terms and then `paid`, and returns the payment of `again` with the terms of `paid`. */
@@ -152,18 +156,57 @@ test("B871: an id that may have lost digits is refused though the one before it 
   await assert.rejects(payAfter("2027.1", "2027.20", "2027.2"), Invalid);
 });
 
-test("known_b871: an id that follows a known one is paid though its rounded form was", async () => {
-  await assert.doesNotReject(payAfter("1234567890123422", "1234567890123420", "1234567890123423"));
+test("B871: an id whose shortened form was paid is refused though it follows another", async () => {
+  await assert.rejects(payAfter("1234567890123422", "1234567890123420", "1234567890123423"), Invalid);
+  await assert.rejects(payAfter("other", "1234567890123420", "1234567890123421"), Invalid);
+  await assert.rejects(payAfter("2027.9", "2027.1", "2027.10"), Invalid);
 });
 
-test("known_b864: such an id is paid once only the id of the other is left", async () => {
+/** A queue that has paid these ids, and keeps nothing else of them. */
+async function withOnlyTheIds(ids: string[]): Promise<[Withdrawals, Ledger]> {
   const [ledger, journal] = stage();
-  await (await ledger.open(journal)).pay(order("007"));
+  const queue = await ledger.open(journal);
+  await Promise.all(ids.map((id, at) => queue.pay(order(id, `${1 + at}`))));
   const books = new Books(journal, chain.genesis, () => 1);
   await books.refresh();
   await books.compact(1, { keptSlot: -Infinity, foldedSlot: Infinity });
-  await (await ledger.open(journal)).pay(order("7"));
-  assert.deepEqual(ledger.amounts, ["5", "5"]);
+  return [await ledger.open(journal), ledger];
+}
+
+test("B864: such an id is refused too once only the id of the other is left", async () => {
+  for (const [kind, pairs] of Object.entries(REWRITTEN))
+    for (const [one, other] of pairs.flatMap((pair) => [pair, pair.toReversed()])) {
+      const paying = (await withOnlyTheIds([one!]))[0].pay(order(other!));
+      await (kind === "alike" ? assert.rejects(paying, Invalid, `${one} and ${other}`) : paying);
+    }
+});
+
+test("B864: that holds in the middle of a run of ids, and the run goes on", async () => {
+  const series: [idOf: (at: number) => string, changed: string][] = [
+    [(at) => `${at}`.padStart(5, "0"), "150"],
+    [(at) => `${at}`.padStart(18, "0"), "150"],
+    [(at) => `${at}`, "0150"],
+    [(at) => `INV-${at}`, "inv-150"],
+    [(at) => `inv-${at}`, "Inv-150"],
+    [(at) => `2027-01/${`${at}`.padStart(2, "0")}`, "17-Jan-27"],
+    [(at) => `${46_300 + at}`, "2027-01-17"],
+    [(at) => `7.${1000 + at}`, "7.115"],
+    [(at) => `${123_456_789_012_345_100n + BigInt(at)}`, "123456789012345000"],
+  ];
+  for (const [idOf, changed] of series) {
+    const [queue, ledger] = await withOnlyTheIds(Array.from({ length: 300 }, (_, at) => idOf(at)));
+    await assert.rejects(queue.pay(order(changed)), Invalid, changed);
+    await assert.rejects(queue.pay(order(idOf(150))), AlreadyPaid);
+    await queue.pay(order(idOf(300)));
+    assert.equal(ledger.amounts.length, 301);
+  }
+});
+
+/** To the queue this is the next id of a counter in base 62. */
+test("known_b864: once two ids have differed only in their capitals, an old id is paid again in others", async () => {
+  const [queue, ledger] = await withOnlyTheIds(["Xa", "aB", "ab"]);
+  await queue.pay(order("xa", "1"));
+  assert.deepEqual(ledger.amounts, ["1", "2", "3", "1"], "this is mended");
 });
 
 test("B723: an older journal's ids keep their outcomes in any spelling, also once only the ids are left", async () => {

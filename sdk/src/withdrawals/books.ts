@@ -66,7 +66,7 @@ export class Books {
   /** By their terms, the open orders for which a transfer may have been signed that now counts for an equal one. */
   readonly #doubts = new Map<string, Set<string>>();
   /** Of the orders that are not folded. */
-  #spellings = new Spellings();
+  #spellings = this.#newSpellings();
   readonly #log: Log;
   readonly #genesis: Genesis;
 
@@ -124,13 +124,13 @@ export class Books {
   spellingOf(id: string): string {
     if (this.knows(id)) return id;
     const form = plain(id);
-    const isSame = (other: string) => this.orderOf(other) && plain(other) === form;
-    return this.#spellings.near(id).find(isSame) ?? this.closed.foldedAs(form) ?? id;
+    return this.#spellings.spellingOf(form) ?? this.closed.foldedAs(form) ?? id;
   }
 
-  /** An order that this one is likely to be, with an id that was changed in typing or saving. */
-  namesakeOf(order: Order): Order | undefined {
-    return this.#spellings.namesakeOf(order, (id) => this.orderOf(id));
+  /** The id of an order that this one may be, with an id that was changed in typing or saving. */
+  namesakeOf(order: Order): string | undefined {
+    const recent = this.#spellings.namesakeOf(order, (id) => this.orderOf(id));
+    return recent?.id ?? this.closed.foldedLike(plain(order.id), this.#spellings.goesByCase);
   }
 
   /** The open orders that another history of the journal may show as paid by the transfer of this one, or of an equal. */
@@ -262,8 +262,12 @@ export class Books {
     this.#listSpellings();
   }
 
+  #newSpellings(): Spellings {
+    return new Spellings((id) => (this.orderOf(id) ? [id] : []));
+  }
+
   #listSpellings(): void {
-    this.#spellings = new Spellings();
+    this.#spellings = this.#newSpellings();
     for (const orders of [this.closed, this.open]) for (const [id] of orders) this.#spellings.add(id);
   }
 

@@ -5,6 +5,8 @@
 
 import type { Archive, Fact, Fold, Order, Row, Summary } from "./facts.js";
 import { Ids, pack } from "./ids.js";
+import { plain } from "./looks.js";
+import { differInCase } from "./spellings.js";
 
 const ARCHIVE_ROWS = 5000;
 /** A fold is written again with more ids until it has this many items. */
@@ -76,7 +78,19 @@ export class ClosedOrders {
 
   /** The folded id that has this plain form, if there is one. */
   foldedAs(form: string): string | undefined {
-    return this.#folded.paid.spellingOf(form) ?? this.#folded.cancelled.spellingOf(form);
+    return this.#folded.paid.spellings.spellingOf(form) ?? this.#folded.cancelled.spellings.spellingOf(form);
+  }
+
+  /**
+   * A folded id that this plain form may be a changed copy of. Its payee is gone, so any such id counts. But where ids
+   * go by their capitals, most new ones would have such a twin.
+   */
+  foldedLike(form: string, goesByCase: boolean): string | undefined {
+    const both = [this.#folded.paid.spellings, this.#folded.cancelled.spellings];
+    const isCaseMeant = goesByCase || both.some((each) => each.goesByCase);
+    return both
+      .flatMap((each) => each.alike(form))
+      .find((id) => !(isCaseMeant && differInCase(plain(id), form)));
   }
 
   add(closed: Closed): void {

@@ -1,6 +1,8 @@
 // An exact set of ids, in which those that count up take no room: `w-17` to `w-90000` are a few runs.
 
 import { plain } from "./looks.js";
+import { SERIALS, valuesOf } from "./rewrites.js";
+import { Spellings, loose } from "./spellings.js";
 
 /** One id, or the first of a run and how many it has. */
 export type Packed = (string | [first: string, count: number])[];
@@ -9,6 +11,8 @@ type Run = [first: number, end: number];
 
 /** More digits than this could be rounded. */
 const MAX_DIGITS = 15;
+/** A run of up to this many may have days in its middle and none at its ends, as `2027-01/00` to `2027-01/99` has. */
+const MOST_DAYS = 100;
 const isDigit = (letter = "") => letter >= "0" && letter <= "9";
 
 const unpacked = (item: Packed[number]): [first: string, count: number] =>
@@ -58,40 +62,61 @@ export function pack(items: Packed): Packed {
   );
 }
 
+/** What ids share if they differ only in their last number, their capitals or their leading zeros. */
+function familyOf(id: string): [family: string, number: number] {
+  const [stem, number] = split(loose(plain(id)));
+  const [before, , after] = JSON.parse(stem);
+  return [JSON.stringify([before, after]), number];
+}
+
+/** The ids of a run that cannot be found by its family: those that may be dates or decimals, and its ends. */
+function* notable(first: string, count: number): Generator<string> {
+  const [stem, start] = split(first);
+  const last = joined(stem, start + count - 1);
+  const isRegular = familyOf(first)[1] === start && familyOf(last)[1] === start + count - 1;
+  const isInteger = /^[0-9]+$/.test(first);
+  const hasValues = [first, last].some((id) => valuesOf(plain(id)).own.length > 0);
+  yield first;
+  if (!isRegular || isInteger || hasValues || count <= MOST_DAYS) {
+    const [from, end] = isRegular && isInteger ? [SERIALS.first, SERIALS.end] : [0, Infinity];
+    for (let at = Math.max(start + 1, from); at < Math.min(start + count - 1, end); at++)
+      yield joined(stem, at);
+  }
+  // A number that was rounded from one of a run's is that of an end too, unless the run holds it.
+  yield last;
+}
+
 export class Ids {
   readonly #single = new Set<string>();
   readonly #runs = new Map<string, Run[]>();
-  /** The ids, and the stems of whole runs, that are not in their plain form, by that form. */
-  readonly #oddIds = new Map<string, string>();
+  /** The stems of the runs whose ids are not their own loose forms, by their family. */
   readonly #oddStems = new Map<string, Set<string>>();
+  readonly spellings = new Spellings((key) => this.#withLooseForm(key));
 
   /** `items` must include those that were `replaced`, which are only dropped to save memory. */
   add(items: Packed, replaced: Packed = []): void {
-    for (const item of replaced) if (typeof item === "string") this.#single.delete(item);
-    for (const item of items) if (typeof item === "string") this.#single.add(item);
+    for (const item of items) {
+      for (const id of typeof item === "string" ? [item] : notable(...item))
+        if (!this.has(id)) this.spellings.add(id);
+      if (typeof item === "string") this.#single.add(item);
+      else this.#noteIfOdd(item[0]);
+    }
+    const kept = new Set(items);
+    for (const item of replaced) if (typeof item === "string" && !kept.has(item)) this.#single.delete(item);
     merge(this.#runs, items.filter(Array.isArray) as Packed);
-    for (const item of items) this.#noteIfOdd(...unpacked(item));
   }
 
-  /** The id in the set that has this plain form, if there is one. */
-  spellingOf(form: string): string | undefined {
-    if (this.has(form)) return form;
-    if (this.#oddStems.size === 0) return this.#oddIds.get(form);
-    const [stem, number] = split(form);
-    const alike = [...(this.#oddStems.get(stem) ?? [])].map((odd) => joined(odd, number));
-    return this.#oddIds.get(form) ?? alike.find((id) => this.has(id));
+  #noteIfOdd(first: string): void {
+    if (loose(plain(first)) === first) return;
+    const [[family], [stem]] = [familyOf(first), split(first)];
+    this.#oddStems.set(family, (this.#oddStems.get(family) ?? new Set<string>()).add(stem));
   }
 
-  #noteIfOdd(first: string, count: number): void {
-    if (plain(first) === first) return;
-    const [[stem, start], [plainStem, plainStart]] = [split(first), split(plain(first))];
-    const isRunAlike =
-      count > 1 && start === plainStart && plain(joined(stem, start + 1)) === joined(plainStem, start + 1);
-    if (isRunAlike)
-      this.#oddStems.set(plainStem, (this.#oddStems.get(plainStem) ?? new Set<string>()).add(stem));
-    else
-      for (let at = start; at < start + count; at++)
-        this.#oddIds.set(plain(joined(stem, at)), joined(stem, at));
+  #withLooseForm(key: string): string[] {
+    if (this.#oddStems.size === 0) return this.has(key) ? [key] : [];
+    const [family, number] = familyOf(key);
+    const odd = [...(this.#oddStems.get(family) ?? [])].map((stem) => joined(stem, number));
+    return [key, ...odd.filter((id) => loose(plain(id)) === key)].filter((id) => this.has(id));
   }
 
   has(id: string): boolean {

@@ -27,17 +27,11 @@ const MONTHS = [
 const ORDERS = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "md", "dm"];
 const MIDNIGHT = /[ T](0?0:00(:00)?|12:00:00 AM)$/;
 /** A date in a cell for numbers shows as its days since 30 December 1899. These are those of 2020 to 2049. */
-const SERIALS = { first: 43_831, end: 54_789 };
+export const SERIALS = { first: 43_831, end: 54_789 };
 /** A spreadsheet turns a number's later digits into zeros. */
-export const KEPT_DIGITS = 15;
+const KEPT_DIGITS = 15;
 
 const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0-9]+/g) ?? [];
-
-/** The id before this one, if they count up. After `7.9` comes `7.10`, which is then no form of `7.1`. */
-export function predecessorOf(form: string): string | undefined {
-  const [, stem = "", number] = /^([0-9]+[.,])?([1-9][0-9]{1,19})$/.exec(form) ?? [];
-  return number && `${stem}${BigInt(number) - 1n}`;
-}
 
 /** `form` is an id's plain form. */
 export function valuesOf(form: string): Values {

@@ -2,27 +2,45 @@
 
 import { plain } from "./looks.js";
 import { type Terms, termsOf } from "./marks.js";
-import { KEPT_DIGITS, areSwapped, predecessorOf, valuesOf } from "./rewrites.js";
+import { areSwapped, valuesOf } from "./rewrites.js";
 
 /** A plain form without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
-const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
+export const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
 
-/** Most ids are their own loose form and have no other value, so they take no room here. */
+export const differInCase = (one: string, other: string): boolean =>
+  one !== other && one.toLowerCase() === other.toLowerCase();
+
+/** An index of a set of ids. Most are their own loose form and have no other value, so they take no room here. */
 export class Spellings {
+  /** Whether two of the ids differ only in their capitals, as those of a counter in base 62 do. */
+  goesByCase = false;
   readonly #byKey = new Map<string, string[]>();
+  readonly #unindexed: (key: string) => string[];
+
+  /** `unindexed` gives the set's ids that have this loose form and were not filed under it, such as the form itself. */
+  constructor(unindexed: (key: string) => string[]) {
+    this.#unindexed = unindexed;
+  }
 
   add(id: string): void {
     const form = plain(id);
+    this.goesByCase ||= this.#under(loose(form)).some((other) => differInCase(plain(other), form));
     for (const key of new Set([loose(form), ...valuesOf(form).own]))
       if (key !== id && !this.#byKey.get(key)?.push(id)) this.#byKey.set(key, [id]);
   }
 
-  /** Among these are all that were added and have this id's loose form. */
-  near(id: string): string[] {
-    return this.#under(loose(plain(id)));
+  /** The id that has this plain form. */
+  spellingOf(form: string): string | undefined {
+    return this.#under(loose(form)).find((id) => plain(id) === form);
   }
 
-  /** An order that was added, and that this one is likely to be, with an id that has changed on its way. */
+  /** The ids that may have been changed into this plain form, or made from it. */
+  alike(form: string): string[] {
+    const ids = [loose(form), ...valuesOf(form).sought].flatMap((key) => this.#under(key));
+    return ids.filter((id) => !areSwapped(form, plain(id)));
+  }
+
+  /** The order that this one is likely to be, with an id that has changed on its way. */
   namesakeOf<T extends Terms & { id: string }>(
     order: T,
     orderOf: (id: string) => T | undefined,
@@ -31,19 +49,13 @@ export class Spellings {
     const isLikely = (other: T) =>
       /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
         ? other.to === order.to
-        : termsOf(other) === termsOf(order) && !areSwapped(form, plain(other.id));
-    const ids = [...this.near(order.id), ...this.#ofEqualValue(form, !!orderOf(predecessorOf(form) ?? ""))];
-    return ids.flatMap((id) => orderOf(id) ?? []).find(isLikely);
-  }
-
-  /** Ids that count up pass their own shortened forms, as `7.10` does `7.1`. But any id may itself have lost digits. */
-  #ofEqualValue(form: string, isCounted: boolean): string[] {
-    const all = () => valuesOf(form).sought.flatMap((key) => this.#under(key));
-    if (isCounted && /[.,]/.test(form)) return all().filter((id) => plain(id).length >= form.length);
-    return isCounted && form.length > KEPT_DIGITS ? this.#under(`rounds to ${form}`) : all();
+        : termsOf(other) === termsOf(order);
+    return this.alike(form)
+      .flatMap((id) => orderOf(id) ?? [])
+      .find(isLikely);
   }
 
   #under(key: string): string[] {
-    return [key, ...(this.#byKey.get(key) ?? [])];
+    return [...this.#unindexed(key), ...(this.#byKey.get(key) ?? [])];
   }
 }

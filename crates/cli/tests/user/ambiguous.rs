@@ -159,6 +159,14 @@ fn b700_an_id_that_an_earlier_release_kept_in_an_odd_spelling_is_known_in_its_pl
 }
 
 #[test]
+fn b700_that_holds_in_a_long_file_too() {
+    let scene = &Scene::with_wallets(2);
+    pay_as_of_old(scene, "d\u{200b}4");
+    let rows = String::from_iter((0..20_000).map(|it| format!("r{it},dev:1,1\n"))) + "d4,dev:1,5\n";
+    assert_eq!(scene.shell.json(&format!("{} --check", scene.pay_file(&rows)))["paid"], 1);
+}
+
+#[test]
 fn known_b700_one_that_it_kept_with_several_oddities_is_paid_again() {
     let scene = &Scene::with_wallets(2);
     pay_as_of_old(scene, "３\u{200b}4");
@@ -210,12 +218,45 @@ fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_firs
 #[test]
 fn b718_ids_that_count_up_or_all_end_in_zeros_are_paid_though_a_run_stops_among_them() {
     let scene = &Scene::with_wallets(2);
-    let series: [fn(u64) -> String; 3] =
-        [|it| format!("9{it:014}00000"), |it| format!("7.{it}"), |it| (10_u64.pow(17) + it - 1).to_string()];
-    for (id, rows) in series.iter().flat_map(|id| [(id, 9), (id, 300)]) {
-        scene.shell.ok(&scene.pay_file(&String::from_iter((1..=rows).map(|it| id(it) + ",dev:1,5\n"))));
+    let series: [fn(u64) -> String; 5] = [
+        |it| format!("9{it:014}00000,dev:1,5\n"),
+        |it| format!("7.{it},dev:1,5,+{it}\n"),
+        |it| format!("{},dev:1,5,+{it}\n", 10_u64.pow(17) + it - 1),
+        |it| format!("loan-7.{it},dev:1,5\n"),
+        |it| format!("w{},dev:1,5\n", 10_u64.pow(17) + it - 1),
+    ];
+    for (row, rows) in series.iter().flat_map(|row| [(row, 9), (row, 300)]) {
+        scene.shell.ok(&scene.pay_file(&String::from_iter((1..=rows).map(row))));
     }
-    assert_eq!(scene.paid(), [(5, 900)].into());
+    assert_eq!(scene.paid(), [(5, 1500)].into());
+}
+
+#[test]
+fn b871_an_id_whose_shortened_form_was_paid_is_refused_though_it_follows_another() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    for [short, before, exact] in [
+        ["2027.1", "2027.9", "2027.10"],
+        ["1234567890123420", "1234567890123422", "1234567890123423"],
+        ["2234567890123420", "unrelated", "2234567890123421"],
+    ] {
+        shell.ok(&scene.pay_file(&format!("{short},dev:1,5\n{before},dev:1,6\n")));
+        shell.fails(
+            &scene.pay_file(&format!("{before},dev:1,6\n{exact},dev:1,5\n")),
+            "line 2: this id may be",
+        );
+        shell.fails(&scene.line(&format!("send --to dev:1 --amount 5 --id {exact}")), "this id may be");
+    }
+    assert_eq!(scene.paid(), [(5, 3), (6, 3)].into());
+}
+
+#[test]
+fn b990_of_two_rows_that_are_alike_the_one_to_change_is_never_the_paid_one() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("007,dev:1,5\n"));
+    scene.refuses(&[
+        ("7,dev:1,5\n007,dev:1,5\n", "line 1: this id"),
+        ("007,dev:1,5\n7,dev:1,5\n", "line 2: this id"),
+    ]);
 }
 
 #[test]

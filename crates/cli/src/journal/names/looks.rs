@@ -17,7 +17,8 @@ const STAND_INS: [(char, &[&str]); 3] = [
     ('\'', &["’"]),
 ];
 /// What comes along unseen when text is copied.
-const INVISIBLE: &str = "\u{ad}\u{200b}\u{200c}\u{200d}\u{200e}\u{200f}\u{2060}\u{feff}";
+const INVISIBLE: [&str; 8] =
+    ["\u{ad}", "\u{200b}", "\u{200c}", "\u{200d}", "\u{200e}", "\u{200f}", "\u{2060}", "\u{feff}"];
 /// From each visible character of ASCII to its full-width form.
 const WIDENING: u32 = 0xfee0;
 
@@ -37,19 +38,18 @@ pub fn plain(name: &str) -> String {
 }
 
 /// The likely spellings of a plain name. Earlier releases kept only the hash of a name as it was spelt.
-/// `is_thorough` adds those that differ at one place within it, which are many.
-pub fn disguises(name: &str, is_thorough: bool) -> Vec<String> {
-    let (mut forms, within) = (Vec::new(), if is_thorough { name } else { "" });
+pub fn disguises(name: &str) -> Vec<String> {
+    let mut forms = Vec::new();
     for (usual, others) in STAND_INS.into_iter().filter(|it| name.contains(it.0)) {
         for other in others {
             forms.push(name.replace(usual, other));
             forms.extend(
-                within.match_indices(usual).map(|(at, _)| [&name[..at], other, &name[at + 1..]].concat()),
+                name.match_indices(usual).map(|(at, _)| [&name[..at], other, &name[at + 1..]].concat()),
             );
         }
     }
-    for at in within.char_indices().skip(1).map(|(at, _)| at).chain([0, name.len()]) {
-        forms.extend(INVISIBLE.chars().map(|unseen| format!("{}{unseen}{}", &name[..at], &name[at..])));
+    for at in name.char_indices().map(|(at, _)| at).chain([name.len()]) {
+        forms.extend(INVISIBLE.map(|unseen| [&name[..at], unseen, &name[at..]].concat()));
     }
     forms.push(format!("\u{202a}{name}\u{202c}"));
     for is_wide in
@@ -61,9 +61,7 @@ pub fn disguises(name: &str, is_thorough: bool) -> Vec<String> {
     let twins = || TWINS[0].chars().zip(TWINS[1].chars());
     forms.push(name.chars().map(|it| twins().find(|twin| twin.1 == it).map_or(it, |twin| twin.0)).collect());
     forms.extend(
-        twins()
-            .filter(|it| within.contains(it.1))
-            .map(|(twin, latin)| name.replace(latin, &twin.to_string())),
+        twins().filter(|it| name.contains(it.1)).map(|(twin, latin)| name.replace(latin, &twin.to_string())),
     );
     forms.retain(|it| it != name);
     forms

@@ -23,8 +23,6 @@ use rewrites::Shared;
 
 /// How many numbers are tried for all of a file's ids that look rounded. Ids that end in zeros by chance need two each.
 const MOST_UNROUNDED: usize = 30_000_000;
-/// In a longer file, hundreds of spellings for each id would take minutes.
-const THOROUGH_ROWS: usize = 20_000;
 
 /// A payment as its user has named it.
 #[derive(Clone, Copy)]
@@ -102,9 +100,6 @@ impl Journal {
                 at(index)
             );
         }
-        let before =
-            rows.keys().filter_map(|it| rewrites::predecessor(it)).filter(|it| !rows.contains_key(it));
-        let counted = self.terms_of(&before.map(|it| hash(&it)).filter(may_know).collect())?;
         // For each payment, the spellings that may be in the journal, its own first.
         let spellings = |wanted: &Wanted| {
             let name = plain(wanted.name);
@@ -118,14 +113,10 @@ impl Journal {
                 wanted.name.nfc().collect(),
                 wanted.name.nfd().collect(),
             ];
-            let own = own
-                .into_iter()
-                .chain(looks::disguises(&name, all.len() <= THOROUGH_ROWS))
-                .map(|it| (it, Shared::Payee));
-            let is_counted = rewrites::predecessor(&name)
-                .is_some_and(|it| rows.contains_key(&it) || counted.contains_key(&hash(&it)));
+            let disguises = has_others.then(|| looks::disguises(&name)).unwrap_or_default();
+            let own = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee));
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
-            let others = has_others.then(|| rewrites::other_forms(&name, is_counted));
+            let others = has_others.then(|| rewrites::other_forms(&name));
             let all = own
                 .chain(others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0)))
                 .dedup()
@@ -149,19 +140,22 @@ fn check_apart(
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
     let pair = |(name, &index): (&String, &usize)| {
-        let is_counted = rewrites::predecessor(name).is_some_and(|it| rows.contains_key(&it));
-        rewrites::forward_forms(name, is_counted).find_map(|(form, shared)| {
+        rewrites::forward_forms(name).find_map(|(form, shared)| {
             let other =
                 *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;
-            shared.is_in(all[index].terms, all[other].terms).then_some((index.max(other), index.min(other)))
+            // An id that the journal has would be paid again if it were changed, so the other is the one to name.
+            let mut pair = [index, other];
+            pair.sort_by_key(|&row| (!ids[row].1, row));
+            let [kept, changed] = pair;
+            shared.is_in(all[index].terms, all[other].terms).then_some((changed, kept))
         })
     };
-    let Some((later, first)) = rows.par_iter().filter_map(pair).min() else { return Ok(()) };
+    let Some((changed, kept)) = rows.par_iter().filter_map(pair).min() else { return Ok(()) };
     bail!(
-        "{}: this id may be {:?}, which an earlier row has for the same payee, but for its zeros, capitals or form; give \
-         each payment its own",
-        at(later),
-        all[first].name
+        "{}: this id may be {:?}, which another row has for the same payee, but for its zeros, capitals or form. If it \
+         is that payment, delete this row. If not, put a word before this id",
+        at(changed),
+        all[kept].name
     )
 }
 
@@ -180,7 +174,7 @@ fn identify(
         ensure!(
             !shared.is_in(*terms, wanted.terms),
             "this id may be {other:?}, changed in typing or saving, which the journal has for the same payee. If it is \
-             that payment, spell it so. If not, give it an id that is unlike that"
+             that payment, spell it so. If not, put a word before it"
         );
     }
     ensure!(

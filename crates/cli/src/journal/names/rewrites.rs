@@ -28,21 +28,15 @@ impl Shared {
     }
 }
 
-/// `name` is in its plain form, and may be among the result. One that `is_counted` has a [`predecessor`].
-pub fn other_forms(name: &str, is_counted: bool) -> impl Iterator<Item = (String, Shared)> {
+/// `name` is in its plain form, and may be among the result.
+pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let longer =
         other_numbers(name).into_iter().filter(|it| it.len() > name.len()).map(|it| (it, Shared::Terms));
-    forward_forms(name, is_counted).chain(longer).chain(unrounded(name).map(|it| (it, Shared::Payee)))
-}
-
-/// The name before this one, if they count up. After `7.9` comes `7.10`, which is then no form of `7.1`.
-pub fn predecessor(name: &str) -> Option<String> {
-    let (stem, number) = name.split_at(name.trim_end_matches(|it: char| it.is_ascii_digit()).len());
-    Some(format!("{stem}{}", number.parse::<u128>().ok()?.checked_sub(1)?))
+    forward_forms(name).chain(longer).chain(unrounded(name).map(|it| (it, Shared::Payee)))
 }
 
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
-pub fn forward_forms(name: &str, is_counted: bool) -> impl Iterator<Item = (String, Shared)> {
+pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
     let mut sure = vec![unmarked.into(), format!("#{name}")];
     let mut weak = other_cases(name);
@@ -50,11 +44,10 @@ pub fn forward_forms(name: &str, is_counted: bool) -> impl Iterator<Item = (Stri
         let number = name.trim_start_matches('0');
         sure.extend((number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}")));
         sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
-        weak.extend(rounded(number).into_iter().filter(|_| !is_counted));
+        weak.extend(rounded(number));
         weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
     }
-    let is_likely = |form: &String| form.len() == name.len() || form.len() < name.len() && !is_counted;
-    weak.extend(other_numbers(name).into_iter().filter(is_likely));
+    weak.extend(other_numbers(name).into_iter().filter(|it| it.len() <= name.len()));
     // Two numbers, or one, are less surely a date than three.
     let is_whole_date = |text: &str| text.split(['-', '/', '.']).count() >= 3;
     for form in dates::other_forms(name) {
@@ -145,7 +138,7 @@ mod tests {
         for (kind, is_alike) in [("alike", true), ("apart", false)] {
             for [one, other] in pairs[kind].iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
                 assert_eq!(
-                    other_forms(&plain(one), false).any(|it| it.0 == plain(other)),
+                    other_forms(&plain(one)).any(|it| it.0 == plain(other)),
                     is_alike,
                     "{one} and {other}"
                 );
