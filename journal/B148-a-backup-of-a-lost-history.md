@@ -29,8 +29,12 @@ Where they do not settle it, with 14 bits or more, the journal notes the other e
 
 **What is left. Open:** after a guess, that backup can still give two orders the same receipt, though both are paid. `skip` and `closedBy` are still believed.
 
-**Why no fix exists.** The restored backup cannot tell, since it is also the backup of a history in which nothing was lost. So `reconcile` would have to give each lost transfer to the order that it was signed for.
-Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits. The queue promises one marker for a batch, which has 64, and a transfer's life of up to 8 slots could carry 3 more each. A remote signer's signatures carry none, and more could come only from burning higher fees.
-So two different batches leave the same chain, and any choice is wrong for one of them. `pay` must still return a receipt for each order.
+**Why no fix exists.** It could be mended at either restore.
+
+At the first, `reconcile` would have to give each lost transfer to the order that it was signed for. Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits. The queue promises one marker for a batch, which has 64, and a transfer's life of up to 8 slots could carry 3 more each.
+So two different batches leave the same chain, and any choice is wrong for one of them. Refusing to choose would break the guide's steps, which pay equal orders too.
+
+At the second, `pay(A)` would have to hold back the receipt that the backup has. But at that call, the backup of a lost history is the same as a good backup of a history that went on: both have A as paid, and both are behind the chain.
+Holding back both would break the guide's order of steps, in which the books take in what the backup has before they tell `reconcile` or `skip` what the other transfers paid. It would also leave every paid order unanswered after a restart, until the chain had proved the wallet.
 
 **Tests.** Two named B148 in `sdk/test/orders.test.ts`, seen to fail without the fix. `known_b148` shows the rest.

@@ -15,6 +15,9 @@ Each entry lists the folder, so the second cost grows with the square of their n
 | Its first restore, beside the busy loops | 38 s | 39 s, and we ended that play early |
 
 **A wrong guess.** We took the second cost for the story's. Its payments are few, and its time goes to the first: a starved payer spent 33 s before it entered any transfer.
-So **the story can still be late on full cores.** A cursor from just before the backup avoids that. Reading the wallet's statement would too, but most validators keep none.
 
-**Test.** `B511` in `sdk/test/restore.test.ts`, seen to fail without the fix.
+**The second fix.** `reconcile` now asks which transfer has used the next lost nonce, as the command line does, and reads only that block. The cursor's age then costs nothing.
+
+**Left.** A node finds a nonce only in the blocks that it keeps. If every node has pruned a lost transfer, the feed is read from the cursor as before. List an archive, or give a cursor from just before the backup.
+
+**Test.** Two named `B511` in `sdk/test/restore.test.ts`, seen to fail without their fixes. `known_b511` shows the rest.

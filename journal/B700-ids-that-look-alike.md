@@ -8,10 +8,12 @@
 
 Names that differ visibly stay different ids, since calling `7` paid for `007` could be wrong too. But for each new id we hash the names that it could have been made from, by zeros, case, a mark, a date or rounding. If the journal has one for the same payee, the command refuses. That needs nothing new on disk, so it works on earlier journals.
 
-An earlier release kept the hash of an id as it was spelt. So a new id is also looked up in its likely disguises: in full width, with other dashes, spaces or twins of its letters, and with an invisible character at any one place. A file of over 20,000 rows is tried only with the changes at an id's ends or throughout it.
+An earlier release kept the hash of an id as it was spelt. So a new id is also looked up in its likely disguises: in full width, with other dashes, spaces or twins of its letters, and with an invisible character at any one place.
+At first a file of over 20,000 rows was tried with fewer, and so paid such an id again. Now every file gets them all, unless the journal has no id but the file's own.
 
-**Left, with no fix.** An id that an earlier release kept with several oddities at once is known only in that spelling. A plain id has infinitely many spellings, and the journal has only a SHA-256 hash of one.
-Without inverting that, "a spelling of this id" and "last month's id for the same wage" are the same to a command, and the second must be paid. `known_b700` shows it. Ids that 7dac21e6 or a later build paid are not affected.
+**Left, with no fix.** An id that an earlier release kept with several oddities at once is known only in that spelling. Take two journals of that release, each with one wage for the same payee. One paid it under an odd spelling of `jan-17`, and the other under `dec-17`. Each is now asked to pay `jan-17`.
+Each holds only a SHA-256 hash, and an id has infinitely many spellings, so no search can tell them apart. Refusing both would refuse every wage that is equal to an earlier one, which is what the manual's ids with a month in them are for.
+`known_b700` shows it. Ids that 7dac21e6 or a later build paid are not affected.
 
 **Test.** `b700_…`, in the command line's `ambiguous`. It fails with the program of bf61214a.
 

@@ -6,8 +6,8 @@
 
 **Fix.** All know the first 1,000. A file from `tessel state` is exempt: otherwise anyone could hold up the recovery from a fork by having paid such a wallet.
 
-**Left, with no practical fix.** Later wallets are refused only by name. A development key is a SHA-256 hash of its number, so its address is like any other to whoever has not derived it.
-To know all 2^32, a command must derive them, which takes about a day of one core, or carry a table. One that wrongly refuses an address in a million needs 20 bits for each, or 10 GB.
+**Left, with no fix that could ship.** Later wallets are refused only by name. Take the address of `dev:3000000000`, and that of a stranger's new wallet. Each is the public key of 32 bytes that look random, and neither has an account. Refusing both would refuse every first payment to anybody.
+To tell them apart, a program must derive all 2^32 development keys, which takes about a day of one core, or carry a table of them. One that wrongly refuses an address in a million needs 20 bits for each, or 10 GB.
 Allowing fewer numbers from now on would not help, since the addresses that earlier builds printed keep their keys. `known_b703` shows it.
 
 **Test.** `b703_…`, in the command line's `saved`. It fails with the program of bf61214a.

@@ -6,11 +6,17 @@
 
 **Fix.** In part, and it is open. `send` now picks its transfer's life from 150 to 450 slots, so two such commands agree once in 301 times. Otherwise one is paid, and the other exits 1. `pay` cannot do that, since it waits out that life after a rise in fees.
 
-**Left, with no fix while a receipt names no order.** Take two commands with equal orders that share nothing and start together. Each can choose only a fee, a nonce and a last valid slot, from finitely many, and both choose by the same program.
-So they choose alike with some chance. All that either then sees is what it would see alone, so both report that one transfer. A wider choice of slots lowers the chance, but a stuck transfer then takes as much longer to fail.
+**Left, with no fix.** There are two parts.
 
-They can also pay an id twice, if one has transfers on their way beyond the wallet's next nonce. Those are valid whoever takes the nonces before them, and the other command cannot see them.
-Waiting a minute after each payment from outside would narrow that, and not end it: two payrolls that sign the same first transfer never see one. Only sending one row for each final block ends it, and a million rows would then take days. Neither is done.
+*One transfer for two orders.* Two commands with equal orders share nothing, and start together. Each can choose only a fee, a nonce and a last valid slot, from finitely many, and both choose by the same program. So they choose alike with some chance.
+Each then sees just what it would see alone, since a receipt holds no signature. Refusing that receipt would refuse every payment. A wider choice of slots lowers the chance, but a stuck transfer then takes as much longer to fail.
+That proof holds only while a receipt is all that a command needs. It could sign with a random nonce, and look for its own signature in the block's body. Each payment would then download up to 2 MB, and could not be confirmed once that body is pruned. That was not built.
+
+*An id twice.* A command is to pay the id `x`, and the wallet's next nonce is 5. In one case nothing else is going on. In the other, a payroll elsewhere has signed `x` with the nonce 6, and that transfer is on its way to a node.
+No answer of any node differs, so the command pays in both, or never pays at all. The other transfer is valid whoever takes the nonce 5.
+Only the payroll could prevent it, by signing no row before the last is final. The manual's million rows would then take days.
+
+Both need commands that share no journal, which the manual rules out unless each has a `--nonce` of its own.
 
 **Test.** `known_b706_…`, in the command line's `journals`.
 

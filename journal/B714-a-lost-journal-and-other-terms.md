@@ -6,14 +6,21 @@
 
 **In part.** If any place still has [that nonce's record](335-one-record-for-each-nonce.md), the id is refused, whatever else is lost.
 
-**Left, with no fix while a receipt names no id.** Take two wallets. One has paid the id `a`, and lost its journal. The other has made the very same transfer for the id `b`, or by cold custody. Each is now asked to pay `a` with other terms.
-The command has the same arguments, files and receipts in both. The first must be refused, and the second paid.
+**Left, with no fix.** Take two wallets whose journals lack their one payment, the very same transfer. The first made it with `--id a`, and lost that journal. The second made it in a way that the manual describes, and has lost nothing:
+
+- with `--id b --nonce 0` on another machine, as `send --help` advises;
+- with `transfer submit`, or from the SDK;
+- with a plain `send`, before the manual's `pay --journal journal`;
+- with a plain `send` of bf61214a, which kept no lasting note of it.
+
+Each is now asked to pay `a` with other terms. A transfer does not name its id, so the command has the same arguments, files and receipts in both. The first must be refused. Refusing the second too would stop each of those uses at its next id.
 
 | Way out | Why not |
 |---|---|
-| Refuse both until `--reconciled` is given | A wallet that ever paid in another way would need the option for ever. It also waives the check for equal payments, so those wallets would be less safe |
-| Put the id in the transfer | It is a new format for every wallet, block and bridge, and does nothing for payments that are made already |
-| Derive the signature's nonce from the id | The same goes for past payments. Receipts hold no signatures, so each unknown payment would cost its block's body, and a signing for each new id |
+| Refuse both until `--reconciled` is given | The second wallet would need a new number after each such payment. A script that fills it in by itself also waives the check for equal payments, which is the one that stops a payroll from being paid twice |
+| Refuse only if the payee is the same | Those uses pay the same payees too, and an id with another payee is still paid |
+| Put the id in the transfer | It is a new format for every wallet, block and bridge, and both wallets above have paid already |
+| Derive the signature's nonce from the id | The same goes for past payments, and receipts hold no signatures, so each unknown payment would cost its block's body |
 
 **Test.** `known_b714_…`, in the command line's `journals`.
 

@@ -7,7 +7,7 @@
 **Fix.** An id is read as each number, date or time that a spreadsheet could take it for, and that value is written in each way that one could save it. That covers decimals, thousands, months by name in nine languages, dates with no day or no year, serial days, times and timestamps.
 A new id is refused if the journal has any of those for the same payee, amount and tag. Nothing new is stored, so it works on earlier journals. The SDK's queue has the same rule.
 
-An id that follows on from another, as `2027.10` from `2027.9`, is not suspected of having lost digits. The first fix lacked that, and refused ids that count up.
+For a time, an id that followed on from another was not suspected of having lost digits. That paid some twice: see [B871](B871-a-rounded-id-that-seemed-to-count-up.md).
 
 **Cost.** Up to some hundreds of spellings for a new id, if it is a date or a timestamp. The forms were listed by hand, and no spreadsheet was run.
 

@@ -11,7 +11,7 @@
 A mark that an older SDK made is a hash of its spelling. So a queue that has lost marks also looks for some 30 likely spellings of each order's id: with a line's end, a space or a byte-order mark beside it, in full width, and with other dashes or spaces.
 An older SDK does not recognize the new mark of such an id, so upgrade all payers of a queue together.
 
-**Left, with no fix.** An older SDK's mark of an id with several oddities at once is found only under that spelling. An id has infinitely many spellings, and once the journal is lost the chain has only 64 bits of a hash of one.
-Some spelling of any id has those bits, so a queue that allowed for them all would cancel every order.
+**Left, with no fix.** An older SDK's mark of an id with several oddities at once is found only under that spelling. Take two queues that have lost their journals, and whose wallets show one mark. In the first it cancelled an odd spelling of `w-1`. In the second it was a batch's seal, with a random tag. Each is asked to pay `w-1`.
+An id has infinitely many spellings, so some spelling of any id has those 64 bits. Every batch leaves such a mark. So refusing both would refuse every order after any lost journal, and the guide's steps for that could never pay one.
 
 **Test.** Three named B737 in `sdk/test/orders.test.ts`. `known_b737` shows the rest.

@@ -4,12 +4,12 @@
 
 **Cause.** To let ids count up ([B718](B718-a-month-rewritten.md)), it compared an id with no other of equal value once it knew the one before.
 
-**Fix.** As in the command line, such an id is excused only from its own shortened forms. It is still refused if it may itself be the shortened form of an order with the same payee, amount and tag.
+**Fix.** That excuse is gone, from the queue and from the command line. An id is refused if an equal payment's id may be its shortened form, or the other way round, whatever ids lie between.
 
-**Cost.** An exact id that has only zeros after its 15th digit is refused if an equal order's id would round to it, even the one just before. A word before each id avoids that.
+**What failed.** The first fix excused an id only from its own shortened forms, so `…423` was still paid after `…420` if `…422` was known. Looking for a gap would not end it either: `…421` follows its own rounded form with none.
 
-**Left.** If the rounded `…420` was paid first, the original `…423` is paid too when `…422` is known. The command line has the same rule. Ids that count up from `…420` look the same, but for a gap at `…421`, and nothing looks for that gap yet.
+**Cost.** Payments with one payee, amount and tag cannot have the ids `7.1` and `7.10`, nor a number of over 15 digits and the round number next to it. The error says to put a word before the new id, as in `loan-7.10`. Such ids are still paid if their terms differ.
 
-**Test.** B871 and `known_b871`, in `sdk/test/orders.test.ts`.
+**Test.** `b871_…` in the command line's `ambiguous`, and two named B871 in `sdk/test/orders.test.ts`. They fail without the fix.
 
 **Found by** a reading of the fix of B718, by a model.

@@ -1,5 +1,16 @@
 # B872. One of two equal orders cannot be hurried while its command runs
 
-**Open.** It is the cost of the fix of B870. If two equal orders with no id share a nonce, or the second has signed nothing yet, a higher `--fee` could mean either. It is refused until the running command is stopped, though the manual says that one can hurry meanwhile.
+**Found by** the model that mended [B870](B870-a-hurry-that-took-the-earlier-order.md), whose cost it is.
 
-**Test.** The `b870_` tests require that refusal.
+**How it shows.** If two equal orders with no id share a nonce, or the second has signed nothing yet, a higher `--fee` is refused until the running command is stopped.
+
+**Open, since no fix exists.** Order A was stopped with its end unknown, and an equal order B is running. One user wants to hurry A, and another B. The manual gives both the same command, and they have the same files. Each takes its exit 0 for the end of the order that they meant.
+
+| If it hurries | Then |
+|---|---|
+| A | The second user later repeats A, which is settled by then, and pays a third time |
+| B | The first user takes B's receipt for A's, and A may never be paid |
+
+So it refuses, and says how to go on: stop B, and run the command once for each order. No money is lost, and orders with ids are always hurried.
+
+**Test.** `known_b872_…`, in the command line's `journals`.

@@ -62,6 +62,7 @@ export class Ledger {
       feeNow: async () => BigInt(this.fees.least),
       leastFees: async (payees: string[]) => new Map(payees.map((to) => [to, feeFor(to)])),
       receiptsAt: async () => this.#receipts,
+      receiptByNonce: async () => undefined,
       blocks: () =>
         this.#receipts.map(({ transfer, finality }) => ({ block: { transfers: [transfer], finality } })),
       sendAll: async (offers: SignedTransfer[], onReceipt: (receipt: Receipt) => void) => {

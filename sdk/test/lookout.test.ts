@@ -9,8 +9,9 @@ import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Chain, Client, Forked, Nodes, loadChain } from "../src/index.js";
+import { Chain, Client, Forked, Nodes, Wallet, Withdrawals, loadChain } from "../src/index.js";
 import { defaults } from "../src/sightings.js";
+import { MemoryJournal } from "./ledger.js";
 import { never, node, query } from "./node.js";
 import { chain, notebookOf, pinned, readVectors } from "./pinned.js";
 
@@ -114,6 +115,36 @@ test("known_b720: a feed goes on without a node that is silent for a whole turn"
   const feed = client.blocks(chain.firstCursor, bounded());
   t.after(() => feed.return(undefined));
   await assert.rejects(assert.rejects(feed.next(), Forked), /Missing expected rejection/);
+});
+
+test("B991: any call that ends at a fork has first handed its proof to the other nodes", async (t) => {
+  const wallet = new Wallet("07".repeat(32));
+  const payment = {
+    chain: chain.id,
+    to: wallet.address,
+    amount: "1",
+    fee: "1",
+    nonce: "0",
+    last_valid_slot: 1,
+  };
+  const order = { id: "a", to: wallet.address, amount: "1" };
+  const calls: ((client: Client) => Promise<unknown>)[] = [
+    (client) => client.send(wallet.sign(payment)),
+    (client) => client.sendAll([wallet.sign(payment)], () => {}),
+    (client) => client.history(wallet.address),
+    async (client) =>
+      (await Withdrawals.open(client, wallet, new MemoryJournal(), { maxFee: 100n })).pay(order),
+  ];
+  for (const call of calls) {
+    const taken: unknown[] = [];
+    const take = async (request: IncomingMessage) => ({ halted: taken.push(await json(request)) > 0 });
+    const urls = [
+      await node(t, { "/v1/evidence": fork, "/": { code: "halted" } }),
+      await node(t, { "/v1/evidence": take, "/": BUSY }),
+    ];
+    await assert.rejects(call(new Client(chain, urls, quiet)), Forked);
+    assert.deepEqual(taken, [fork]);
+  }
 });
 
 test("B721: the cursor of a fork is yielded before any node has taken the evidence", async (t) => {

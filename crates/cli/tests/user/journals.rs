@@ -328,6 +328,20 @@ fn b870_a_hurry_is_refused_while_a_command_with_again_has_signed_nothing() {
 }
 
 #[test]
+fn known_b872_one_of_two_equal_orders_is_hurried_only_once_its_command_is_stopped() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    gateway.state().transfers = Transfers::Lost;
+    let second = shell.start(&scene.send("--again --timeout 900"));
+    until(|| second.errors().contains("waiting for finality"));
+    let hurry = scene.send("--fee 9").replace(&gateway.url, node);
+    shell.fails(&hurry, "stop the running one");
+    drop(second);
+    let nonces = [(); 2].map(|()| shell.json(&hurry)["transfer"]["nonce"].take());
+    assert_eq!((nonces, scene.payments()), (["0".into(), "1".into()], 2));
+}
+
+#[test]
 fn b870_a_command_with_again_is_hurried_once_it_has_a_nonce_of_its_own() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Unanswered, &scene.send(""));

@@ -113,7 +113,7 @@ impl Journal {
                 wanted.name.nfc().collect(),
                 wanted.name.nfd().collect(),
             ];
-            let disguises = has_others.then(|| looks::disguises(&name)).unwrap_or_default();
+            let disguises = if has_others { looks::disguises(&name) } else { Vec::new() };
             let own = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee));
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
             let others = has_others.then(|| rewrites::other_forms(&name));
