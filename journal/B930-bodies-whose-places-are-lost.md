@@ -1,9 +1,16 @@
-# B930. A lost file of headers costs bodies that are sound on the disk
+# B930. A lost file of headers cost bodies that were sound on the disk
 
-**Open.** Found by an independent test of the store, by a model.
+**Fixed.** Found by an independent test of the store, by a model.
 
 **Seen.** An archive had the last copy of some eras, and lost one old pack. It fetched the headers again, but 95 bodies stayed lost, though their files were unchanged.
 
-**Cause.** Only a pack says where its bodies are, and an era's file has no table of its own. No fix was tried. It needs a second copy of those places, or a search of the files for what the headers name.
+**Cause.** Only a pack says where its bodies are.
 
-**Test.** `known_b930` in `crates/store/tests/recovery.rs`.
+**Fix.** Once the headers are back, the node searches the era's files. One that was a segment of the log still has its frames. Any other has its bodies in order, and a header gives each one's length and number of transfers.
+What matches its header is written again. Until the search is done, a look-up gets `busy`.
+
+A second copy of the places was rejected. It would need writes to the disk of eras, and would not help a store that had lost its pack under an earlier release.
+
+**Cost.** The old files stay until their era is pruned, so those bodies take twice the room.
+
+**Tests.** The `b930_` tests in `crates/store/tests/search.rs` and `crates/node/tests/last_copies.rs`.

@@ -21,6 +21,8 @@
 //! The bytes `81 00` spell no number either. They may come next, and begin the **operations**: their count, and then each
 //! one's length and Borsh. Any money that they move is among the transfers, so the ledger only reads past them.
 
+use std::collections::HashSet;
+
 use tessel_protocol::{Account, AccountNumber, Address, ChainId, Hash, Slot, Transfer, WalletSignature};
 use tessel_protocol::{Operation, encode};
 
@@ -118,6 +120,25 @@ pub(crate) fn transfers_in(body: &[u8]) -> &[u8] {
 /// Those of a body. Whether its block may hold them is for `Chain::check_operations`.
 pub fn operations(body: &[u8]) -> Result<Vec<Operation>, InvalidBlock> {
     split_operations(body).map(|(operations, _)| operations).ok_or(InvalidBlock::Malformed)
+}
+
+/// How long a body that begins these bytes would be with no transfer, with one, and so on, among so many accounts.
+pub fn body_lengths(bytes: &[u8], accounts: u32) -> impl Iterator<Item = usize> {
+    let mut rest = transfers_in(bytes);
+    let first = bytes.len() - rest.len();
+    std::iter::once(first).chain(std::iter::from_fn(move || {
+        let is_valid = Compact::read(Slot(0), &mut rest)?.accounts().all(|number| number < accounts);
+        is_valid.then_some(bytes.len() - rest.len())
+    }))
+}
+
+/// The length of such a body together with the [nonces](crate::Transfers::nonces) that follow it.
+pub fn record_length(bytes: &[u8], body_length: usize) -> Option<usize> {
+    let (body, mut rest) = bytes.split_at_checked(body_length)?;
+    let senders =
+        Compact::read_all(Slot(0), body).map(|it| Some(it.ok()?.from)).collect::<Option<HashSet<_>>>()?;
+    senders.iter().try_for_each(|_| read_number(&mut rest).map(drop))?;
+    Some(bytes.len() - rest.len())
 }
 
 impl Compact {

@@ -30,7 +30,7 @@ mod tree;
 pub use addresses::Addresses;
 pub use balances::Balances;
 pub use chunk::{Chunk, Page, Subtree};
-pub use compact::{STAMP_BYTES, operations};
+pub use compact::{STAMP_BYTES, body_lengths, operations, record_length};
 pub use draft::{Draft, Executed};
 pub use excerpt::{Excerpt, account_paths, outline_length};
 pub use loading::BATCH_ACCOUNTS;

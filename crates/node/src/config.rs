@@ -29,15 +29,15 @@ use serde::{Deserialize, Serialize};
 use tessel_client::Endpoint;
 use tessel_ledger::State;
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, ChainId, Hash, Height, TrustedCheckpoint, ValidatorId, Verified, encode};
+use tessel_protocol::{Chain, ChainId, Hash, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
-use tessel_store::fs::{Fs, OsFs};
-use tessel_store::{Batch, ErasDisk, SPAN_TRANSFERS, Store, StoreError};
+use tessel_store::{Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{ApprovalFile, Keys, Retirement, Vouching, api, files};
 
+mod healing;
 mod looking;
 mod syntax;
 
@@ -355,47 +355,6 @@ impl Config {
         self.check_eras_are_own()?;
         Store::open_guarded(&path, &self.data, chain)
             .with_context(|| format!("cannot open {}", path.display()))
-    }
-
-    /// The same for the node itself, which can fetch again what damage has cost.
-    pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
-        let path = self.store_path();
-        let disk = self.prepare_eras()?;
-        let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
-        let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
-        let open = || {
-            let store = Store::open_healing(&path, &self.data, chain, disk, self.follower.is_some())?;
-            if disk == ErasDisk::Unchecked {
-                self.allow_eras_once_checked(store.eras_switch())?;
-            }
-            if let Some(end) = forgotten {
-                let mut batch = Batch::default();
-                batch.prune(Height(1)..end);
-                store.write(batch)?;
-            }
-            keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
-        };
-        let store = open().with_context(|| format!("cannot open {}", path.display()))?;
-        // Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a
-        // folder of this name, so a file stops them.
-        let bar = path.join("draft");
-        if !bar.is_file() {
-            OsFs.remove_folder(&bar)?;
-            files::create(&bar, b"", files::PUBLIC)?;
-        }
-        Ok(store)
-    }
-
-    /// The store for the node itself, and its state. Some damage is mended only by the opening after the one that met it.
-    pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
-        let open = || {
-            self.open_store_to_run(chain)
-                .and_then(|store| Ok((store.clone(), self.load_state(chain, &store)?)))
-        };
-        match open() {
-            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Damaged(_))) => open(),
-            opened => opened,
-        }
     }
 
     /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.

@@ -188,3 +188,31 @@ fn b921_a_node_whose_checkpoint_was_in_a_lost_pack_claims_no_fork() {
         node.handle().chain().epoch().number > epoch && node.handle().status().doubt.is_none()
     });
 }
+
+#[test]
+fn b930_an_archive_that_has_the_last_copies_finds_them_after_losing_their_pack() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path());
+    let validator = start(&config);
+    let archive = Config { archive: true, ..follower(folder.path(), "archive", &validator) };
+    until("it has a snapshot", || !validator.handle().store().snapshot_heights().unwrap().is_empty());
+    let (chain, store) = (validator.handle().chain().at_genesis().clone(), validator.handle().store());
+    assert!(
+        store
+            .final_headers(Height(1)..=Height(256))
+            .unwrap()
+            .iter()
+            .any(|it| it.epoch() == 1 && it.body.bytes > 0)
+    );
+    drop(validator);
+    // The first write after an opening folds the log.
+    config.open_store(&chain).unwrap().write(Default::default()).unwrap();
+    copy_store(&config, &archive);
+    let mut batch = tessel_store::Batch::default();
+    batch.prune(Height(1)..Height(257));
+    config.open_store(&chain).unwrap().write(batch).unwrap();
+    std::fs::remove_file(archive.store_path().join("headers/000001048576")).unwrap();
+
+    let (_validator, archive) = (start(&config), start(&archive));
+    until("it is whole", || (1..=256).all(|it| archive.handle().store().reads_back(Height(it)).unwrap()));
+}

@@ -31,18 +31,19 @@ impl HistoryStatus {
 
     /// Whether it may yet get any of those.
     pub fn is_filling(&self, store: &Store, tip: Height) -> bool {
-        self.awaits_any(&self.lacking(store, tip), tip)
+        self.awaits_any(store, &self.lacking(store, tip), tip)
     }
 
     /// Whether the index covers every block up to `tip` that it has or may yet get. It does cover most that were lost.
     pub fn is_searchable(&self, store: &Store, tip: Height) -> Result<bool, StoreError> {
         let Inventory { held, lost } = store.inventory();
         let unfetched = without(&self.kept, &(&held | &lost));
-        Ok(!self.awaits_any(&(&unfetched | &store.index()?.unsearched()), tip))
+        Ok(!self.awaits_any(store, &(&unfetched | &store.index()?.unsearched()), tip))
     }
 
-    fn awaits_any(&self, heights: &Heights, tip: Height) -> bool {
-        without(heights, &self.given_up).first().is_some_and(|run| run.start <= tip)
+    fn awaits_any(&self, store: &Store, heights: &Heights, tip: Height) -> bool {
+        let given_up = without(&self.given_up, &store.unsearched_losses());
+        without(heights, &given_up).first().is_some_and(|run| run.start <= tip)
     }
 
     pub fn fewest_copies(&self) -> Option<u16> {

@@ -52,6 +52,11 @@ impl Background {
         Ok(())
     }
 
+    /// Leaves an error for the next check.
+    pub fn fail(&self, error: StoreError) {
+        *self.failure.lock() = Some(error);
+    }
+
     pub fn check(&self) -> Result<(), StoreError> {
         self.failure.lock().take().map_or(Ok(()), Err)
     }

@@ -11,7 +11,7 @@ use crate::{ErasDisk, Heights, Store, StoreError};
 
 /// A body is the first part of what is written for it, and its nonces are the second.
 #[derive(Clone, Copy)]
-enum Part {
+pub(crate) enum Part {
     Body,
     Nonces,
 }
@@ -126,7 +126,7 @@ impl Store {
             Err(error @ StoreError::Damaged(_)) if self.shared.options.heals => {
                 self.drop_damaged(block).and(Err(error))
             }
-            read => read.map(Some),
+            read => read.map(Some).map_err(|error| self.suspect(error)),
         }
     }
 
@@ -163,7 +163,12 @@ impl Store {
         }
     }
 
-    fn read_part(&self, place: &Place, part: Part, may_give_up: bool) -> Result<Bytes, StoreError> {
+    pub(crate) fn read_part(
+        &self,
+        place: &Place,
+        part: Part,
+        may_give_up: bool,
+    ) -> Result<Bytes, StoreError> {
         let extent = place.extents()[part as usize];
         if extent.length == 0 {
             return Ok(Bytes::new());

@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
 use crate::files::{DAMAGED, ERAS, Extent, Folder, Reader};
-use crate::fs::{Draft, if_found};
+use crate::fs::{Draft, Fs, if_found, is_bad_read};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
 use crate::recent::{Moves, Recent};
@@ -94,24 +94,29 @@ impl Store {
                     places.iter().map(|it| it.body.height).max().unwrap_or_default(),
                 )?,
             };
-            let mut moved =
-                |from: &Place, offset| moves.insert(*from, Place { is_in_era: true, offset, ..*from });
             // No link reaches another disk, and some file systems have none.
-            if 100 * bytes >= ADOPTED_PERCENT * source.file.size()?
-                && fs.link(&log.numbered(segment), &path).is_ok()
-            {
-                fs.sync_folder(path.parent().unwrap_or(&path))?;
-                places.iter().for_each(|place| _ = moved(place, place.offset));
-            } else {
-                let mut draft = Draft::new(fs, &path)?;
-                for place in &places {
-                    moved(place, draft.size());
-                    // Rot is copied as it is, and whoever reads the body finds it.
-                    for extent in place.extents() {
-                        draft.push(self.salvage(&source, segment, extent)?)?;
+            let adopt = || fs.link(&log.numbered(segment), &path).is_ok();
+            let is_adopted = (100 * bytes >= ADOPTED_PERCENT * source.file.size()? && adopt())
+                || match copy(fs, &path, &places, |extent| source.read(extent.offset, extent.length as usize))
+                {
+                    // The disk may yet give it, and it may be the last copy.
+                    Err(error) if is_bad(&error) && adopt() => {
+                        fs.remove(&path.with_added_extension("draft")).map(|()| true)?
                     }
-                }
-                draft.finish()?;
+                    Err(error) if is_bad(&error) => {
+                        copy(fs, &path, &places, |extent| self.salvage(&source, segment, extent))
+                            .map(|()| false)?
+                    }
+                    copied => copied.map(|()| false)?,
+                };
+            if is_adopted {
+                fs.sync_folder(path.parent().unwrap_or(&path))?;
+            }
+            let mut next = 0;
+            for place in &places {
+                let offset = if is_adopted { place.offset } else { next };
+                moves.insert(*place, Place { is_in_era: true, offset, ..*place });
+                next += place.body.size();
             }
             folded.manifest.eras.insert(era..era + 1);
         }
@@ -130,15 +135,12 @@ impl Store {
         Ok(path)
     }
 
-    /// A piece of a segment. A bad sector would fail every fold, so it is copied as zeros, which read as rot.
+    /// A piece of a segment that cannot be adopted. A bad sector would fail every fold, so it is copied as zeros, which read as rot.
     fn salvage(&self, source: &Reader, segment: u64, extent: Extent) -> Result<Bytes, StoreError> {
-        let read = || source.read(extent.offset, extent.length as usize);
-        let is_bad = |read: &Result<Bytes, StoreError>| matches!(read, Err(error @ StoreError::Io(_)) if error.is_damage());
-        let first = read();
-        if !is_bad(&first) || !is_bad(&read()) {
-            return first;
+        let read = source.read_or_retry(extent.offset, extent.length as usize);
+        if !read.as_ref().is_err_and(is_bad) {
+            return read;
         }
-        // The disk may yet give it, and it may be the last copy.
         let aside = self.shared.folder.inner(DAMAGED);
         aside.fs.create_folder(&aside.path)?;
         if aside.fs.link(&self.shared.log.folder.numbered(segment), &aside.numbered(segment)).is_ok() {
@@ -168,7 +170,7 @@ impl Store {
                 chain: chain.clone(),
                 thins_all: newly_thin.contains(&number),
             };
-            self.shared.packs.write(number, change).map_err(|error| self.suspect_packs(error))?;
+            self.shared.packs.write(number, change).map_err(|error| self.suspect(error))?;
             manifest.packs.insert(number..number + 1);
         }
         manifest.thinned = newly_thin.end;
@@ -198,4 +200,22 @@ impl Store {
         let eras = self.shared.folder.inner(ERAS);
         Folder { path: eras.numbered(era), ..eras }
     }
+}
+
+fn is_bad(error: &StoreError) -> bool {
+    matches!(error, StoreError::Io(error) if is_bad_read(error))
+}
+
+/// Writes these bodies one after another. Rot is copied as it is, and whoever reads the body finds it.
+fn copy(
+    fs: &dyn Fs,
+    path: &Path,
+    places: &[Place],
+    read: impl Fn(Extent) -> Result<Bytes, StoreError>,
+) -> Result<(), StoreError> {
+    let mut draft = Draft::new(fs, path)?;
+    for extent in places.iter().flat_map(Place::extents) {
+        draft.push(read(extent)?)?;
+    }
+    Ok(draft.finish().map(drop)?)
 }

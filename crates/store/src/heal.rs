@@ -1,15 +1,17 @@
 //! Going back to the last point at which a store is sound, where damage would otherwise keep a node from starting.
 //!
 //! The store is then like an old copy, which is safe: `confirmed` still says how far it had come, and the evidence has its
-//! own file. The node catches up from peers. Packs and eras stay as they are. A read that fails is never a reason to
-//! go back, since the next may work.
+//! own file. The node catches up from peers. Packs and eras stay as they are. A read that fails is a reason to
+//! go back only where that [can be undone](crate::unread), since the next may work.
 
-use tessel_protocol::{Chain, Checkpoint, Height};
+use bytes::Bytes;
+use tessel_protocol::{Chain, Checkpoint, Header, Height, Round};
 
+use crate::bodies::Part;
 use crate::files::{DAMAGED, Folder};
 use crate::log::Log;
-use crate::record::{Item, Kind, Record, Tip, Tips};
-use crate::{ERA_BLOCKS, Store, StoreError};
+use crate::record::{Item, Key, Kind, Record, Tip, Tips};
+use crate::{ERA_BLOCKS, Order, Store, StoreError};
 
 /// Beyond this many blocks, a peer's snapshot is the quicker way to a state.
 pub(crate) const MOST_REPLAYED_BLOCKS: u32 = 16 * ERA_BLOCKS;
@@ -112,9 +114,28 @@ impl Store {
         Ok(applied != tips.applied)
     }
 
+    /// The first header of a later round of this epoch that was ever anchored, whether or not the store has gone back since.
+    pub fn once_final_after(&self, round: Round) -> Result<Option<Header>, StoreError> {
+        let keys = [round + 1, Round(u32::MAX)].map(|round| Key::new(self.epoch(), round, Kind::Header));
+        let first = self.scan(keys.into(), &[Kind::Header], Order::Ascending, 1)?.pop();
+        Ok(first.and_then(|item| Some(Header::clone(item.header()?))))
+    }
+
+    /// Whether a final body was written for this height, and not pruned. It may be above the applied tip.
+    pub fn once_held(&self, height: Height) -> bool {
+        self.recent().manifest.held.contains(&height)
+    }
+
+    /// Such a body, of this header's round. The caller must compare it with the header.
+    pub fn once_held_body(&self, header: &Header) -> Result<Option<Bytes>, StoreError> {
+        let item = self.item(Key::new(header.epoch(), header.round, Kind::Body))?;
+        item.as_ref().and_then(Item::place).map(|place| self.read_part(place, Part::Body, true)).transpose()
+    }
+
     /// Finds the damage that would stop a node just after its start.
     pub(crate) fn drop_damaged_newest(&self) -> Result<(), StoreError> {
-        let newest = Vec::from_iter(self.recent().manifest.stored.keys().rev().take(CHECKED_BLOCKS).copied());
+        let count = if self.recent().is_suspect { usize::MAX } else { CHECKED_BLOCKS };
+        let newest = Vec::from_iter(self.recent().manifest.stored.keys().rev().take(count).copied());
         newest
             .iter()
             .try_for_each(|block| if self.is_sound(block)? { Ok(()) } else { self.drop_damaged(block) })

@@ -1,7 +1,7 @@
 //! Old headers that were in a pack, or a page of one, that is beyond repair.
 //!
 //! A running node reads such a page as empty, and fetches its headers and certificates again, as it does those before a
-//! trusted checkpoint. The page also said where their bodies are, so those are lost too. No hole is written down, since
+//! trusted checkpoint. The page also said where their bodies are, so those are lost until a [search](crate::search) finds them. No hole is written down, since
 //! it is found again by looking for its headers.
 
 use std::ops::Range;
@@ -39,7 +39,7 @@ impl Store {
     ) -> Result<Option<T>, StoreError> {
         match read {
             Err(StoreError::Damaged(_)) if self.can_do_without(pack) => Ok(None),
-            read => read.map(Some).map_err(|error| self.suspect_packs(error)),
+            read => read.map(Some).map_err(|error| self.suspect(error)),
         }
     }
 
@@ -47,7 +47,7 @@ impl Store {
     pub(crate) fn note_hole(&self, height: Height) -> Result<(), StoreError> {
         let tips = self.tips();
         if !self.shared.options.heals || height >= tips.applied.height {
-            return Err(self.suspect_packs(missing_header(height)));
+            return Err(self.suspect(missing_header(height)));
         }
         if self.recent().holes.contains(&height) {
             return Ok(());

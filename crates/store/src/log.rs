@@ -92,7 +92,7 @@ enum Flaw {
 
 impl Log {
     pub fn begin(&self, number: u64) -> Result<Segment, StoreError> {
-        let Folder { fs, path } = &self.folder;
+        let Folder { fs, path, .. } = &self.folder;
         let file = fs.create(&self.folder.numbered(number))?;
         fs.sync_folder(path)?;
         Ok(Segment { number, file, bytes: 0, record_bytes: 0 })
@@ -211,6 +211,17 @@ impl Log {
             return Ok(Err(Flaw::Wrong));
         }
         Ok(Ok((Frame { records: reader.decode(&encoded)?, segment, bodies_offset }, end)))
+    }
+
+    /// The frame that some bytes begin with, whatever its number, and its length. Its bodies may be cut short.
+    pub fn frame_in(&self, bytes: &[u8]) -> Option<(Frame, usize)> {
+        let (head, rest) = bytes.split_at_checked(HEAD_BYTES as usize)?;
+        let head = Head::parse(head, self.salt)?;
+        let encoded =
+            rest.get(..head.record_bytes as usize).filter(|it| xxh3_64(it) == head.record_checksum)?;
+        let bodies_offset = HEAD_BYTES + u64::from(head.record_bytes);
+        let frame = Frame { records: borsh::from_slice(encoded).ok()?, segment: 0, bodies_offset };
+        Some((frame, (bodies_offset + head.body_bytes) as usize))
     }
 
     /// Whether a later frame was begun, which shows that this one was synced.

@@ -196,7 +196,7 @@ impl Store {
         Ok(items.iter().filter_map(Item::place).copied().collect())
     }
 
-    fn era_number(&self, height: Height) -> u64 {
+    pub(crate) fn era_number(&self, height: Height) -> u64 {
         self.recent().manifest.era_of(height)
     }
 

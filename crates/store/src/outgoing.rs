@@ -83,6 +83,14 @@ impl Outgoing {
         eras
     }
 
+    pub fn segments_of(&self, era: u64) -> Vec<u64> {
+        self.files.lock().range((era, 0)..=(era, u64::MAX)).map(|((_, segment), _)| *segment).collect()
+    }
+
+    pub fn path_of(&self, era: u64, segment: u64) -> Option<PathBuf> {
+        self.files.lock().get(&(era, segment)).map(|file| file.path.clone())
+    }
+
     /// The eras that have a file on either disk, if that is known.
     pub fn eras_on_both(&self) -> Option<Vec<u64>> {
         self.moved.lock().clone().map(|moved| self.and_eras(moved))
@@ -108,7 +116,7 @@ impl Store {
     /// Copies the new files to their eras, and removes the eras that are pruned. Nothing else may write there meanwhile.
     pub(crate) fn move_out(&self) -> Result<(), StoreError> {
         let (outgoing, folded) = (&self.shared.outgoing, self.recent().manifest.segment);
-        if !outgoing.is_allowed.load(Relaxed) {
+        if !outgoing.is_allowed.load(Relaxed) || self.shared.folder.unread.is_kept() {
             return Ok(());
         }
         // First, since the copies may need the room.

@@ -93,9 +93,14 @@ impl Store {
 
     /// The eras that have any file, unless it takes too long to tell.
     pub(crate) fn list_eras(&self) -> Result<Vec<u64>, StoreError> {
-        let (shared, eras) = (&self.shared, self.shared.folder.inner(ERAS));
-        let listed =
-            shared.overdue.within(shared.options.longest_read, &shared.folder, move || Ok(eras.numbers()?));
-        Ok(shared.outgoing.and_eras(listed?))
+        let eras = self.shared.folder.inner(ERAS);
+        Ok(self.shared.outgoing.and_eras(self.in_time(move || Ok(eras.numbers()?))?))
+    }
+
+    pub(crate) fn in_time<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.shared.overdue.within(self.shared.options.longest_read, &self.shared.folder, read)
     }
 }

@@ -21,8 +21,12 @@ pub(crate) struct Recent {
     pub rejected: BTreeSet<Height>,
     /// The [holes](crate::holes) that have been found since the start.
     pub holes: Heights,
+    /// The lost heights that the [search](crate::search) is done with, if one runs.
+    pub searched: Option<Heights>,
     /// While it is [going back](crate::lost_packs), any pack that is lost reads as empty.
     pub is_going_back: bool,
+    /// Whether the last run stopped for damage.
+    pub is_suspect: bool,
     /// Whether the applied tip has been lowered since the start.
     pub has_gone_back: bool,
 }
@@ -41,7 +45,9 @@ impl Recent {
             has_new_losses: false,
             rejected,
             holes,
+            searched: None,
             is_going_back: false,
+            is_suspect: false,
             has_gone_back: false,
         }
     }

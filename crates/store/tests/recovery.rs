@@ -555,16 +555,6 @@ fn b762_a_pack_that_cannot_be_mended_in_place_is_written_anew() {
     assert!(content(&data.disk, &pack) == whole);
 }
 
-/// Peers have those blocks, but a read that fails is never a reason to go back.
-#[test]
-fn known_b768_a_bad_sector_in_the_log_fails_every_start() {
-    let data = Data::with(3);
-    data.commit(3..4);
-    let segment = data.segment();
-    data.fail_always(move |call, path| matches!(call, Call::Read(_)) && path == segment);
-    assert!((0..5).all(|_| data.open_with(HEALING).is_err()));
-}
-
 #[test]
 fn b764_a_segment_is_set_aside_even_if_an_earlier_healing_has_linked_it_there() {
     let data = Data::with(3);
@@ -654,24 +644,6 @@ fn a_power_cut_at_any_call_costs_no_body_on_its_way_to_the_disk_of_eras() {
         data.disk = frame.after_power_cut(seed).into();
         go_on(&data);
     }
-}
-
-#[test]
-fn known_b930_sound_bodies_stay_lost_once_the_headers_of_their_pack_are_back() {
-    let mut data = Data { blocks: Vec::new(), ..Data::with(0) };
-    for round in (1..=3).chain(4_100..4_105) {
-        data.blocks.push(data.world.block(data.blocks.last(), round, 5));
-    }
-    data.commit(0..8);
-    write(&data.open().unwrap(), |_| ()).unwrap();
-    data.disk.remove("data/store/headers/000000000000".as_ref()).unwrap();
-    let store = data.open_with(HEALING).unwrap();
-    assert_eq!(store.final_header(Height(1)).unwrap(), None);
-    write(&store, |batch| data.blocks[..3].iter().rev().for_each(|it| batch.backfill(it.header.clone())))
-        .unwrap();
-    data.world.load(&store).unwrap();
-    assert!(find(&data.disk, &data.blocks[0].body).0.starts_with("data/store/eras"));
-    assert!(store.lost().contains(&Height(1)), "B930 seems to be mended");
 }
 
 #[test]

@@ -109,21 +109,29 @@ impl Config {
         Ok(if eras.is_symlink() { ErasDisk::Other } else { ErasDisk::Same })
     }
 
-    /// Sets the switch once the disk answers again, if the folder there is this store's.
-    pub(crate) fn allow_eras_once_checked(&self, switch: Arc<AtomicBool>) -> io::Result<()> {
-        let (eras, switch) = (self.store_path().join(ERAS), Arc::downgrade(&switch));
-        let check = move || {
-            while switch.strong_count() > 0 {
-                match owner::of(&eras) {
-                    Ok(Owner::This) => return switch.upgrade().iter().for_each(|it| it.store(true, Relaxed)),
-                    Ok(_) => {
-                        return tracing::warn!(
-                            "the folder of eras is not this store's: restart the node, which makes its own"
-                        );
-                    }
-                    Err(_) => thread::sleep(LONGEST_WAIT),
-                }
+    /// Sets the switch once the disk answers again, if the folder there is this store's. An answer that would have failed the
+    /// start goes to `stop`.
+    pub(crate) fn allow_eras_once_checked(
+        &self,
+        switch: &Arc<AtomicBool>,
+        stop: impl FnOnce(String) + Send + 'static,
+    ) -> io::Result<()> {
+        if switch.load(Relaxed) {
+            return Ok(());
+        }
+        let (eras, switch) = (self.store_path().join(ERAS), Arc::clone(switch));
+        let check = move || match owner::of(&eras) {
+            Ok(Owner::This) => switch.store(true, Relaxed),
+            Ok(_) => tracing::warn!(
+                "the folder of eras is not this store's: restart the node, which makes its own"
+            ),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                stop(StoreError::Unmounted(eras).to_string())
             }
+            Err(error) => stop(format!(
+                "cannot read {} ({error}): repair or mount its disk, then start again",
+                eras.display()
+            )),
         };
         thread::Builder::new().name("eras".into()).spawn(check).map(drop)
     }
@@ -263,8 +271,21 @@ fn switch(store: &Path) -> io::Result<()> {
     let kept =
         fs::read_link(&previous).unwrap_or(store.with_extension(format!("eras-{:x}", rand::random::<u32>())));
     if previous.is_symlink() { fs::remove_file(&previous) } else { fs::rename(&previous, &kept) }?;
-    tracing::warn!("{} is no longer used: delete it once the node lacks no block", kept.display());
+    tracing::warn!("{}: delete that once the node lacks no block", unused(&kept, store));
     OsFs.sync_folder(store).and_then(|()| OsFs.remove(&mark))
+}
+
+/// The store's new folder may lie within the old one, which the operator must then not delete whole.
+fn unused(old: &Path, store: &Path) -> String {
+    let [within, new] = [store.join(old), store.join(ERAS)].map(|it| fs::canonicalize(it).ok());
+    match within.zip(new).filter(|(old, new)| new.starts_with(old)) {
+        Some((_, new)) => format!(
+            "the eras are now in {}, so only the rest of {} is no longer used",
+            new.display(),
+            old.display()
+        ),
+        None => format!("{} is no longer used", old.display()),
+    }
 }
 
 /// Removes a copy that was never finished. A backup would take it along, or fail on its link.
@@ -284,7 +305,10 @@ fn discard(name: &Path) -> io::Result<()> {
     };
     // A disk is often left because it is failing, and that must not stop the node.
     if let Err(why) = remove_own() {
-        tracing::warn!("{} is no longer used, and was not removed: {why}", fs::read_link(name)?.display());
+        tracing::warn!(
+            "{}, and was not removed: {why}",
+            unused(&fs::read_link(name)?, files::folder_of(name))
+        );
     }
     OsFs.remove_folder(name)?;
     files::sync_name(name)

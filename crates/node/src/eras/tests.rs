@@ -221,3 +221,23 @@ fn b923_a_move_that_cannot_read_everything_goes_through_and_leaves_the_old_folde
     assert!(place(&config, Some(&second)).unwrap().starts_with(&second) && old.exists());
     assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
 }
+
+#[test]
+fn b933_a_node_stops_if_the_disk_that_hung_at_its_start_proves_to_be_unmounted() {
+    let (folder, config, [disk, _]) = home();
+    place(&config, Some(&disk)).unwrap();
+    fs::rename(&disk, folder.path().join("unmounted")).unwrap();
+    let ((stop, causes), switch) = (mpsc::channel(), Arc::default());
+    config.allow_eras_once_checked(&switch, move |cause| stop.send(cause).unwrap()).unwrap();
+    assert!(causes.recv().unwrap().contains("mount its disk") && !switch.load(Relaxed));
+}
+
+#[test]
+fn b953_a_folder_that_holds_the_stores_new_one_is_not_called_unused() {
+    let (_folder, config, [disk, other]) = home();
+    let (store, eras) = (config.store_path(), config.store_path().join(ERAS));
+    fs::rename(&eras, &disk).and_then(|()| symlink(&disk, &eras)).unwrap();
+    fs::create_dir(disk.join("lost+found")).unwrap();
+    assert!(place(&config, None).unwrap().starts_with(&disk));
+    assert!(unused(&disk, &store).contains("only the rest of") && !unused(&other, &store).contains("rest"));
+}

@@ -1,15 +1,22 @@
 //! Going over the old blocks once after a start. The store may be a backup whose copying was cut short, or have rotted
 //! while the node was stopped. It notes each body that it fails to read, and the node then fetches that again.
-//! A [`Survey`] goes on beside that, and for as long as the node runs.
+//! A [`Survey`] and a [`Search`] go on beside that, and for as long as the node runs.
 
 use std::io;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tessel_protocol::Height;
-use tessel_store::{ERA_BLOCKS, Store, StoreError, Survey};
+use tessel_ledger::Transfers;
+use tessel_protocol::{Header, Height};
+use tessel_replica::OldBlock;
+use tessel_store::{ERA_BLOCKS, Search, Searcher, Store, StoreError, Survey};
+
+use super::alarm::Alarm;
+use crate::handle::Handle;
 
 /// It rests so many times as long as it has worked, which leaves the disk and the cores to the node.
 const REST: u32 = 49;
@@ -18,6 +25,8 @@ const SHORTEST_REST: Duration = Duration::from_millis(50);
 /// One read may have waited long for a disk to spin up, or for a paused process.
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+const READS_AGAIN: &str = "the disk now gives what it could not when the node started, and no peer has given that: start \
+                           the node again, which takes its store back";
 
 /// A read of a disk that hangs never ends, and must not keep the node from stopping.
 const LONGEST_STOP: Duration = Duration::from_secs(5);
@@ -29,13 +38,17 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn start(store: Store) -> io::Result<Self> {
+    pub fn start(node: Handle, search: Search, alarm: Alarm) -> io::Result<Self> {
         let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("audit".into()).spawn(move || {
             let (owed, survey) = Default::default();
-            go_over(&store, Pace { closing, owed, store: &store, survey, surveyed_at: Instant::now() });
+            let work = Work { node: &node, closing };
+            go_over(
+                node.store(),
+                Pace { work, owed, survey, search, alarm, reached: None, surveyed_at: Instant::now() },
+            );
             // In this order, since the caller may go on to open the store again.
-            drop((store, is_working));
+            drop((node, is_working));
         })?;
         Ok(Self { is_open: Some(is_open), ending: ending.into() })
     }
@@ -61,11 +74,30 @@ fn go_over(store: &Store, mut pace: Pace) -> Option<()> {
     }
 }
 
-struct Pace<'a> {
+struct Work<'a> {
+    node: &'a Handle,
     closing: mpsc::Receiver<()>,
+}
+
+impl Searcher for Work<'_> {
+    fn check(&self, header: &Arc<Header>, record: Bytes) -> Option<(Bytes, Arc<Transfers>)> {
+        let block = OldBlock::check(&self.node.chain(), Arc::clone(header), record, &self.node.tip().state)?;
+        Some((block.body, block.transfers))
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.closing.try_recv() == Err(TryRecvError::Disconnected)
+    }
+}
+
+struct Pace<'a> {
+    work: Work<'a>,
     owed: Duration,
-    store: &'a Store,
     survey: Survey,
+    search: Search,
+    alarm: Alarm,
+    /// The anchored and the applied height at the last survey.
+    reached: Option<[Height; 2]>,
     surveyed_at: Instant,
 }
 
@@ -80,9 +112,16 @@ impl Pace<'_> {
 
     fn rest(&mut self, time: Duration) -> Option<()> {
         if self.surveyed_at.elapsed() >= SURVEY_INTERVAL {
-            self.survey.step(self.store).ok();
+            let node = self.work.node;
+            self.survey.step(node.store()).ok();
+            self.search.step(node.store(), node.tip().height, &self.work);
+            let status = node.status();
+            let reached = [status.anchored, status.height];
+            if self.reached.replace(reached) == Some(reached) && node.store().can_read_again() {
+                self.alarm.raise(READS_AGAIN.into());
+            }
             self.surveyed_at = Instant::now();
         }
-        (self.closing.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(())
+        (self.work.closing.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(())
     }
 }

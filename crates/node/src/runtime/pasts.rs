@@ -3,7 +3,7 @@
 //! Keys that have left can sign a second past. With the true handovers the node knows that their fork is spent, and closes
 //! no epoch as they did. If its upstreams show two pasts, nothing tells it which is true, so it stops and says so.
 
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use tessel_protocol::{TrustedCheckpoint, Verified};
 use tessel_replica::{Input, Way};
 use tokio::task::spawn_blocking;
 
+use super::alarm::Alarm;
 use super::inbox::CoreInbox;
 use crate::handle::Handle;
 
@@ -22,12 +23,17 @@ pub(super) struct Pasts {
     checkpoint: Option<Verified<TrustedCheckpoint>>,
     /// What each upstream has shown so far, with its URL.
     shown: Mutex<Vec<(String, Way)>>,
-    dispute: OnceLock<String>,
+    alarm: Alarm,
 }
 
 impl Pasts {
-    pub fn new(node: Handle, inbox: Arc<CoreInbox>, checkpoint: Option<Verified<TrustedCheckpoint>>) -> Self {
-        Self { node, inbox, checkpoint, shown: Mutex::default(), dispute: OnceLock::new() }
+    pub fn new(
+        node: Handle,
+        inbox: Arc<CoreInbox>,
+        checkpoint: Option<Verified<TrustedCheckpoint>>,
+        alarm: Alarm,
+    ) -> Self {
+        Self { node, inbox, checkpoint, shown: Mutex::default(), alarm }
     }
 
     /// Asks one upstream in every slot while the node is epochs behind. It drops `first_turn` once that is over.
@@ -73,19 +79,13 @@ impl Pasts {
         let mut shown = self.shown.lock();
         shown.retain(|(other, _)| other != url);
         if let Some((other, epoch)) = shown.iter().find_map(|(url, it)| Some((url, it.second_past(way)?))) {
-            _ = self.dispute.set(format!(
+            return self.alarm.raise(format!(
                 "the upstreams {other} and {url} show different chains from epoch {epoch} on, and keys that have left \
                  may have signed either: find out from people whom you trust which is true, and remove the other from \
                  `upstreams` or name a recent `checkpoint`"
             ));
-            return self.inbox.close();
         }
         shown.push((url.into(), way.clone()));
         self.inbox.push_own(Input::Way(way.clone().into()));
-    }
-
-    /// Fails if it has stopped the node.
-    pub fn check(&self) -> Result<()> {
-        self.dispute.get().map_or(Ok(()), |dispute| bail!("{dispute}"))
     }
 }

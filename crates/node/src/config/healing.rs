@@ -1,0 +1,82 @@
+//! Opening the store for the node itself, which can fetch again what damage has cost.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tessel_ledger::State;
+use tessel_protocol::{Chain, Height};
+use tessel_store::fs::{Fs, OsFs};
+use tessel_store::{Batch, ErasDisk, Options, SPAN_TRANSFERS, Store, StoreError};
+
+use crate::{Config, files};
+
+/// A read must fail after each of these pauses too, to pass for a bad sector.
+const PAUSE_SECONDS: [u64; 4] = [1, 2, 2, 3];
+
+impl Config {
+    /// Locks the store, and creates it if there is none.
+    pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
+        self.open_healing(chain, false)
+    }
+
+    fn open_healing(&self, chain: &Chain, passes_bad_sectors: bool) -> Result<Store> {
+        let path = self.store_path();
+        let disk = self.prepare_eras()?;
+        let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
+        let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
+        let open = || {
+            let has_upstreams = self.follower.is_some();
+            let options =
+                Options { eras_disk: disk, has_upstreams, passes_bad_sectors, ..Options::default() };
+            let store = Store::open_healing(&path, &self.data, chain, options)?;
+            if let Some(end) = forgotten {
+                let mut batch = Batch::default();
+                batch.prune(Height(1)..end);
+                store.write(batch)?;
+            }
+            keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
+        };
+        let store = open().with_context(|| format!("cannot open {}", path.display()))?;
+        // Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a
+        // folder of this name, so a file stops them.
+        let bar = path.join("draft");
+        if !bar.is_file() {
+            OsFs.remove_folder(&bar)?;
+            files::create(&bar, b"", files::PUBLIC)?;
+        }
+        Ok(store)
+    }
+
+    /// The store and its state.
+    pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
+        for seconds in PAUSE_SECONDS {
+            match self.try_to_load(chain, false) {
+                Err(error) if is_bad_read(&error) => {
+                    tracing::warn!("a read of the store failed, so it tries again in {seconds} s")
+                }
+                loaded => return loaded,
+            }
+            std::thread::sleep(Duration::from_secs(seconds));
+        }
+        self.try_to_load(chain, false).or_else(|error| match is_bad_read(&error) {
+            true => self.try_to_load(chain, true).map_err(|_| error),
+            false => Err(error),
+        })
+    }
+
+    /// Some damage is mended only by the opening after the one that met it.
+    fn try_to_load(&self, chain: &Chain, passes_bad_sectors: bool) -> Result<(Store, State)> {
+        let open = || {
+            let store = self.open_healing(chain, passes_bad_sectors)?;
+            anyhow::Ok((store.clone(), self.load_state(chain, &store)?))
+        };
+        match open() {
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Damaged(_))) => open(),
+            opened => opened,
+        }
+    }
+}
+
+fn is_bad_read(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(error @ StoreError::Io(_)) if error.is_damage())
+}

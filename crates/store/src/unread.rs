@@ -1,0 +1,121 @@
+//! Going back to before a bad sector, in a way that can be undone.
+//!
+//! A read that fails says nothing of the file, and the same fault may have met every node that has it. So the store first gives
+//! its log, packs, snapshots and manifest second names in `unread`. None of those is ever changed in place. It then
+//! takes what it cannot read for [damaged](crate::heal). Until it has applied a block beyond all that it confirmed, it
+//! removes no body, and each opening begins by putting those files back.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tessel_protocol::Chain;
+
+use crate::files::{Folder, LOG, MANIFEST, OLD_EVIDENCE, PACKS, SNAPSHOTS, UNREAD};
+use crate::fs::{File, if_found};
+use crate::manifest::Manifest;
+use crate::{Options, Store, StoreError};
+
+const FOLDERS: [&str; 3] = [LOG, PACKS, SNAPSHOTS];
+/// So many of the reads that failed are tried again.
+const MOST_FAILURES: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Unread {
+    /// Whether a read that fails counts as damage.
+    is_damage: AtomicBool,
+    /// Whether the store as it was is kept.
+    is_kept: AtomicBool,
+    failures: Mutex<Vec<Failure>>,
+}
+
+#[derive(Clone)]
+struct Failure {
+    file: Arc<dyn File>,
+    offset: u64,
+    length: usize,
+}
+
+impl Unread {
+    /// Says whether this read, which has failed, counts as damage.
+    pub fn note(&self, file: &Arc<dyn File>, offset: u64, length: usize) -> bool {
+        let (is_damage, mut failures) = (self.is_damage.load(Relaxed), self.failures.lock());
+        if is_damage && failures.len() < MOST_FAILURES {
+            failures.push(Failure { file: Arc::clone(file), offset, length });
+        }
+        is_damage
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.is_kept.load(Relaxed)
+    }
+
+    /// The start is over.
+    pub fn stop_counting(&self) {
+        self.is_damage.store(false, Relaxed);
+    }
+}
+
+/// Keeps the store as it is, unless nobody could give back what it would lose. The manifest's second name makes that count.
+pub(crate) fn keep(store: &Folder, chain: &Chain, options: Options) -> Result<(), StoreError> {
+    let handovers = Manifest::read(store, chain.id())?.map(|it| it.epochs.handovers).unwrap_or_default();
+    let latest = handovers.iter().try_fold(chain.clone(), |chain, it| chain.after(it));
+    if options.has_upstreams || latest.is_ok_and(|chain| chain.size() > 1) {
+        mirror(store, &store.inner(UNREAD))?;
+        [&store.unread.is_damage, &store.unread.is_kept].iter().for_each(|it| it.store(true, Relaxed));
+    }
+    Ok(())
+}
+
+/// Undoes the going back, if that has not yet been made good. It may be interrupted at any point.
+pub(crate) fn put_back(store: &Folder) -> Result<(), StoreError> {
+    let kept = store.inner(UNREAD);
+    if kept.has(MANIFEST)? {
+        mirror(&kept, store)?;
+    }
+    if store.has(UNREAD)? { discard(&kept) } else { Ok(()) }
+}
+
+fn mirror(from: &Folder, to: &Folder) -> Result<(), StoreError> {
+    let fs = &*from.fs;
+    let link = |from: &Path, to: &Path| fs.remove(to).and_then(|()| if_found(fs.link(from, to)).map(drop));
+    for (from, to) in FOLDERS.map(|name| (from.inner(name), to.inner(name))) {
+        fs.create_folder(&to.path)?;
+        fs.list(&to.path)?.iter().try_for_each(|name| fs.remove(&to.path.join(name)))?;
+        fs.list(&from.path)?
+            .iter()
+            .try_for_each(|name| fs.link(&from.path.join(name), &to.path.join(name)))?;
+        fs.sync_folder(&to.path)?;
+    }
+    for name in [OLD_EVIDENCE, MANIFEST] {
+        link(&from.path.join(name), &to.path.join(name))?;
+        fs.sync_folder(&to.path)?;
+    }
+    Ok(())
+}
+
+fn discard(Folder { fs, path, .. }: &Folder) -> Result<(), StoreError> {
+    fs.remove(&path.join(MANIFEST))?;
+    fs.sync_folder(path)?;
+    Ok(fs.remove_folder(path)?)
+}
+
+impl Store {
+    /// Peers have made the loss good once the store is beyond all that it confirmed.
+    pub(crate) fn discard_unread_if_passed(&self) -> Result<(), StoreError> {
+        let folder = &self.shared.folder;
+        if folder.unread.is_kept() && self.tips().applied.height > self.confirmed_height {
+            discard(&folder.inner(UNREAD))?;
+            folder.unread.is_kept.store(false, Relaxed);
+            folder.unread.failures.lock().clear();
+        }
+        Ok(())
+    }
+
+    /// Whether it has yet to regain what it could not read at its start, and the disk now gives any of that.
+    pub fn can_read_again(&self) -> bool {
+        let failures = self.shared.folder.unread.failures.lock().clone();
+        failures.iter().any(|Failure { file, offset, length }| file.read(*offset, *length).is_ok())
+    }
+}
