@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::handle::Handle;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+const START_SLOTS: u32 = 5;
 const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +28,36 @@ pub enum Trouble {
     Displaced(String),
     #[error("{}", Doubt::Unseated)]
     Unseated,
+    #[error(
+        "its store has gone back to an epoch in which its key has no seat, so no validator talks to it; add a node that \
+         is up to `upstreams` in its config.toml, or else, if it has data/checkpoint.json, stop it and move data/store \
+         aside, so that it starts from that"
+    )]
+    BeforeItsSeat,
+}
+
+/// Whom a node that is starting waits for, and what to do if that lasts.
+pub fn unheard(node: &Handle) -> String {
+    let status = node.status();
+    let is_overdue = status.chain.closing_slot().is_some_and(|last| last < status.slot);
+    match status.validator {
+        None if is_before_its_seat(node) => format!("no upstream has answered it yet, and {}", Trouble::BeforeItsSeat),
+        None => "no upstream has answered it yet; if this lasts, name a node that is up in `upstreams` in its config.toml".into(),
+        Some(_) if is_overdue => format!(
+            "{}, and those that it knows may have left while it was away; if this lasts while the chain goes on, add a \
+             node that is up to `upstreams` in its config.toml",
+            Doubt::Unheard
+        ),
+        Some(_) => Doubt::Unheard.to_string(),
+    }
+}
+
+/// The only validator of a chain follows too while its store is behind, and its store may be the only one.
+fn is_before_its_seat(node: &Handle) -> bool {
+    let status = node.status();
+    status.assurance.is_some()
+        && status.height < node.store().confirmed_height()
+        && (status.chain.size() > 1 || status.doubt == Some(Doubt::Unseated))
 }
 
 /// The validators that this node holds evidence against, from any epoch, unless their numbers have gone to others.
@@ -46,7 +77,7 @@ pub fn convicted(node: &Handle) -> Vec<ValidatorId> {
 pub fn trouble(node: &Handle) -> Option<Trouble> {
     let (status, attendance) = (node.status(), node.validators());
     if status.doubt == Some(Doubt::Unseated) {
-        return Some(Trouble::Unseated);
+        return Some(if is_before_its_seat(node) { Trouble::BeforeItsSeat } else { Trouble::Unseated });
     }
     let me = status.validator?;
     let is_unheard = status.phase == Phase::Starting || attendance.own_votes == Some(OwnVotes::Unheard);
@@ -54,11 +85,16 @@ pub fn trouble(node: &Handle) -> Option<Trouble> {
     displaced.or_else(|| convicted(node).contains(&me).then_some(Trouble::Convicted))
 }
 
-/// Logs a trouble when it begins, and again while it lasts.
+/// Logs a trouble when it begins, and again while it lasts. So it does with a start that nobody answers.
 pub async fn watch(node: Handle) {
     let mut said: Option<(Trouble, Instant)> = None;
+    let mut advice_due = Instant::now() + START_SLOTS * node.chain().slot_duration();
     loop {
         sleep(CHECK_EVERY).await;
+        if node.status().phase == Phase::Starting && Instant::now() >= advice_due {
+            tracing::warn!("{}", unheard(&node));
+            advice_due = Instant::now() + REMIND_EVERY;
+        }
         let Some(trouble) = trouble(&node) else { continue };
         if said.as_ref().is_none_or(|(last, at)| *last != trouble || at.elapsed() >= REMIND_EVERY) {
             tracing::error!("{trouble}");

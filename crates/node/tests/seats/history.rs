@@ -61,6 +61,29 @@ fn b774_a_newcomer_that_has_lost_its_store_comes_back_though_no_upstream_is_up()
 }
 
 #[test]
+fn known_b774_a_newcomer_whose_store_has_gone_back_to_before_its_seat_says_what_to_do() {
+    let (runtime, mut network) = with_a_newcomer();
+    let config = network.configs[4].clone();
+    runtime.block_on(until("it has saved a checkpoint", async || {
+        config.data.join("checkpoint.json").exists().then_some(())
+    }));
+    switch_all_off(&mut network);
+    // The first write after an opening folds the log.
+    config.open_store(&network.devnet.chain).unwrap().write(Batch::default()).unwrap();
+    for pack in std::fs::read_dir(config.store_path().join("headers")).unwrap().map(|it| it.unwrap().path()) {
+        if !pack.ends_with("000000000000") {
+            std::fs::remove_file(pack).unwrap();
+        }
+    }
+    (1..=FOUNDERS).for_each(|node| network.start(node));
+    assert!(network.detail(4).contains("move data/store aside"), "B774 seems to be mended");
+    network.nodes.remove(&4);
+    std::fs::rename(config.store_path(), config.data.join("aside")).unwrap();
+    network.start(4);
+    runtime.block_on(network.await_voting(4));
+}
+
+#[test]
 fn b747_a_chain_goes_on_though_every_node_has_lost_every_registry() {
     let (runtime, mut network) = with_a_newcomer();
     let epoch = network.nodes[&4].handle().chain().epoch().number;

@@ -88,6 +88,12 @@ impl Network {
             .insert(node, Node::start(self.configs[usize::from(node)].clone(), Hooks::default()).unwrap());
     }
 
+    /// What its status says of its phase.
+    fn detail(&self, node: u16) -> String {
+        let client = tessel_client::Endpoint::new(&self.nodes[&node].url()).unwrap();
+        evidence::run(client.status()).unwrap().detail.unwrap_or_default()
+    }
+
     fn keys(&self, node: u16) -> Keys {
         self.devnet.plan.keys(ValidatorId(node))
     }
@@ -315,6 +321,7 @@ fn known_b673_it_stays_behind_if_those_are_switched_off() {
     network.start(3);
     evidence::run(network.await_epoch(4, network.nodes[&4].handle().chain().epoch().number + 2));
     assert_ne!(network.nodes[&3].handle().status().phase, Phase::Running, "B673 seems to be mended");
+    assert!(network.detail(3).contains("may have left while it was away"), "{}", network.detail(3));
 }
 
 /// Founder 0 has changed its key, and the test has taken the place of founder 3.
