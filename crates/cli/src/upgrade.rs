@@ -151,6 +151,7 @@ async fn ask(client: &Client) -> Result<(Chain, Rules)> {
         "the node is {}, so it may not know the chain's parameters",
         status.phase
     );
+    ensure!(status.validator.is_some(), "this node's key has no seat, and only validators approve changes");
     let upgrades: Upgrades =
         client.endpoint().get("/v1/upgrades").await.context("restart the node with this release")?;
     Ok((client.present_chain().await?, upgrades.newest_rules))

@@ -79,7 +79,7 @@ impl Stopped {
         }
         for height in each(&found) {
             ensure!(
-                self.sound_block(height, state)?.is_some(),
+                self.sound_record(height, state)?.is_some(),
                 "{} must be written anew, but has the body of height {height}, which this store lacks: import that \
                  file first, or export to another folder",
                 path.display()

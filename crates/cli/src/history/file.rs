@@ -14,7 +14,7 @@ use tessel_ledger::State;
 use tessel_node::files::{Draft, PUBLIC};
 use tessel_protocol::{ChainId, Header, Height, MAX_BODY_BYTES};
 use tessel_replica::OldBlock;
-use tessel_store::Heights;
+use tessel_store::{Heights, StoreError};
 
 use super::{Stopped, describe, each, one};
 
@@ -47,8 +47,8 @@ impl Stopped {
         let mut file = BufWriter::new(draft.file());
         (MAGIC, self.chain.id(), Contents::of(heights).context("it would be empty")?).serialize(&mut file)?;
         for height in each(heights) {
-            match self.sound_block(height, state)? {
-                Some(block) => (height, &block.record()[..]).serialize(&mut file)?,
+            match self.sound_record(height, state)? {
+                Some(record) => (height, &record[..]).serialize(&mut file)?,
                 None => damaged.insert(one(height)),
             }
         }
@@ -60,11 +60,22 @@ impl Stopped {
     }
 
     /// A damaged header, too, costs only its own block.
-    pub fn sound_block(&self, height: Height, state: &State) -> Result<Option<OldBlock>> {
-        match OldBlock::read(&self.store, &self.chain, height, state) {
+    pub fn sound_record(&self, height: Height, state: &State) -> Result<Option<Vec<u8>>> {
+        match self.read_record(height, state) {
             Err(error) if error.is_damage() => Ok(None),
-            block => Ok(block?),
+            record => Ok(record?),
         }
+    }
+
+    /// If the state lacks some of the block's accounts, only the store's checksum vouches for the nonces.
+    fn read_record(&self, height: Height, state: &State) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some(header) = self.store.final_header(height)? else { return Ok(None) };
+        if header.state.accounts <= state.summary().accounts {
+            return Ok(OldBlock::read(&self.store, &self.chain, height, state)?.map(|it| it.record().into()));
+        }
+        let parts = self.store.body(&header.checkpoint())?.zip(self.store.nonces(&header.checkpoint())?);
+        let is_true = |body: &_| OldBlock::take_body(&self.chain, &header, &mut Clone::clone(body)).is_some();
+        Ok(parts.filter(|(body, _)| is_true(body)).map(|(body, nonces)| [body, nonces].concat()))
     }
 
     /// Hands on each true block of a file. One that is false spoils no other.

@@ -35,7 +35,7 @@ impl Stopped {
                 if looked_over.replace(era) != Some(era) {
                     self.store.look_over(era.heights())?;
                 }
-                if self.store.held()?.contains(&height) && self.sound_block(height, &state)?.is_some() {
+                if self.store.held()?.contains(&height) && self.sound_record(height, &state)?.is_some() {
                     return Ok(());
                 }
                 added.insert(one(height));

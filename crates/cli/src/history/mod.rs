@@ -193,6 +193,12 @@ impl Stopped {
         if matches!(self.store.applied(), Ok(Some(tip)) if self.store.registry(tip.registry()).is_none()) {
             flaws.push("its registry of seats, in store/registries, is damaged or missing".into());
         }
+        flaws.extend(self.config.unclaimed_eras()?.map(|folder| {
+            format!(
+                "this store has only a link to its old blocks, in {}. If it is a copy, make it again with `cp -RL`",
+                folder.display()
+            )
+        }));
         text.extend(flaws.iter().map(|flaw| format!("\nWarning: {flaw}.")));
         if let Some(folder) = &self.outside {
             text += &format!(
@@ -211,7 +217,7 @@ impl Stopped {
             text,
             json!({
                 "height": self.last, "held": runs(&held), "forgotten_below": forgotten, "damaged": runs(&damaged),
-                "is_sound": is_whole && borrowed.is_none() && self.last >= reported,
+                "is_sound": is_whole && borrowed.is_none() && self.outside.is_none() && self.last >= reported,
             }),
         ))
     }

@@ -267,6 +267,7 @@ fn b928_a_backup_whose_config_names_the_original_store_is_not_called_sound() {
     paid.shell.fails("history list --home backup", "but its config names the one in");
     fs::remove_dir_all(paid.shell.path("backup/data")).unwrap();
     assert!(paid.shell.ok("history list --home backup").contains("this home is no backup of it"));
+    assert_eq!(paid.shell.json("history list --home backup")["is_sound"], false, "B952");
 }
 
 #[test]
@@ -278,4 +279,38 @@ fn b929_a_damaged_body_that_the_state_rests_on_keeps_no_other_from_being_exporte
     }
     paid.shell.fails("history export --home backup --out saved", "all the others were saved");
     assert!(fs::read_dir(paid.shell.path("saved")).unwrap().next().is_some());
+}
+
+#[test]
+fn b951_sound_bodies_are_exported_though_no_state_can_be_read_that_has_their_accounts() {
+    let paid = Paid::new(0);
+    let stopped = paid.shell.json("history list --home v0")["height"].as_u64().unwrap();
+    // The next payment's era then has only blocks that are still in the log.
+    let (shell, node) = (&paid.shell, paid.run_until(|it| it["height"].as_u64() > Some(stopped + 80)));
+    let send = format!("send --node {} --genesis net/genesis.json --from treasury.key", paid.url);
+    let sent = shell.json(&format!("{send} --to {} --amount 6", shell.ok("wallet address payee.key")));
+    node.stop(Signal::SIGTERM);
+    paid.copy("-RL", "backup");
+    for folder in ["eras/000000000000", "outgoing", "snapshots"] {
+        fs::remove_dir_all(shell.path("backup/data/store").join(folder)).ok();
+    }
+    let height = &sent["receipt"]["finality"]["header"]["height"];
+    let files =
+        shell.json(&format!("history export --home backup --out saved --from {height} --to {height}"));
+    shell.ok(&format!("history import --check --home v0 {}", files["files"][0].as_str().unwrap()));
+}
+
+#[test]
+fn b952_a_copy_that_has_only_a_link_which_was_made_by_hand_is_not_called_sound() {
+    let paid = Paid::new(0);
+    let (eras, linked) = (paid.shell.path("v0/data/store/eras"), paid.shell.path("disk/own"));
+    fs::rename(fs::read_link(&eras).unwrap(), &linked).and_then(|()| fs::remove_file(&eras)).unwrap();
+    std::os::unix::fs::symlink(&linked, &eras).unwrap();
+    paid.copy("-a", "backup");
+    let is_refused = || {
+        paid.shell.ok("history list --home backup").contains("only a link")
+            && paid.shell.json("history list --home backup")["is_sound"] == false
+    };
+    assert!(fs::write(linked.join("owner"), "").is_ok() && is_refused());
+    assert!(fs::remove_file(linked.join("owner")).is_ok() && is_refused());
 }

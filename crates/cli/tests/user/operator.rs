@@ -120,6 +120,30 @@ fn b776_an_init_that_could_not_write_the_record_can_be_run_again() {
 
 /// A founder in its peers file is up, but only an upstream can show a newcomer the handover that seats it.
 #[test]
+fn b954_a_key_with_no_seat_is_not_told_that_it_approves_a_change() {
+    let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
+    found(&shell, &addresses[..1], -5);
+    let (own, [founder, url]) = (addresses[1], [0, 1].map(|it| format!("http://{}", addresses[it])));
+    shell.ok(&format!("keys new --home new --name new --address {own}"));
+    shell.ok(&format!(
+        "init --home new --network net --udp {own} --address {own} --http {own} --follow {founder}"
+    ));
+    let mut nodes = ["v0", "new"].map(|home| shell.start(&format!("node --home {home}")));
+    nodes[1].wait_until(|| shell.answers(&url) && shell.status(&url).1["phase"] == "running");
+    shell.fails("upgrade approve --home new --blocks-per-slot 10", "has no seat");
+}
+
+#[test]
+fn b955_an_export_that_cannot_write_to_the_record_says_how_to_move_without_one() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), -5);
+    // Not even root can write to a folder.
+    let record = shell.path("v0/data/signing-record");
+    std::fs::remove_file(&record).and_then(|()| std::fs::create_dir(&record)).unwrap();
+    shell.fails("signer export --home v0 history.json", "start the new one with no history");
+}
+
+#[test]
 fn known_b774_a_newcomer_with_an_empty_store_needs_an_upstream_and_says_so() {
     let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
     found(&shell, &addresses[..1], -5);

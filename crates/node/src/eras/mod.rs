@@ -166,6 +166,11 @@ impl Config {
         self.eras_of(Owner::Another)
     }
 
+    /// The same if nothing shows it to be this store's.
+    pub fn unclaimed_eras(&self) -> Result<Option<PathBuf>> {
+        Ok(self.unowned_eras()?.or(self.eras_of(Owner::Nobody)?))
+    }
+
     fn unowned_eras(&self) -> Result<Option<PathBuf>> {
         self.eras_of(Owner::Unknown)
     }
