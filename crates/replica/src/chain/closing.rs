@@ -14,7 +14,7 @@ use tessel_protocol::{Terms, Time, ValidatorId, Vote};
 
 use super::disk::Synced;
 use super::{Block, Blocks, Certificates, Place};
-use crate::interface::{Fault, Step};
+use crate::interface::Fault;
 
 /// How far the epoch's end has come.
 #[derive(Default)]
@@ -131,7 +131,8 @@ impl Blocks {
         }
     }
 
-    pub fn enter_epoch(&mut self, chain: &Chain) -> Step {
+    /// [`Self::regain_epoch`] must follow.
+    pub fn enter_epoch(&mut self, chain: &Chain) {
         let left = self.iter().filter(|block| block.place < Place::Final).map(|block| block.checkpoint);
         left.collect::<Vec<_>>().into_iter().for_each(|checkpoint| self.tree.remove(checkpoint));
         self.presumed = None;
@@ -139,7 +140,6 @@ impl Blocks {
         self.stored.retain(|block| *block <= chain.origin());
         self.kept.retain(|block| *block <= chain.origin());
         (self.store, self.ending) = (self.store.in_epoch(chain.epoch().number), Ending::Open);
-        self.certificates = Certificates::load_in(chain, self.store.clone(), chain.origin().round)?;
-        Ok(())
+        self.certificates = Certificates::none_in(chain, self.store.clone());
     }
 }
