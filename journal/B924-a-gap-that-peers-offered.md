@@ -6,4 +6,4 @@
 
 **Fix.** It logs only what nobody offers. A validator also waits until its host has found nothing for 16 slots, and until then tells clients that it is busy.
 
-**Test.** `b924_a_validator_lets_its_host_seek_a_body_before_it_logs_that_nobody_has_it`.
+**Tests.** `b924_a_validator_lets_its_host_seek_…` fails without the wait, and `b924_nor_while_that_peer_rests_…` if offers are not left out.

@@ -601,3 +601,20 @@ fn b924_it_does_not_log_that_nobody_has_what_a_peer_offers() {
     assert_eq!(Vec::from_iter(logged.filter(|height| *height > 11 && height % 8 > 0)), [0; 0]);
     assert!(!archive.lacks.is_empty());
 }
+
+/// A peer's offer of an era counts until it has failed to give a block of that era.
+#[test]
+fn b924_nor_while_that_peer_rests_after_failing_to_give_another_era() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstream) = (away_since(&history, 8, 10), history.store_from(12));
+    let (era_of, mut asked) = (|height| tessel_replica::Era::of(&small(), Height(height)), Vec::new());
+    for _ in 0..120 {
+        archive.run(1_000, |peer, request| {
+            asked.extend(record_asked(request).map(era_of));
+            history.answer(&upstream, request).filter(|_| peer == 0 && record_asked(request).is_none())
+        });
+        let mut logged = archive.lacks.iter().map(|lack| lack.heights.end().0).filter(|&height| height > 11);
+        assert!(logged.all(|height| asked.contains(&era_of(height))));
+    }
+    assert!(archive.lacks.iter().any(|lack| lack.heights.end().0 > 11));
+}
