@@ -10,6 +10,8 @@
 
 The list now comes from a node's store ([B734](B734-deposits-unread-before-a-halt.md)), so it has the refunds that no relayer noted.
 
-**What is left.** An equal untagged payment for another reason is taken for a refund. The two are the same bytes on the chain, so no reader of it can tell them apart.
+**What is left.** An equal untagged payment for another reason is taken for a refund. The two are the same bytes on the chain, so no reader of it can tell them apart. `refunds` names each match on standard error, with the row to add.
+
+A tag on each refund would tell later ones apart, and was rejected. Earlier refunds, and those made by hand, have none, so an untagged payment would stay in doubt. And the list gives every refund that was ever owed under the same id, so `tessel pay` would refuse the whole file for an id that it had paid with no tag.
 
 **Test.** B731 in `bridge/test/setbacks.test.ts`. `known_b731` shows the rest.

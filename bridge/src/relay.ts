@@ -27,8 +27,10 @@ import { type Progress, leave, loadProgress, saveProgress } from "./progress.js"
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
-/** Watchers that hang get one part in this many of the time, so that the relayer keeps up with the feed meanwhile. */
+/** Asking about deposits that cannot be paid yet gets one part in this many of the time, or the feed would fall behind. */
 const REST_FACTOR = 8;
+/** One slow answer of the EVM node must not put off the next question for long. */
+const LONGEST_WAIT_MS = 10_000;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
 /** How long a node has to show the handovers of its branch. */
@@ -129,6 +131,12 @@ export async function prove(bridge: Bridge, evidence: Evidence): Promise<void> {
   }
 }
 
+/** When to ask again, after a question that was put at `startMs` and has just ended. */
+function afterRest(startMs: number, longestMs: number): number {
+  const nowMs = performance.now();
+  return Math.min(startMs + REST_FACTOR * (nowMs - startMs), nowMs + longestMs);
+}
+
 const isFrozen = (error: unknown) => error instanceof Refused && error.reason === "Frozen";
 /** Whether the trouble may be with one block or deposit alone, so that others must not wait for it. */
 const isSetback = (error: unknown) =>
@@ -153,14 +161,16 @@ export async function carry(
     new Mints(bridge, progress),
     new WeakMap<Proof, { forMs: number; untilMs: number }>(),
   ];
-  let [dueMs, epoch] = [0, 0];
+  let [dueMs, reviewMs, epoch] = [0, 0, 0];
   const serveLine = async () => {
     for (let at = 0, next; performance.now() >= dueMs && (next = progress.waiting[at]); at++) {
       const [startMs, rest] = [performance.now(), rests.get(next)];
       if (rest && startMs < rest.untilMs) continue;
       const outcome = await settle(bridge, client, next, options);
-      if (outcome === "unvouched") dueMs = startMs + REST_FACTOR * (performance.now() - startMs);
-      if (outcome === "later" || outcome === "unvouched") break;
+      if (outcome === "later" || outcome === "unvouched") {
+        dueMs = afterRest(startMs, outcome === "later" ? LONGEST_WAIT_MS : Infinity);
+        break;
+      }
       if (outcome === "failed") {
         const forMs = rest ? Math.min(2 * rest.forMs, LONGEST_REST_MS) : PAUSE_MS;
         rests.set(next, { forMs, untilMs: performance.now() + forMs });
@@ -187,8 +197,12 @@ export async function carry(
       }
       // A reorganization drops accepted blocks too. Their delays must start again together, and not one after another.
       if (await mints.review(onDropped)) await startDelays(bridge, client, progress.waiting);
-      const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
-      if (head) await review(bridge, client, progress, head, reviewed, options);
+      const startMs = performance.now();
+      const head = progress.unregistered && startMs >= reviewMs && (await bridge.provider.getBlock("latest"));
+      if (head) {
+        reviewMs = afterRest(startMs, LONGEST_WAIT_MS);
+        await review(bridge, client, progress, head, reviewed, options);
+      }
 
       const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
       const left = dealingsIn(block, vault).filter((each) => !(isDeposit(each, vault) && isWanted(each)));

@@ -70,7 +70,7 @@ for (const [delaySeconds, first, second] of [
     lagging = 2;
     assert.equal(await outcome(bridge.pay(receipt)), first);
     assert.equal(await outcome(bridge.pay(receipt)), second);
-    // The relayer is told this at every block while a deposit waits, so it must cost no second trial.
+    // The relayer is told this often while a deposit waits, so it must cost no second trial.
     const trials = t.mock.method(remote, "call");
     assert.equal(await outcome(bridge.pay(receipt)), second);
     if (second === "TooEarly") assert.equal(trials.mock.callCount(), 0);

@@ -10,6 +10,7 @@ import { type Client, Forked, type Transfer, Wallet } from "tessel-sdk";
 import { type Bridge, type Proof, Refused } from "../src/bridge.js";
 import { Reverted } from "../src/evm.js";
 import { follow } from "../src/follow.js";
+import { rowOf } from "../src/refunds.js";
 import { carry, relay } from "../src/relay.js";
 import { command, listen, saved } from "./commands.js";
 import { finalizeAll, startEvm } from "./evm.js";
@@ -231,6 +232,50 @@ test("B731, B734: a store gives the deposits and refunds that no relayer has not
   const transfers = [minted, unread, refunded, { ...refunded, from: VAULT, to: refunded.from }];
   assert.match((await refundsFrom(scene, transfers)).stdout, /^id,to,amount\nrefund-.*,9\n$/);
   await assert.rejects(refundsFrom(scene, transfers, 3), { stdout: "", stderr: /lacks blocks 1 to 3/ });
+});
+
+test("B972: a refund is taken for the untagged one of two equal deposits", async () => {
+  const mistyped = forge.deposit(12345n, { amount: "7" });
+  const [untagged, other] = ["1", "2"].map((nonce) => ({ ...mistyped, tag: null, nonce })) as [
+    Transfer,
+    Transfer,
+  ];
+  const refund = { ...untagged, from: VAULT, to: untagged.from };
+  const { stdout } = await refundsFrom(await stage(), [mistyped, untagged, other, refund]);
+  assert.equal(stdout, `id,to,amount\n${rowOf(other)}\n${rowOf(mistyped)}\n`);
+});
+
+test("B892: deposits that must wait cost the relayer no request for each block", async (t) => {
+  const scene = await (await Scene.set(evm)).open(forge, 3600);
+  const [{ bridge }, cursor, transfers] = [scene, forge.chain.firstCursor, scene.deposits({ tag: "12345" })];
+  const file = saved(bridge.address, JSON.stringify({ bridge: bridge.address, cursor, waiting: [] }));
+  // By this clock a request takes 100 ms, and nothing else takes any time.
+  const requests = t.mock.method(evm.provider, "send");
+  t.mock.method(performance, "now", () => 100 * requests.mock.callCount());
+  let before = 0;
+  function* blocks() {
+    yield { block: { transfers, finality: forge.receipt(transfers).finality }, cursor };
+    before = requests.mock.callCount();
+    for (let block = 0; block < 50; block++) yield { block: { transfers: [] }, cursor };
+  }
+  await carry(bridge, { blocks } as unknown as Client, {
+    file,
+    leastAmount: 1n,
+    vouchers: credulous,
+    log() {},
+  });
+  assert.ok(before > 0 && requests.mock.callCount() - before < 25, `${requests.mock.callCount() - before}`);
+});
+
+test("known_b892: a relayer waits for three EVM blocks for a deposit that is alone in its block", async () => {
+  const { bridge, options, feedOf } = await stage();
+  const transfers = [forge.deposit(await bridge.read<bigint>("tagOf", RECIPIENT))];
+  const before = await evm.provider.getBlockNumber();
+  await carry(bridge, feedOf({ transfers, finality: forge.receipt(transfers).finality }), options);
+  assert.deepEqual(
+    [await bridge.read("totalSupply"), (await evm.provider.getBlockNumber()) - before],
+    [5n, 3],
+  );
 });
 
 test("B735: a frozen bridge hands out no tag", async () => {
