@@ -2,6 +2,7 @@
 pragma solidity 0.8.39;
 
 import {ERC20} from "@openzeppelin/contracts/token/ERC20/ERC20.sol";
+import {Hashes} from "@openzeppelin/contracts/utils/cryptography/Hashes.sol";
 
 import {Transfer as Deposit, Transfers} from "./Formats.sol";
 import {LightClient} from "./LightClient.sol";
@@ -60,8 +61,9 @@ contract Bridge is ERC20("Bridged Tessel", "TSL"), LightClient {
         require(recipient != address(0), UnknownTag());
 
         (bytes32 word, uint256 bit) = placeOf(deposit.from, deposit.nonce);
-        require(paidNonces[word] & bit == 0, AlreadyPaid());
-        paidNonces[word] |= bit;
+        uint256 paid = paidNonces[word];
+        require(paid & bit == 0, AlreadyPaid());
+        paidNonces[word] = paid | bit;
         _mint(recipient, deposit.amount);
     }
 
@@ -71,6 +73,6 @@ contract Bridge is ERC20("Bridged Tessel", "TSL"), LightClient {
     }
 
     function placeOf(bytes32 sender, uint64 nonce) private pure returns (bytes32 word, uint256 bit) {
-        return (keccak256(abi.encode(sender, nonce >> 8)), 1 << (nonce & 0xff));
+        return (Hashes.efficientKeccak256(sender, bytes32(uint256(nonce >> 8))), 1 << (nonce & 0xff));
     }
 }

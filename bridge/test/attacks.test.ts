@@ -46,7 +46,7 @@ const OTHERS = [
     instead: "",
     error: "NotAWatcher",
   },
-  { code: "paidNonces[word] |= bit;", instead: "", error: "AlreadyPaid" },
+  { code: "paidNonces[word] = paid | bit;", instead: "", error: "AlreadyPaid" },
 ];
 
 testMutants(OTHERS);

@@ -16,6 +16,7 @@ import { credulous, termsWith } from "./scene.js";
 const MAX_BLOCK_GAS = 1_500_000;
 const MAX_HANDOVER_GAS = 12_000_000;
 const MAX_DEPOSIT_GAS = 100_000;
+const MAX_FIRST_DEPOSIT_GAS = 116_800;
 /** The fewest that make the longest path of any block: 2 MB holds under 2^15 transfers. */
 const TRANSFERS = 2 ** 14 + 1;
 
@@ -128,6 +129,7 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
   );
 
   assert.ok(longest + vouched + firstEver <= MAX_BLOCK_GAS);
+  assert.ok(firstEver <= MAX_FIRST_DEPOSIT_GAS);
   assert.ok(Math.max(...further) <= MAX_DEPOSIT_GAS);
   assert.ok(rustVerdict(forge.chain.genesis, forge.receipt(transfers, 1, finality)).valid);
 });
