@@ -1,13 +1,17 @@
-# B880. A Rust feed or watch missed a branch that ended below its start
+# B880. A feed or watch missed a branch that ended below its start
 
 **Found by** an independent test of the clients across real forks, by a model.
 
-**How it showed.** An honest node stood at height 5 of one branch. A feed that resumed at height 14 of the other credited 900,000.
+**How it showed.** An honest node stood at height 5 of one branch. A Rust feed that resumed at height 14 of the other credited 900,000. The SDK asked the serving node for its block of that height, and believed it.
 
 **Cause.** A node that was behind was compared only with blocks that this process had passed.
 
-**Fix.** The client follows the hashes back to that node's height, and leaves a server that does not show them. Beyond 20,000 blocks it takes the server's word, or a node that is catching up would cost it every header.
+**Fix.** Both clients follow the hashes back to that node's height, and return nothing until some node has shown them.
 
-**Left.** A server can lie beyond those blocks. The SDK takes its word for any block before the feed's start, which `known_b880` in `sdk/test/forks.test.ts` shows.
+**Left.** **Open:** beyond 20,000 blocks the server's word is taken.
 
-**Test.** `b880_…` in `node/tests/api/branches.rs`.
+**Why no client can do better at a bounded cost.** A header commits to no earlier block but its parent. Take any link between the two heights that the client does not read. The culprits can sign headers from the other node's last block up to that link, and the server can show those below it and its own branch above. Every answer is then as on a chain with no fork. So a sure check reads every header between. An honest node that is catching up from an empty disk, or any liar that names height 1, would then hold up each start of a feed for the whole chain's headers, which grow by up to 400 MB a day. A root over all earlier headers would mend it, but that is a new format of every header ([B390](B390-a-second-past.md)).
+
+Asking the server for the final child of that block was rejected. A pruned server need not have it, so a liar could say the same.
+
+**Test.** `b880_…` in `node/tests/api/branches.rs`, and B880 in `sdk/test/forks.test.ts`. Seen to fail without the fix. `known_b880` there shows the rest.

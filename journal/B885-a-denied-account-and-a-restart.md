@@ -6,6 +6,6 @@
 
 **Cause.** Both clients made up for a denial only later, and only back to their own start.
 
-**Fix.** While an address is said to have no account, every node's balances are read before each statement. If one proves that it had, the statement is refused. A node that hangs delays each such statement by a slot.
+**Fix.** While an address is said to have no account, every node's balances are read before each statement. If one proves that it had, the statement is refused. A node that hangs is waited for once, and is then heard late.
 
 **Test.** B885 in `node/tests/api/statements.rs` and `sdk/test/statements.test.ts`.

@@ -8,8 +8,8 @@ import type { Ask } from "./nodes.js";
 import { pageUpTo } from "./runs.js";
 import { Problem } from "./trouble.js";
 
-/** Nearly an hour of five blocks a second. */
-const REMEMBERED_BLOCKS = 2 ** 14;
+/** Over an hour of five blocks a second. */
+const REMEMBERED_BLOCKS = 20_000;
 /** A summary that begins at this transfer lists none. */
 const PAST_ALL_TRANSFERS = 2 ** 31;
 
@@ -30,11 +30,17 @@ export async function ancestors(
   return headers;
 }
 
+/** A node's word for the hash at a height, if it gives one. */
+export interface Sample {
+  height: number;
+  hash: string | undefined;
+}
+
 export class Branch {
   /** After the last block that was verified, which may not have been yielded yet. */
   tip: Cursor;
   /** By their heights. */
-  readonly #hashes = new Map<number, string>();
+  readonly #blocks = new Map<number, Checkpoint>();
 
   constructor(start: Cursor) {
     this.tip = start;
@@ -43,15 +49,34 @@ export class Branch {
 
   extend(cursor: Cursor): void {
     this.tip = cursor;
-    this.#hashes.set(cursor.height, cursor.checkpoint.hash).delete(cursor.height - REMEMBERED_BLOCKS);
+    this.#blocks.set(cursor.height, cursor.checkpoint);
+    if (this.#blocks.size < 2 * REMEMBERED_BLOCKS) return;
+    for (const height of this.#blocks.keys()) if (!this.isWithinReach(height)) this.#blocks.delete(height);
   }
 
   hashAt(height: number): string | undefined {
-    return this.#hashes.get(height);
+    return this.#blocks.get(height)?.hash;
   }
 
-  /** The highest height that a node shares with this branch, and its word for the hash there, if it gives one. */
-  async sample(ask: Ask): Promise<{ height: number; hash: string | undefined }> {
+  /** Further back, a node that is catching up could cost a feed every header of the chain. */
+  isWithinReach(height: number): boolean {
+    return height > this.tip.height - REMEMBERED_BLOCKS;
+  }
+
+  /** Follows the hashes back to a height below the tip. What has come is kept, though the turn ends. */
+  async retrace(height: number, ask: Ask): Promise<true> {
+    let above = height;
+    while (above < this.tip.height && !this.#blocks.has(above)) above++;
+    while (above > height) {
+      const page = await ancestors(this.#blocks.get(above)!, height, ask);
+      for (const header of page) this.#blocks.set(header.height - 1, header.parent);
+      above = page[0]!.height - 1;
+    }
+    return true;
+  }
+
+  /** At the highest height that a node shares with this branch. */
+  async sample(ask: Ask): Promise<Sample> {
     const [theirs, { height, checkpoint }] = [parse(u32, (await ask("/v1/status")).height), this.tip];
     if (theirs === 0 || height === 0) return { height: 0, hash: undefined };
     if (theirs < height) return { height: theirs, hash: checkpointOf(await headerAt(theirs, ask)).hash };

@@ -1,6 +1,6 @@
 // Following the chain block by block, through nodes that may be slow on purpose.
 
-import { Branch, headerAt } from "./branch.js";
+import { Branch, type Sample, headerAt } from "./branch.js";
 import type { Chain } from "./chain.js";
 import { isAt, isTrue, placeOf } from "./doubts.js";
 import { Invalid, ensure, parse, u32 } from "./encoding.js";
@@ -59,6 +59,8 @@ export class Feed {
   #server = 0;
   /** For each node, the last of its blocks from before the remembered ones that the serving node was found to share. */
   readonly #shared = new Map<number, string>();
+  /** For each node that is behind, its last block, while the branch has yet to be followed back to that. */
+  readonly #unreached = new Map<number, Sample>();
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -94,7 +96,7 @@ export class Feed {
         const [steps, cameMs] = [await this.#page(cursor, lookout.silenceOf(serving)), Date.now()];
         for (const step of steps) {
           const finalMs = this.#finalBy(this.#lastTimeIn(step.block), cameMs);
-          await lookout.clear(finalMs, step === steps[0] ? serving : undefined);
+          await this.#clear(finalMs, step === steps[0] ? serving : undefined);
           if (this.#inquest) break;
           cursor = step.cursor;
           yield step;
@@ -129,7 +131,7 @@ export class Feed {
         if (source) (this.#branch ??= new Branch(source.cursor)).extend(source.cursor);
         this.#server = source?.node ?? this.#server;
         const finalMs = this.#finalBy(statement.closing.time, Date.now());
-        await this.#lookout.clear(finalMs, statement.postings.length > 0 ? this.#server : undefined);
+        await this.#clear(finalMs, statement.postings.length > 0 ? this.#server : undefined);
         if (this.#inquest) await this.#inquire(this.#inquest);
         yield statement;
       }
@@ -195,16 +197,29 @@ export class Feed {
     this.#nodes.sightings.add(sightingOf({ epoch: chain.epoch.number, ends: [...sides] }, inquest.ifAt));
   }
 
+  /** As `Lookout.clear`. A server that does not show its own past then gets no further, or it could hide its branch. */
+  async #clear(finalMs: number, served: number | undefined): Promise<void> {
+    await this.#lookout.clear(finalMs, served);
+    for (const [node, sample] of [...this.#unreached]) {
+      const retrace = (ask: Ask) => (this.#lookout.check(), this.#branch!.retrace(sample.height, ask));
+      for (let at = this.#server; !this.#inquest && !(await this.#nodes.once(at, this.#signal, retrace));)
+        at = (at + 1) % this.#nodes.urls.length;
+      if (this.#unreached.get(node) === sample) this.#unreached.delete(node);
+      await this.#compare(node, this.#signal, sample).catch(() => this.#signal?.throwIfAborted());
+    }
+  }
+
   /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
-  async #compare(node: number, signal: AbortSignal): Promise<void> {
+  async #compare(node: number, signal: AbortSignal | undefined, sample?: Sample): Promise<void> {
     const [branch, serving] = [this.#branch, this.#server];
-    if (!branch || node === serving) return;
+    if (!branch || (node === serving && !sample)) return;
     const at = <T>(which: number, turn: (ask: Ask) => Promise<T>) =>
       this.#nodes.withDeadline(which, signal, this.#timeoutMs, turn);
     await at(node, async (ask) => {
-      const { height, hash } = await branch.sample(ask);
+      const { height, hash } = sample ?? (await branch.sample(ask));
       let [cursor, ours] = [branch.tip, branch.hashAt(height)];
       if (height === 0 || (hash && hash === (ours ?? this.#shared.get(node)))) return;
+      if (!ours && branch.isWithinReach(height)) return void this.#unreached.set(node, { height, hash });
       if (!ours) {
         if (hash === checkpointOf(await at(serving, (own) => headerAt(height, own))).hash)
           return void this.#shared.set(node, hash);

@@ -9,11 +9,11 @@ import { ensure } from "./encoding.js";
 import type { Parting } from "./evidence.js";
 import type { Checkpoint, Header } from "./formats.js";
 import { checkpointOf, epochOf } from "./header.js";
-import type { Nodes } from "./nodes.js";
+import type { Ask, Nodes } from "./nodes.js";
 import { afterInput } from "./steps.js";
 import { Problem } from "./trouble.js";
 
-/** How long a node has to answer, and then again for as long as handovers come. */
+/** How long a node has to answer, and if it has, then again for as long as handovers come. */
 const TURN_MS = 4000;
 /** An answer that comes after the turn still counts, for this long. */
 const REQUEST_MS = 10_000;
@@ -23,6 +23,9 @@ const RETRY_MS = 1000;
 const STAGGER_MS = 250;
 /** For how long a node's answer stands on a chain with no epochs, which must change its rules before a key can leave. */
 const FIXED_SET_MS = 600_000;
+/** So many blocks are put to each node at a time. */
+const WORDS_AT_ONCE = 16;
+const SILENT = "it has not shown its handovers, for which a proof waits up to 4 s";
 /** Enough for the links of 50 busy epochs. */
 const MAX_ANCHORS = 100_000;
 
@@ -45,8 +48,11 @@ export class Panel {
   readonly #members: Member[];
   /** By height, blocks from which hashes lead to a handover: one for each page that was read. */
   readonly #anchors = new Map<number, Checkpoint>();
+  /** The hashes of blocks that every node has, so that a statement which outlasts its turn does not begin anew. */
+  readonly #vouched = new Set<string>();
   /** The node that gave the last page. */
   #quickest = 0;
+  #linking = Promise.resolve();
 
   constructor(nodes: Nodes) {
     const agreed = { epoch: 0, atMs: nodes.chain.genesis.start };
@@ -63,30 +69,70 @@ export class Panel {
   }
 
   /** Takes the handovers of every node that may have news, and throws if they conflict. */
-  async agree(): Promise<void> {
-    for (let known; known !== (known = this.#nodes.epochs.latest);)
-      await Promise.all(this.#members.map((member, node) => this.#hear(member, node)));
+  async agree(signal: AbortSignal): Promise<void> {
+    signal.throwIfAborted();
+    const hearAll = async () => {
+      for (let known; known !== (known = this.#nodes.epochs.latest);)
+        await Promise.all(this.#members.map((member, node) => this.#hear(member, node)));
+    };
+    let abort = () => {};
+    await new Promise((resolve, reject) => {
+      abort = () => {
+        reject(signal.reason);
+        for (const [node, { turn, isSilent }] of this.#members.entries())
+          if (turn && !isSilent) this.#blame(node);
+      };
+      signal.addEventListener("abort", abort);
+      hearAll().then(resolve, reject);
+    }).finally(() => signal.removeEventListener("abort", abort));
   }
 
   /**
-   * Throws if the header is of an old epoch, and not of the past that the handovers vouch for. A link may take an epoch's
-   * headers, so it is given up if all the nodes say that they have the block. An honest one then does.
+   * Throws if a header is of an old epoch, and not of the past that the handovers vouch for. A link may take an epoch's
+   * headers, so it is given up if all the nodes say that they have the blocks. An honest one then does.
    */
-  async confirm(header: Header, signal: AbortSignal): Promise<void> {
-    const { epochs } = this.#nodes;
-    if (this.#members.length === 0 || !epochs.isOld(epochOf(header))) return;
-    const [own, over] = [checkpointOf(header), new AbortController()];
-    const ended = AbortSignal.any([signal, over.signal]);
-    const linked = this.#link(epochOf(header), header.height, ended);
-    const words = this.#members.map((_, node) =>
-      ancestors(own, header.height - 1, this.#getter(node, ended)),
+  async confirm(headers: Header[], signal: AbortSignal): Promise<void> {
+    const isOpen = (header: Header) =>
+      this.#nodes.epochs.isOld(epochOf(header)) && !this.#vouched.has(checkpointOf(header).hash);
+    const [old, over] = [this.#members.length > 0 ? headers.filter(isOpen) : [], new AbortController()];
+    if (old.length === 0) return;
+    const [ended, due] = [AbortSignal.any([signal, over.signal]), old.values()];
+    const linkAll = async () => {
+      for (const header of old) await this.#checkLinked(header, ended);
+    };
+    const askAll = async () => {
+      for (const header of due) await this.#vouch(header, ended);
+    };
+    const linked = linkAll();
+    const agreed = Promise.all(old.slice(0, WORDS_AT_ONCE).map(askAll)).catch(() => linked);
+    await Promise.race([linked, agreed]).finally(() => over.abort());
+  }
+
+  /** As `confirm`, but a client with one node follows the hashes too. Calls take turns, or each would read them all. */
+  async tie(header: Header, signal: AbortSignal): Promise<void> {
+    if (this.#members.length > 0) return this.confirm([header], signal);
+    const linked = this.#linking.then(() => this.#checkLinked(header, signal));
+    this.#linking = linked.catch(() => {});
+    return linked;
+  }
+
+  async #checkLinked(header: Header, signal: AbortSignal): Promise<void> {
+    const { hash } = await this.#link(epochOf(header), header.height, signal);
+    ensure(
+      hash === checkpointOf(header).hash,
+      "the block is of a second past, which keys that have left have signed",
     );
-    const agreed = Promise.all(words).then(
-      () => own,
-      () => linked,
-    );
-    const block = await Promise.race([linked, agreed]).finally(() => over.abort());
-    ensure(block.hash === own.hash, "the block is of a second past, which keys that have left have signed");
+  }
+
+  async #vouch(header: Header, signal: AbortSignal): Promise<void> {
+    // A signal with many listeners makes Node.js warn.
+    const [own, getter] = [
+      checkpointOf(header),
+      (node: number) => this.#getter(node, AbortSignal.any([signal])),
+    ];
+    await Promise.all(this.#members.map((_, node) => ancestors(own, header.height - 1, getter(node))));
+    if (this.#vouched.size >= MAX_ANCHORS) this.#vouched.clear();
+    this.#vouched.add(own.hash);
   }
 
   /** The epoch's block of this height, or else its nearest, by the hashes back from its closing one. */
@@ -114,14 +160,14 @@ export class Panel {
   async #page(last: Checkpoint, after: number, signal: AbortSignal): Promise<Header[]> {
     const [first, over] = [this.#quickest, new AbortController()];
     const ended = AbortSignal.any([signal, over.signal]);
-    const ask = async (_: Member, place: number) => {
-      const node = (first + place) % this.#members.length;
+    const ask = async (_: string, place: number) => {
+      const node = (first + place) % this.#nodes.urls.length;
       if (place > 0) await pause(place * STAGGER_MS);
       const page = await ancestors(last, after, this.#getter(node, ended));
       this.#quickest = node;
       return page;
     };
-    return Promise.any(this.#members.map(ask))
+    return Promise.any(this.#nodes.urls.map(ask))
       .catch(({ errors }: AggregateError) => Promise.reject(errors[0]))
       .finally(() => over.abort());
   }
@@ -148,14 +194,17 @@ export class Panel {
   }
 
   async #ask(member: Member, node: number, endTurn: () => void): Promise<void> {
-    const [{ epochs, sightings }, get, atMs] = [this.#nodes, this.#getter(node), Date.now()];
-    let [isLate, cancel] = [false, () => {}];
+    const [{ epochs, sightings }, getter, atMs] = [this.#nodes, this.#getter(node), Date.now()];
+    let [isLate, hasAnswered, cancel] = [false, false, () => {}];
+    const get = (path: string) => getter(path).then((answer) => ((hasAnswered = true), answer));
     const wait = (before = epochs.latest) => {
-      cancel = afterInput(TURN_MS, () => {
-        if (epochs.latest !== before) return wait();
+      const end = () => {
+        if (hasAnswered && epochs.latest !== before) return wait();
+        if (!member.isSilent) this.#blame(node);
         member.isSilent = isLate = true;
         endTurn();
-      });
+      };
+      cancel = afterInput(TURN_MS, end, member.isSilent);
     };
     const compare = async () => {
       // Handovers that do not verify may go on from another past.
@@ -176,18 +225,21 @@ export class Panel {
     endTurn();
   }
 
-  /** It waits out a node that is busy, or that limits this client's rate. */
+  #blame(node: number): void {
+    this.#nodes.onTrouble(this.#nodes.urls[node]!, new Error(SILENT));
+  }
+
+  /** It waits out a node that is busy, or that limits this client's rate. With no signal, it keeps no program alive. */
   #getter(node: number, signal?: AbortSignal): (path: string) => Promise<Record<string, any>> {
-    return (path) =>
-      this.#nodes.withDeadline(node, signal, REQUEST_MS, async (ask) => {
-        for (; ; await pause(STAGGER_MS)) {
-          try {
-            return await ask(path);
-          } catch (trouble) {
-            if (!(trouble instanceof Problem && ["busy", "rate_limited"].includes(trouble.code)))
-              throw trouble;
-          }
+    const persist = async (ask: Ask, path: string) => {
+      for (; ; await pause(STAGGER_MS)) {
+        try {
+          return await ask(path);
+        } catch (trouble) {
+          if (!(trouble instanceof Problem && ["busy", "rate_limited"].includes(trouble.code))) throw trouble;
         }
-      });
+      }
+    };
+    return (path) => this.#nodes.withDeadline(node, signal, REQUEST_MS, (ask) => persist(ask, path), !signal);
   }
 }

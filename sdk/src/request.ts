@@ -53,6 +53,7 @@ export async function request(
   path: string,
   body: unknown,
   signal: AbortSignal,
+  isBackground = false,
 ): Promise<Record<string, any>> {
   const [target, sent] = [node.at(path), JSON.stringify(body)];
   // A long run of descendants is then left out of each proof, to be fetched once.
@@ -61,7 +62,7 @@ export async function request(
   const isStream = path.startsWith(STREAM);
   const read = (chunks: AsyncIterable<Uint8Array>) =>
     readBody(chunks, maxBytesAt(path), isStream ? '{"event":"balances"' : undefined);
-  const { status, reason: words, text } = await exchange(target, headers, sent, read, signal);
+  const { status, reason: words, text } = await exchange(target, headers, sent, read, signal, isBackground);
   ensure(status < 300 || status >= 400, "the answer is a redirect: give the node's own URL");
   const reason = `HTTP ${status} ${words}`;
   if (UNAUTHORIZED.includes(status)) throw new Problem("unauthorized", reason, false);

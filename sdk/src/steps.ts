@@ -40,7 +40,8 @@ export async function paced<T>(steps: Steps<T>, check?: () => void): Promise<T> 
 }
 
 /** A timer that lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
-export function afterInput(ms: number, act: () => void): () => void {
+export function afterInput(ms: number, act: () => void, isBackground = false): () => void {
   let timer = setTimeout(() => (timer = setTimeout(act)), ms);
+  if (isBackground) timer.unref?.();
   return () => clearTimeout(timer);
 }

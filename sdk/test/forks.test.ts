@@ -13,8 +13,8 @@ import { chain, pinned } from "./pinned.js";
 
 const NOT_FOUND = { code: "not_found", message: "", retry: true };
 
-/** Blocks of these rounds from the genesis on, whose signatures the test's chain takes on trust. */
-function branch(t: TestContext, rounds: number[]): FeedBlock[] {
+/** Blocks of these rounds from the genesis on, or above a height, whose signatures the test's chain takes on trust. */
+function branch(t: TestContext, rounds: number[], above = 0): FeedBlock[] {
   t.mock.method(chain, "checkSignature", () => {});
   const model: FeedBlock = pinned("three blocks").blocks[0];
   const blocks: FeedBlock[] = [];
@@ -24,7 +24,7 @@ function branch(t: TestContext, rounds: number[]): FeedBlock[] {
       ...model.finality.header,
       round,
       beat: 4 * round + 3,
-      height: blocks.length + 1,
+      height: above + blocks.length + 1,
       parent: last ? checkpointOf(last.finality.header) : chain.origin,
       parent_certificate: last?.justification,
     };
@@ -216,8 +216,8 @@ const showing = (t: TestContext, blocks: FeedBlock[], handed: unknown[], changes
         ? { header: headers[numberIn(request) - 1] }
         : routes["/v1/blocks/"](request),
     "/v1/headers/": (request: IncomingMessage) => {
-      const header = headers.find(({ round }) => round === numberIn(request));
-      return header ? { headers: [header] } : NOT_FOUND;
+      const end = headers.findIndex(({ round }) => round === numberIn(request)) + 1;
+      return end > 0 ? { headers: headers.slice(query(request, "after"), end).slice(-256) } : NOT_FOUND;
     },
     ...changes,
   });
@@ -259,11 +259,39 @@ test("B881: a watch stops while another node shows another branch", async (t) =>
   await assert.rejects(watch.next(), Forked);
 });
 
-test("known_b880: a server that lies about its past hides a branch that ends below the cursor", async (t) => {
-  const [served, other] = [branch(t, run(8, 2)), branch(t, run(4, 7))];
+test("B880: a server that lies about its past hides no branch that ends below the cursor", async (t) => {
+  const [served, other] = [branch(t, run(302, 2)), branch(t, run(4, 7))];
   const lie = { "/v1/blocks/": { header: other.at(-1)!.finality.header } };
+  const [start, honest] = [cursorAfter(served.slice(0, 300)), await showing(t, other, [])];
+  const balances = { "/v1/balances": { accounts: [], finality: served[299]!.finality } };
+  for (const [changes, why] of [
+    [lie, /forked/i],
+    [{ ...lie, "/v1/headers/": NOT_FOUND }, /not_found/],
+  ] as const)
+    for (const isWatch of [false, true]) {
+      const told = new AbortController();
+      const onTrouble = (_: string, trouble: unknown) => why.test(String(trouble)) && told.abort(trouble);
+      const urls = [await showing(t, served, [], { ...changes, ...balances }), honest];
+      const [client, { signal }] = [new Client(chain, urls, { onTrouble }), told];
+      const { to } = pinned("a tagged transfer").transfer;
+      await assert.rejects(
+        (isWatch ? client.watch([to], { after: 300, signal }) : client.blocks(start, { signal })).next(),
+        why,
+      );
+    }
+});
+
+test("known_b880: a server that lies about its past hides a branch that ends 20,000 blocks earlier", async (t) => {
+  const [served, other] = [branch(t, run(2, 2), 30_000), branch(t, run(4, 7))];
+  const lie = {
+    "/v1/feed": { blocks: served.slice(1) },
+    "/v1/blocks/": { header: other.at(-1)!.finality.header },
+  };
   const urls = [await showing(t, served, [], lie), await showing(t, other, [])];
-  const feed = new Client(chain, urls).blocks(cursorAfter(served.slice(0, 6)));
+  const feed = new Client(chain, urls).blocks({
+    height: 30_001,
+    checkpoint: checkpointOf(served[0]!.finality.header),
+  });
   t.after(() => feed.return(undefined));
-  assert.equal((await feed.next()).value.cursor.height, 7);
+  assert.equal((await feed.next()).value.cursor.height, 30_002);
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import type { IncomingMessage } from "node:http";
+import { Socket } from "node:net";
 import { type TestContext, test } from "node:test";
 
 import { encode, ensure, hash } from "../src/encoding.js";
@@ -11,8 +12,10 @@ import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkO
 import { Nodes, chainOf, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
 import { blockAt } from "../src/feed.js";
 import { isSpent } from "../src/halting.js";
+import { receiptsIn } from "../src/proofs.js";
+import { finish } from "../src/steps.js";
 import { type Sighting, notebooks } from "../src/sightings.js";
-import { node, query } from "./node.js";
+import { never, node, query } from "./node.js";
 import { pinned, readVectors, vectors as first } from "./pinned.js";
 
 const NOT_FOUND = { code: "not_found", message: "", retry: true };
@@ -557,6 +560,74 @@ test("B792: a fork that rests on a cursor's word travels in it, and stops it on 
       if (shown === chain) assert.match(String(later.why), /forked/i);
       else assert.deepEqual(later, { cursor: cursors[start.height] });
     }
+});
+
+test("B889: a hung node gets one turn, is named, and keeps no program alive", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const urls = [await nodeOf(t, branch(chain, [1, 2, 4], 2)), await node(t, {})];
+  const unrefs = t.mock.method(Socket.prototype, "unref");
+  // A starved machine may need more than one try.
+  for (let [tries, tookMs] = [1, Infinity]; tookMs >= 8000; tries++) {
+    assert.ok(tries <= 10, "the first proof always waits for two turns");
+    const [named, startMs] = [[] as string[], performance.now()];
+    await new Nodes(chain, urls, 300_000, (url) => named.push(url)).panel.agree(t.signal);
+    tookMs = performance.now() - startMs;
+    assert.ok(named.includes(urls[1]!));
+  }
+  assert.ok(unrefs.mock.calls.some((call) => urls[1]!.endsWith(`:${(call.this as Socket).remotePort}`)));
+});
+
+test("B891: the nodes are asked about a page's old blocks together, and about none twice", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const real = branch(chain, [...Array.from({ length: 40 }, (_, at) => at + 1), 50, 51], 50, [0, 1, 2]);
+  let [asked, open] = [0, () => {}];
+  const together = new Promise<void>((resolve) => (open = resolve));
+  const headers = async (request: IncomingMessage) => {
+    // The hashes never come, and a node's word only once it has been asked for several.
+    if (request.url!.startsWith("/v1/headers/50")) await never;
+    if (++asked === 16) open();
+    return together.then(() => withHeaders(real.blocks)["/v1/headers/"](request));
+  };
+  const urls = await Promise.all([0, 1].map(() => nodeWith(t, real.handovers, { "/v1/headers/": headers })));
+  const [nodes, old] = [
+    new Nodes(chain, urls, 300_000),
+    real.blocks.slice(0, 40).map(({ finality }) => finality.header),
+  ];
+  for (const _ of [0, 1]) await nodes.withDeadline(0, t.signal, 300_000, (ask) => ask.confirm(...old));
+  assert.equal(asked, 80);
+});
+
+test("B974: keys that have left prove a rival only in a block that hashes lead to", async (t) => {
+  trustSignatures(t);
+  const old = new Chain(first.genesis);
+  const [real, forged] = [branch(old, [1, 2, 900, 901], 900, [1, 2, 3]), branch(old, [3])];
+  for (const [{ blocks }, count] of [real, forged].flatMap((each) => [
+    [each, 1] as const,
+    [each, 2] as const,
+  ])) {
+    const [rival] = finish(receiptsIn(blocks[0]!, () => true));
+    const transfer = { ...rival!.transfer, fee: "0" };
+    const failure = {
+      kind: "failure",
+      version: 3,
+      id: transferId(transfer),
+      transfer,
+      reason: { kind: "replaced", rival },
+    };
+    const answers = {
+      "/v1/transfers": { status: "expired" },
+      "/v1/failures": failure,
+      ...withHeaders(real.blocks),
+    };
+    const [url, refused] = [await nodeWith(t, real.handovers, answers), new AbortController()];
+    const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+    const client = new Client(chainOf(old, real), Array(count).fill(url), { onTrouble });
+    const sent = client.send({ transfer, signature: "" }, refused);
+    if (blocks === real.blocks) assert.deepEqual(await sent, { paid: false, proof: bare(failure) });
+    else await assert.rejects(sent, /second past/);
+  }
 });
 
 test("forks are spent just when the vectors say", () => {

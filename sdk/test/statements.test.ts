@@ -179,3 +179,15 @@ test("a feed from the cursor for now brings what is paid later, and nothing from
   }
   assert.deepEqual(amounts, [2n]);
 });
+
+test("B889: a watch of an unpaid address does not turn to a hung node, nor wait for it each time", async (t) => {
+  const paths: string[] = [];
+  const hung = await listen(t, ({ url }) => void paths.push(url!));
+  const watch = new Client(chain, [...nodes, hung], quiet).watch([addressOf(1), addressOf(900)], { signal });
+  t.after(() => watch.return(undefined));
+  const startMs = performance.now();
+  for (let statements = 0; statements < 8; statements++) await watch.next();
+  // A question to it stays open for 13 s.
+  const inquiries = paths.filter((path) => path.startsWith("/v1/balances")).length;
+  assert.ok(inquiries <= 2 + (performance.now() - startMs) / 13_000, `${inquiries}`);
+});

@@ -11,7 +11,7 @@ import type { Answer, Exchange } from "./primitives.js";
 import { proxyFor } from "./proxy.js";
 
 /** It undoes no compression. */
-export const exchange: Exchange = async (url, headers, json, read, signal) => {
+export const exchange: Exchange = async (url, headers, json, read, signal, isBackground) => {
   signal.throwIfAborted();
   const over = new AbortController();
   const agent = proxyFor(url, over.signal);
@@ -21,6 +21,7 @@ export const exchange: Exchange = async (url, headers, json, read, signal) => {
     lookup,
     agent,
   });
+  if (isBackground) request.on("socket", (socket) => socket.unref());
   let abort = () => {};
   try {
     return await new Promise((resolve, reject) => {

@@ -45,4 +45,6 @@ export type Exchange = (
   json: string | undefined,
   read: (chunks: AsyncIterable<Uint8Array>) => Promise<string>,
   signal: AbortSignal,
+  /** The request alone keeps no program alive. */
+  isBackground?: boolean,
 ) => Promise<Answer>;

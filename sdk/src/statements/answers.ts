@@ -80,7 +80,7 @@ export async function entriesIn(blocks: any, ask: Ask): Promise<Entry[]> {
   ensure(Array.isArray(blocks) && blocks.every(hasEntries), "expected blocks with entries");
   const [entries, foreseen] = [[] as Entry[], new Set<Chain>()];
   for (const [at, { finality, entries: listed }] of blocks.entries()) {
-    const chain = await ask.complete(finality);
+    const chain = await ask.fetchRest(finality);
     if (!foreseen.has(chain))
       await paced(chain.foreseeing(blocks.slice(at).map((each) => each.finality?.certificate)));
     foreseen.add(chain);
@@ -91,5 +91,6 @@ export async function entriesIn(blocks: any, ask: Ask): Promise<Entry[]> {
       entries.push({ receipt: withHandovers(chain, receipt), time: chain.timeOf(finality.header.beat) });
     }
   }
+  if (blocks.length > 0) await ask.confirm(...blocks.map(({ finality }) => finality.header));
   return entries;
 }

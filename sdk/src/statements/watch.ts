@@ -3,11 +3,10 @@
 import { ensure } from "../encoding.js";
 import type { Ask, Nodes } from "../nodes.js";
 import { Refusals } from "../trouble.js";
+import { Absences } from "./absences.js";
 import { entriesIn, standingAt, standingIn } from "./answers.js";
 import { type AccountStatement, Audit, type Posting, type Standing, hiddenIn } from "./audit.js";
 import { STRETCH_ENTRIES, historyOf } from "./history.js";
-
-const LEAST_INQUIRY_MS = 2000;
 
 /** Statements that follow one another from `start`. A node whose last is `lagMs` behind the clock must be catching up fast. */
 export async function* watching(
@@ -19,45 +18,28 @@ export async function* watching(
 ): AsyncGenerator<AccountStatement> {
   yield { opening: start, postings: [], closing: start };
   let [standing, node, refusals] = [start, 0, new Refusals(nodes.urls)];
-  for (;;) {
-    const opening = standing;
-    const next = async (ask: Ask) => {
-      const news = await nextAfter(opening, addresses, ask);
-      await checkAbsences("postings" in news ? news.closing : news, addresses, nodes, ask.node, signal);
-      return news;
-    };
-    const news = await nodes.once(node, signal, next, refusals);
-    const statement =
-      news && ("postings" in news ? news : await fromHistory(start, opening, news, nodes, signal));
-    if (statement) [standing, refusals] = [statement.closing, new Refusals(nodes.urls)];
-    const keepsUp =
-      statement &&
-      (Date.now() - standing.time.getTime() <= lagMs || statement.postings.length >= STRETCH_ENTRIES);
-    // That an address was never paid has no proof, so every node gets to say otherwise.
-    if (!keepsUp || addresses.some((address) => !standing.accounts[address]))
-      node = (node + 1) % nodes.urls.length;
-    if (statement) yield statement;
+  const absences = new Absences(nodes, addresses, signal);
+  try {
+    for (;;) {
+      const opening = standing;
+      const next = async (ask: Ask) => {
+        const news = await nextAfter(opening, addresses, ask);
+        await absences.check("postings" in news ? news.closing : news, ask.node);
+        return news;
+      };
+      const news = await nodes.once(node, signal, next, refusals);
+      const statement =
+        news && ("postings" in news ? news : await fromHistory(start, opening, news, nodes, signal));
+      if (statement) [standing, refusals] = [statement.closing, new Refusals(nodes.urls)];
+      const keepsUp =
+        statement &&
+        (Date.now() - standing.time.getTime() <= lagMs || statement.postings.length >= STRETCH_ENTRIES);
+      if (!keepsUp) node = (node + 1) % nodes.urls.length;
+      if (statement) yield statement;
+    }
+  } finally {
+    absences.close();
   }
-}
-
-/** A program that resumes after these balances never learns of an earlier payment to an account that they deny. */
-async function checkAbsences(
-  closing: Standing,
-  addresses: string[],
-  nodes: Nodes,
-  server: number,
-  signal: AbortSignal | undefined,
-): Promise<void> {
-  const denied = addresses.filter((address) => !closing.accounts[address]);
-  if (denied.length === 0) return;
-  const shows = async (ask: Ask) =>
-    hiddenIn(closing, await standingIn(await ask(`/v1/balances?addresses=${denied}`), denied, ask)).length >
-    0;
-  const waitMs = Math.max(nodes.chain.genesis.slot_ms, LEAST_INQUIRY_MS);
-  const answers = nodes.urls.map(
-    (_, node) => node !== server && nodes.withDeadline(node, signal, waitMs, shows).catch(() => false),
-  );
-  ensure(!(await Promise.all(answers)).includes(true), "an account is left out");
 }
 
 /**
