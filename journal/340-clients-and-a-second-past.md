@@ -14,7 +14,7 @@ An epoch is old if the set has changed since, and either 32 handovers have follo
 
 **Cost.** A new client of a chain that is over an epoch old makes one or two more requests of each node. A node that hangs delays its first proof by 4 s, once. Each old block costs a request to each node. While a node is down or lies, an old epoch costs its headers once.
 
-A hung node may be the honest one, so a first payment cannot both ignore it and be safe. In Rust, `send` ignores it while the client knows only a genesis with no epochs. If that chain has since been upgraded and its founders have left, they can forge the receipt for a program that has asked for no other proof first, not even its nonce.
+A hung node may be the honest one, so a first payment cannot both ignore it and be safe. That holds on a chain that was founded with no epochs too, since it may have been upgraded and its founders may have left. The Rust client's `send` once made an exception there. Without it, a hung node delays such a program's first receipt by 4 s.
 
 **Forks are noted on disk** as soon as they are verified, and before the client asks whether they are spent. The next start judges the note again, and drops it if so. A cursor holds both certificates of a fork, so that E13 can tell its culprits. An earlier release's cursor has none, and keeps the old test.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That rest is gone. [Entry 320](320-asking-the-other-nodes.md) has the waits and their cost.
 
-**Left.** A node that takes over a slot is still heard late. [B720](B720-a-slow-nodes-proof.md) proves that some such limit must be.
+**Left.** A node that takes over a slot is still heard late. [B720](B720-a-slow-nodes-proof.md) proves that some such limit must be. The SDK's 10 s would only move it, and a hung node would then stop a feed at the chain's end for over two slots.
 
-**Test.** `b780_…` in `client/tests/lookout.rs`.
+**Test.** `b780_…` in `client/tests/lookout.rs`. `known_b780` shows the rest.

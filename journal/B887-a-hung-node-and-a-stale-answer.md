@@ -6,6 +6,6 @@
 
 **Fix.** Nodes are ranked only once their handovers have been compared. `receipt` waits out the checks of any node that has answered at all.
 
-**Test.** `b887_` in the command line's `questions`. The old epoch's case has none in the repository.
+**Test.** Two `b887_…` in the command line's `questions`, of which one has the old epoch's case.
 
 **Found by** an independent test of the clients, by a model.

@@ -6,6 +6,6 @@
 
 **Fix.** A node that let an inquiry pass is asked again only in the periodic ones. Until then its word is missed, as in [B780](B780-a-slow-nodes-proof.md).
 
-**Test.** None in the repository yet.
+**Test.** `b888_…` in `node/tests/api/statements.rs`. Seen to fail without the fix.
 
 **Found by** an independent test of the clients, by a model.

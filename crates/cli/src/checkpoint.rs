@@ -2,17 +2,19 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tessel_client::{Client, Error, Upstream};
-use tessel_protocol::{Certificate, FeedBlock, Handover, Height, Role, TrustedCheckpoint};
+use tessel_client::{Client, Error, Nodes, Upstream};
+use tessel_protocol::{Certificate, Cursor, FeedBlock, Handover, Header, Height, Role, TrustedCheckpoint};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, Question, Tag, request_for_justification};
 
 use crate::printout::Printout;
-use crate::remote::Prover;
+use crate::remote::{Prover, diagnose};
 use crate::saving::save;
 
 /// Print a node's last final block, for a new node to start from. Ask a node that you trust.
+///
+/// Of several nodes the first gives the block, and none of the others may show a fork or another branch.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -27,10 +29,11 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<Printout> {
-        self.prover.ask(async |client| self.look_up(client).await).await
+        self.prover.ask_all(async |nodes, _| diagnose(self.look_up(nodes).await, nodes.home()).await).await
     }
 
-    async fn look_up(&self, client: &Client) -> Result<Printout> {
+    async fn look_up(&self, nodes: &Nodes) -> Result<Printout> {
+        let client = nodes.home();
         let height = match self.height {
             Some(height) => Height(height),
             None => client.endpoint().status().await?.height,
@@ -44,6 +47,9 @@ impl Arguments {
             }
         }
         let header = block.finality.last();
+        if nodes.clients().len() > 1 {
+            compare(nodes, header).await?;
+        }
         let (handovers, bare) = (
             client.verifier().handovers(header.epoch()),
             TrustedCheckpoint::new(header.clone(), block.finalization()),
@@ -57,6 +63,22 @@ impl Arguments {
             checkpoint.round, checkpoint.hash
         );
         Ok(Printout::document(text, json!(*trusted)))
+    }
+}
+
+/// A feed returns no block while any of its nodes shows a fork or another branch.
+async fn compare(nodes: &Nodes, header: &Header) -> Result<()> {
+    let chain = nodes.home().verifier().chain_in(header.epoch())?;
+    let mut feed = nodes.feed(Cursor::before(&chain, header));
+    loop {
+        match feed.next().await {
+            Ok(block) if block.finality.header == *header => return Ok(()),
+            Ok(_) | Err(Error::Diverged) => {
+                bail!("two nodes prove different final blocks; start no node from either")
+            }
+            Err(error) if error.is_passing() => tokio::time::sleep(chain.slot_duration() / 4).await,
+            Err(error) => return Err(error.into()),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use tessel_protocol::{Address, Chain, SignedTransfer, Slot, Transfer, Wallet};
 
 use crate::mnemonic::Words;
 use crate::printout::{Format, Printout};
-use crate::remote::{Prover, Remote, diagnose};
+use crate::remote::{Prover, Recency, Remote, diagnose};
 use crate::send::{Delivery, Sent, present_slot};
 use crate::shares::Share;
 use crate::wallet::Named;
@@ -141,13 +141,13 @@ impl Build {
     async fn run(self) -> Result<Printout> {
         let (from, to) =
             (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
-        let build = async |client: &Client, from| {
-            self.build(client, from, to.address_on(client.chain()).context("--to")?).await
+        let build = async |client: &Client, from, recency| {
+            self.build(client, from, to.address_on(client.chain()).context("--to")?, recency).await
         };
         self.prover.ask_about(&from, build).await
     }
 
-    async fn build(&self, client: &Client, from: Address, to: Address) -> Result<Printout> {
+    async fn build(&self, client: &Client, from: Address, to: Address, recency: Recency) -> Result<Printout> {
         let (chain, &Self { amount, nonce, tag, .. }) = (&client.present_chain().await?, self);
         let fee = match self.fee {
             Some(fee) => fee,
@@ -161,6 +161,7 @@ impl Build {
             let block = client.block(height).await.ok().flatten();
             proved = block.map(|it| client.verifier().latest().date_of(&it.finality.header).slot);
         }
+        recency.check(proved)?;
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let (cost, least) = (check(&transfer, chain)?, chain.fees().least);

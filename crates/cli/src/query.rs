@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::explain;
 use crate::journal::Journal;
 use crate::printout::Printout;
-use crate::remote::{Prover, Remote, diagnose};
+use crate::remote::{Prover, Recency, Remote, diagnose};
 use crate::saving::{save, save_evidence};
 use crate::send::JOURNAL_VARIABLE;
 use crate::wallet::Named;
@@ -41,11 +41,14 @@ pub struct Balance {
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
         let wallet = Named::parse(&self.wallet)?;
-        self.prover.ask_about(&wallet, async |client, address| self.look_up(client, address).await).await
+        self.prover
+            .ask_about(&wallet, async |client, address, recency| self.look_up(client, address, recency).await)
+            .await
     }
 
-    async fn look_up(&self, client: &Client, address: Address) -> Result<Printout> {
+    async fn look_up(&self, client: &Client, address: Address, recency: Recency) -> Result<Printout> {
         let Some(mut proof) = client.account_proof(address).await? else {
+            recency.check(None)?;
             ensure!(
                 self.proof.is_none(),
                 "the node says that {address} was never paid, and that has no proof"
@@ -57,6 +60,7 @@ impl Balance {
             ));
         };
         let (verifier, epoch) = (client.verifier(), proof.finality.header.epoch());
+        recency.check(Some(verifier.chain_in(epoch)?.slot_of(proof.finality.header.beat)))?;
         proof.handovers = verifier.handovers(epoch);
         save(self.proof.as_deref(), &proof)?;
         let mut json = json!(proof.account);
@@ -83,8 +87,11 @@ pub struct Receipt {
 
 impl Receipt {
     pub async fn run(self) -> Result<Printout> {
-        let look_up = async |nodes: &Nodes, _| {
-            let (client, outcome) = self.best_answer(nodes).await;
+        let look_up = async |nodes: &Nodes, deadline| {
+            // The first receipt ends the look-up, and may be of one branch of a fork.
+            let ((client, outcome), unforked) =
+                tokio::join!(self.best_answer(nodes), nodes.look_for_fork(deadline));
+            unforked?;
             let unknown = "the node knows nothing of this transfer, which does not prove that it failed";
             self.report(client, diagnose(outcome, client).await?.context(unknown)?)
         };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
 use tessel_node::founding::read_chain_by;
-use tessel_protocol::{Address, Chain, ChainId};
+use tessel_protocol::{Address, Chain, ChainId, Slot};
 use tokio::time::{timeout, timeout_at};
 
 use crate::printout::Printout;
@@ -20,11 +20,27 @@ const DIAGNOSIS_TIME: Duration = Duration::from_secs(3);
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
 /// The genesis is waited for so long even with a `--timeout` of 0, which sends a transfer without waiting for its receipt.
 const LEAST_DISCOVERY_SECONDS: u32 = 4;
+/// How often, and for how long, one of several nodes is asked a question that fails.
+const MOST_TRIES: u32 = 3;
+const RETRY_WITHIN: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// The slot from which an answer about the present is up to date, by what the nodes have just proved.
+#[derive(Clone, Copy)]
+pub struct Recency(Option<Slot>);
+
+impl Recency {
+    /// For an answer that is proved in a block of this slot, or else in none.
+    pub fn check(self, slot: Option<Slot>) -> Result<(), Error> {
+        let why = "the node is behind another, which has proved a later state of this wallet; ask again";
+        if slot < self.0 { Err(Error::Undecided(why.into())) } else { Ok(()) }
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Remote {
     /// A node's API, such as http://127.0.0.1:8080. A devnet lists its nodes in nodes.json. For several, repeat
-    /// this or put commas between them. `status`, `checkpoint` and fetching evidence use the first, and the rest all.
+    /// this or put commas between them. `status` and fetching evidence use the first, and the rest all.
     #[arg(long = "node", value_name = "URL", value_delimiter = ',', required = true)]
     #[arg(env = "TESSEL_NODE", hide_env_values = true)]
     nodes: Vec<String>,
@@ -50,23 +66,33 @@ pub struct Prover {
 }
 
 impl Prover {
-    /// Asks the first node.
-    pub async fn ask(&self, question: impl AsyncFnOnce(&Client) -> Result<Printout>) -> Result<Printout> {
-        self.ask_all(async |nodes, _| diagnose(question(nodes.home()).await, nodes.home()).await).await
-    }
-
-    /// Asks the node with the latest proof of a wallet, and then the others until one answers.
+    /// Asks the node with the latest proof of a wallet, and then the others until one answers. The question is told how
+    /// recent an answer about the present must be.
     pub async fn ask_about(
         &self,
         wallet: &Named,
-        question: impl AsyncFn(&Client, Address) -> Result<Printout>,
+        question: impl AsyncFn(&Client, Address, Recency) -> Result<Printout>,
     ) -> Result<Printout> {
         let in_turn = async |nodes: &Nodes, deadline| {
             let (address, mut first_error) = (wallet.address_on(nodes.chain())?, None);
-            for client in nodes.freshest_first(address, deadline).await {
-                match diagnose(question(client, address).await, client).await {
-                    Err(error) if error.is::<Error>() => first_error = first_error.or(Some(error)),
-                    answer => return answer,
+            let (clients, up_to_date) = nodes.freshest_first(address, deadline).await;
+            nodes.check_unforked().await?;
+            for client in clients {
+                let began = Instant::now();
+                for tries in 1.. {
+                    let error =
+                        match diagnose(question(client, address, Recency(up_to_date)).await, client).await {
+                            Err(error) if error.is::<Error>() => error,
+                            answer => return answer,
+                        };
+                    // It may have just proved the wallet, and the others be behind.
+                    let is_passing =
+                        up_to_date.is_some() && error.downcast_ref().is_some_and(Error::is_passing);
+                    first_error = first_error.or(Some(error));
+                    if !is_passing || tries == MOST_TRIES || began.elapsed() > RETRY_WITHIN {
+                        break;
+                    }
+                    tokio::time::sleep(RETRY_AFTER).await;
                 }
             }
             Err(first_error.unwrap_or_else(|| Error::Url.into()))

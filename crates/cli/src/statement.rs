@@ -10,7 +10,7 @@ use tessel_protocol::{Address, Height, Receipt, Transfer};
 
 use crate::explain;
 use crate::printout::{Format, Printout, warn};
-use crate::remote::{Prover, Remote, diagnose};
+use crate::remote::{Prover, Recency, Remote, diagnose};
 use crate::wallet::Named;
 
 const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag,account,balance\n";
@@ -93,7 +93,7 @@ impl History {
         let period = Period { from: from.map(Height), to: to.map(Height), since, before };
         let asked = Utc::now();
         let is_open = to.is_none() && before.is_none_or(|end| end > asked);
-        let print = async |client: &Client, address| {
+        let print = async |client: &Client, address, recency: Recency| {
             let (mut lines, mut count) = (style.header(), 0);
             let post = |posting| {
                 lines += &style.line(posting, format, client.verifier());
@@ -106,6 +106,9 @@ impl History {
                     "the node's last block, at height {height}, is from {time}, so the list could be short; ask another \
                      node, check this machine's clock, or give --to {height} to end there"
                 )));
+            }
+            if is_open {
+                recency.check(Some(client.chain().slot_at(closing.time)))?;
             }
             // Only now, so that no part of a list can be taken for the whole.
             write(&lines)?;

@@ -1,23 +1,25 @@
 //! Requests whose answers are verified.
 
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tessel_protocol::{
-    AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
+    AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Receipt, Slot, Verified,
 };
 use tessel_protocol::{FinalityProof, Handover, Header, ProofError, SignedTransfer, Transfer, TransferId};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::branch::Mark;
 use crate::endpoint::PATIENCE;
 use crate::lookout::EVIDENCE_TIME;
 use crate::panel::Panel;
 use crate::parting::{is_past_the_close, seen_in};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
-use crate::{ID_PREFIX_BYTES, Problem, TransferStatus, Verifier};
+use crate::{ID_PREFIX_BYTES, Problem, Standing, TransferStatus, Verifier};
 
 /// One node, whose receipts and proofs are checked before they are returned. Cheap to clone.
 ///
@@ -29,6 +31,8 @@ pub struct Client {
     verifier: Verifier,
     /// All the nodes, if it is one of several.
     panel: Option<Arc<Panel>>,
+    /// Otherwise, what it has read of the hashes of retired epochs. Calls take turns, or each would read them all.
+    alone: Arc<Mutex<Option<Panel>>>,
 }
 
 impl Client {
@@ -37,7 +41,7 @@ impl Client {
     }
 
     pub fn at(endpoint: Endpoint, verifier: Verifier) -> Self {
-        Self { endpoint, verifier, panel: None }
+        Self { endpoint, verifier, panel: None, alone: Arc::default() }
     }
 
     /// The same clients, each of which asks all before it believes a proof.
@@ -80,7 +84,7 @@ impl Client {
     /// from the node, "busy" too, is returned as [`Outcome::Refused`].
     pub async fn submit(&self, signed: &SignedTransfer, wait: Duration) -> Result<Outcome, Error> {
         match self.call(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
-            Ok(status) => self.for_payment().check(signed.transfer.id(), status).await,
+            Ok(status) => self.check(signed.transfer.id(), status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -200,7 +204,7 @@ impl Client {
         }
         let chain = self.complete(proof.reason.finality_mut()).await?;
         proof.verify(&chain)?;
-        self.verifier.check_age(&transfer, &proof.reason.finality().header)?;
+        self.check_age(&transfer, &proof.reason.finality().header).await?;
         Ok(proof)
     }
 
@@ -307,13 +311,49 @@ impl Client {
 
     /// Fetches what a proof lacks, and fails if its block is of a second past. Its signatures are still to be verified.
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {
+        Ok(self.complete_all(vec![proof]).await?.remove(0))
+    }
+
+    /// The same for blocks in the order of their heights, about which the other nodes are asked together.
+    pub(crate) async fn complete_all(&self, proofs: Vec<&mut FinalityProof>) -> Result<Vec<Chain>, Error> {
         self.agree().await?;
-        let chain = self.fetch_rest(proof).await?;
+        let (mut chains, mut headers) = (Vec::new(), Vec::new());
+        for proof in proofs {
+            chains.push(self.fetch_rest(proof).await?);
+            headers.push(&proof.header);
+        }
         self.agree().await?;
-        if is_past_the_close(&self.verifier.latest(), &proof.header) {
+        if headers.iter().any(|it| is_past_the_close(&self.verifier.latest(), it)) {
             return Err(ProofError::BrokenChain.into());
         }
-        self.confirm(&proof.header).await.map(|()| chain)
+        self.confirm(&headers).await.map(|()| chains)
+    }
+
+    /// For a block that has passed [`Self::complete`].
+    pub(crate) async fn check_receipt(
+        &self,
+        receipt: &Receipt,
+        block: &Verified<FinalityProof>,
+    ) -> Result<(), Error> {
+        receipt.verify_with(self.chain(), block)?;
+        self.check_age(&receipt.transfer, &receipt.finality.header).await
+    }
+
+    /// A transfer can outlive the keys that settled it. Their block then counts only if it is of the past that the
+    /// handovers vouch for, which among several nodes [`Self::complete`] has shown.
+    async fn check_age(&self, transfer: &Transfer, block: &Header) -> Result<(), Error> {
+        let Err(retired) = self.verifier.check_age(transfer, block) else { return Ok(()) };
+        if self.panel.is_some() {
+            return Ok(());
+        }
+        let mut alone = self.alone.lock().await;
+        let panel = alone
+            .get_or_insert_with(|| Panel::new(&[Self::at(self.endpoint.clone(), self.verifier.clone())]));
+        match panel.link(Mark::of(block)).boxed().await {
+            Ok(()) => Ok(()),
+            Err(lost @ Error::Unreachable(_)) => Err(lost),
+            Err(_) => Err(retired.into()),
+        }
     }
 
     pub(crate) async fn agree(&self) -> Result<(), Error> {
@@ -321,9 +361,15 @@ impl Client {
         panel.agree().boxed().await
     }
 
-    pub(crate) async fn confirm(&self, header: &Header) -> Result<(), Error> {
+    pub(crate) async fn confirm(&self, headers: &[&Header]) -> Result<(), Error> {
         let Some(panel) = &self.panel else { return Ok(()) };
-        panel.confirm(header).boxed().await
+        panel.confirm(headers).boxed().await
+    }
+
+    /// What the nodes that this is one of prove about an address.
+    pub(crate) async fn others_balances(&self, address: Address) -> Vec<Standing> {
+        let Some(panel) = &self.panel else { return Vec::new() };
+        panel.balances(address).boxed().await
     }
 
     /// [`Self::complete`] for a block of any branch.
@@ -333,16 +379,6 @@ impl Client {
 
     pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
         found(self.heed(self.endpoint.get(path).await).await)
-    }
-
-    /// A payment waits for no other node while the chain is not known to have epochs, without which no key can leave.
-    /// journal/340 has what that gives up.
-    fn for_payment(&self) -> Cow<'_, Self> {
-        let latest = self.verifier.latest();
-        match self.panel.is_some() && latest.epoch().number == 0 && latest.closing_slot().is_none() {
-            true => Cow::Owned(Self { panel: None, ..self.clone() }),
-            false => Cow::Borrowed(self),
-        }
     }
 
     /// A request on which a payment depends.
@@ -361,8 +397,13 @@ impl Client {
     }
 
     async fn heed_refusal(&self, problem: &Problem) {
-        if problem.code == "halted"
-            && self.verifier.fork().is_none()
+        if problem.code == "halted" {
+            self.heed_evidence().await;
+        }
+    }
+
+    pub(crate) async fn heed_evidence(&self) {
+        if self.verifier.fork().is_none()
             && let Ok(Some(fork)) = self.proof_of_halt().await
         {
             self.verifier.note_fork(fork, self.endpoint.id());
@@ -404,7 +445,7 @@ impl Client {
         }
         if let Outcome::Finalized { receipt } = &mut status.outcome {
             self.complete(Arc::make_mut(&mut receipt.finality)).await?;
-            self.verifier.receipt(receipt)?;
+            self.check_receipt(receipt, &self.verifier.finality(&receipt.finality)?).await?;
             named &= receipt.transfer.id() == id;
         }
         named.then_some(status.outcome).ok_or_else(|| Error::nonsense("it is about another transfer"))

@@ -137,6 +137,10 @@ impl Epochs {
     /// Goes towards an epoch, as far as the node can lead. Each page must bring the client further, so a node can keep it
     /// busy only with handovers that are true.
     pub async fn fetch(&self, node: &Endpoint, epoch: u32) -> Result<(), Error> {
+        self.fetch_telling(node, epoch, || ()).await
+    }
+
+    pub async fn fetch_telling(&self, node: &Endpoint, epoch: u32, on_page: impl Fn()) -> Result<(), Error> {
         let mut asked_after = None;
         loop {
             let known = self.lock().chain.epoch().number;
@@ -144,6 +148,7 @@ impl Epochs {
                 return Ok(());
             }
             self.add(node.get::<HandoverPage>(&format!("/v1/handovers?after={known}")).await?.handovers)?;
+            on_page();
         }
     }
 }

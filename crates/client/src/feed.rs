@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use crate::branch::Mark;
 use crate::doubts::{is_true, noted_forks};
 use crate::endpoint::Lines;
+use crate::link::Link;
 use crate::lookout::{Lookout, grace};
 use crate::pacer::{Pacer, Turn};
 use crate::parting::{Partings, is_past_the_close, is_spent, lone_end, seen_in};
@@ -51,14 +52,6 @@ struct Reading {
     stall: Duration,
     /// How long nodes have been listened to in vain, since the last block or [`Error::Stalled`].
     starved: Duration,
-}
-
-/// A node's stream of blocks.
-struct Link {
-    lines: Lines,
-    /// So many of its lines had come before the other nodes were last asked for evidence.
-    cleared: u64,
-    cleared_at: Instant,
 }
 
 impl Feed {
@@ -255,9 +248,11 @@ impl Reading {
             self.complete(&node, &mut block).await?;
             node.agree().await?;
             let mark = Mark::of(&block.finality.header);
-            self.clear(&mut link, mark, grace(node.chain()) / 2).await?;
+            if !self.lookout.covers(self.pacer.serving(), &link, mark) {
+                link.clear(self.lookout.ask(self.pacer.serving(), Some(mark))).await?;
+            }
             self.check_rivals(&node, &block, mark).await?;
-            node.confirm(&block.finality.header).await?;
+            node.confirm(&[&block.finality.header]).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
                 self.lookout.pass(mark);
                 self.has_moved = true;
@@ -269,25 +264,6 @@ impl Reading {
         let wait = self.if_there_is_another(self.circuits() * SEARCH_GRACES * grace(node.chain()));
         let searched = timeout(wait, self.search(&node)).await;
         searched.map_err(|_| Error::Unreachable("it is too slow to show who forked the chain".into()))?
-    }
-
-    /// Asks the other nodes for evidence, unless that was done lately, and after the last line had come. The stream is
-    /// read on meanwhile, so in a feed that catches up many blocks share the next question.
-    async fn clear(&mut self, link: &mut Link, mark: Mark, lately: Duration) -> Result<(), Error> {
-        if self.lookout.covers(self.pacer.serving(), mark.height)
-            && link.lines.taken() <= link.cleared
-            && link.cleared_at.elapsed() < lately
-        {
-            return Ok(());
-        }
-        let received = link.lines.received();
-        tokio::select! {
-            biased;
-            answer = self.lookout.ask(self.pacer.serving(), Some(mark)) => answer?,
-            never = link.lines.read_ahead() => match never {},
-        }
-        (link.cleared, link.cleared_at) = (received, Instant::now());
-        Ok(())
     }
 
     /// Why a node has had its turn and brought no block. Once that has gone on for long, it is asked.
@@ -424,7 +400,7 @@ impl Reading {
                 let opened =
                     timeout(wait, node.endpoint().success(node.endpoint().request(Method::GET, &path))).await;
                 let response = opened.map_err(|_| Error::Unreachable("it does not answer".into()))??;
-                Link { lines: Lines::new(response), cleared: 0, cleared_at: Instant::now() }
+                Link::new(Lines::new(response))
             }
         };
         let began = Instant::now();

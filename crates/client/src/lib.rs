@@ -22,6 +22,7 @@ mod error;
 mod failover;
 mod feed;
 mod headers;
+mod link;
 mod location;
 mod lookout;
 mod nodes;

@@ -10,6 +10,7 @@ use tessel_protocol::{Chain, Checkpoint, Evidence, Height, SeenFork};
 use tokio::time::{sleep, timeout};
 
 use crate::branch::{Branch, Mark, rival};
+use crate::link::Link;
 use crate::{Client, Error};
 
 /// However short the slots, a round trip takes time.
@@ -89,10 +90,11 @@ impl Lookout {
         }
     }
 
-    /// Whether every node that has a block of this height was asked for it.
-    pub fn covers(&self, serving: usize, height: Height) -> bool {
-        let is_short = |watch: &Watch| watch.record().branch.unseen.is_some_and(|first| first <= height);
-        !self.watches.iter().enumerate().any(|(at, watch)| at != serving && is_short(watch))
+    /// Whether the last question stands for this block too: it was put after that came, to every node that has its height.
+    pub fn covers(&self, serving: usize, link: &Link, mark: Mark) -> bool {
+        let is_short = |watch: &Watch| watch.record().branch.unseen.is_some_and(|first| first <= mark.height);
+        link.is_cleared(self.grace / 2)
+            && !self.watches.iter().enumerate().any(|(at, watch)| at != serving && is_short(watch))
     }
 
     /// Adds to the trail the block that each node which is behind is to be compared with. Those of the last hour or so come

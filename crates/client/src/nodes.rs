@@ -1,7 +1,7 @@
 //! Several nodes, of which any may be down, slow or lying. [`Failover`] says which to call, and when.
 
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -11,16 +11,20 @@ use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, SignedTransf
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::lookout::EVIDENCE_TIME;
-use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier, Watch};
+use crate::panel::TURN;
+use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Utc, Verifier, Watch};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
 const WAIT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(500);
+/// After a node's first failure in a survey. It doubles with each.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// How long a silent node has to contradict a refusal. One that is catching up holds its answer for a slot.
 const LAST_WORD_SLOTS: u32 = 2;
 /// How long the other nodes have to prove a later nonce than the first did. One that is frozen costs this much.
 const SECOND_OPINION: Duration = Duration::from_secs(4);
-/// A deadline that leaves no time for an answer is stretched by up to this. All calls with that deadline share it.
+/// A deadline that leaves no time for an answer is stretched by up to this, and among several nodes by the [`TURN`] for
+/// which one that hangs holds up the first proof. All calls with that deadline share it.
 const FIRST_WORD: Duration = Duration::from_secs(4);
 /// Besides one for each node, so many calls may fail on the way before a question does. A proxy may drop any one.
 const SPARE_CALLS: usize = 4;
@@ -64,11 +68,12 @@ impl Nodes {
         let connect = |url| Client::new(AsRef::as_ref(url), verifier.clone());
         let clients: Vec<_> = urls.iter().map(connect).collect::<Result<_, _>>()?;
         let roster = Arc::new(Mutex::new(Roster::new(clients.len())));
-        if clients.is_empty() {
-            Err(Error::Url)
-        } else {
-            Ok(Self { clients: Client::together(clients), roster, first_word: FIRST_WORD })
-        }
+        let first_word = match clients.len() {
+            0 => return Err(Error::Url),
+            1 => FIRST_WORD,
+            _ => FIRST_WORD + TURN,
+        };
+        Ok(Self { clients: Client::together(clients), roster, first_word })
     }
 
     pub fn clients(&self) -> &[Client] {
@@ -104,6 +109,15 @@ impl Nodes {
         fork().map_or(Ok(()), |(fork, _)| Err(Error::Forked(fork.into())))
     }
 
+    /// [`Self::check_unforked`], after each of several nodes has had a moment to show its evidence.
+    pub async fn look_for_fork(&self, deadline: Instant) -> Result<(), Error> {
+        if self.clients.len() > 1 {
+            join_all(self.clients.iter().map(|it| timeout(second_opinion(deadline), it.heed_evidence())))
+                .await;
+        }
+        self.check_unforked().await
+    }
+
     /// The first answer to a question. A node that says "not yet" is asked again until `deadline`.
     pub async fn ask<'a, T, F>(
         &'a self,
@@ -135,11 +149,13 @@ impl Nodes {
 
     /// The nodes in the order in which to ask them about a wallet: those that are up to date, those that are behind, and
     /// those that do not answer. One that denies a wallet which another proves is left out.
-    pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> Vec<&Client> {
+    ///
+    /// With them comes the slot from which an answer is up to date, if any has proved the wallet.
+    pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> (Vec<&Client>, Option<Slot>) {
         // Every proof waits for this, so within the survey one silent node would make all look silent.
         _ = timeout(deadline.saturating_duration_since(Instant::now()), self.home().agree()).await;
         let answers = self.survey(wallet, second_opinion(deadline)).await;
-        rank(&answers).into_iter().map(|node| &self.clients[node]).collect()
+        (rank(&answers).into_iter().map(|node| &self.clients[node]).collect(), up_to_date(&answers))
     }
 
     /// What each of several nodes proves within `wait`. If the home is behind another, that takes its place.
@@ -147,7 +163,26 @@ impl Nodes {
         if self.clients.len() == 1 {
             return vec![None];
         }
-        let answers = join_all(self.clients.iter().map(|client| timeout(wait, proved(client, wallet)))).await;
+        let is_current = AtomicBool::new(false);
+        // A node that fails may be the only one that is not behind. So it is asked once more, and then until one is current.
+        let insist = async |client| {
+            let mut pause = FIRST_PAUSE;
+            loop {
+                match proved(client, wallet).await {
+                    Err(error)
+                        if error.is_passing() && (pause == FIRST_PAUSE || !is_current.load(Relaxed)) => {}
+                    answer => {
+                        let now = self.chain().slot_at(Utc::now().0);
+                        is_current
+                            .fetch_or(answer.as_ref().is_ok_and(|(_, slot)| *slot >= Some(now - 1)), Relaxed);
+                        return answer;
+                    }
+                }
+                sleep(pause).await;
+                pause = PAUSE.min(2 * pause);
+            }
+        };
+        let answers = join_all(self.clients.iter().map(|client| timeout(wait, insist(client)))).await;
         let answers = Vec::from_iter(answers.into_iter().map(|answer| answer.ok()?.ok()));
         let mut roster = self.roster();
         if answers[roster.home()].is_some_and(|(_, slot)| slot < up_to_date(&answers)) {

@@ -5,28 +5,34 @@
 //! handovers of all its nodes, stops if those conflict, and believes no block of an old epoch for its signatures alone.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{FutureExt, OptionFuture, select_ok, try_join_all};
-use tessel_protocol::{Chain, Checkpoint, Header, Height, ProofError, SeenFork, Time};
+use futures_util::future::{FutureExt, OptionFuture, join_all, select_ok, try_join_all};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use tessel_protocol::{Address, Checkpoint, Hash, Header, Height, ProofError, SeenFork, Time};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard, WaitForCancellationFutureOwned};
 
+use crate::branch::{Branch, Mark};
 use crate::endpoint::persist;
 use crate::parting::{is_past_the_close, is_spent, parting};
-use crate::{Client, Error, Utc, Verifier};
+use crate::{Client, Error, Standing, Utc, Verifier};
 
-/// How long a node has to answer, and then again for as long as handovers come.
-const TURN: Duration = Duration::from_secs(4);
+/// How long a node has to answer, and if it has, then again for as long as handovers come.
+pub(crate) const TURN: Duration = Duration::from_secs(4);
 /// A node that has failed is asked no more often than this.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How long after one node the next is asked for a page of headers too.
 const STAGGER: Duration = Duration::from_millis(250);
 /// For how long a node's answer stands on a chain with no epochs, which must change its rules before a key can leave.
 const FIXED_SET_MS: u64 = 600_000;
+/// So many blocks are put to each node at a time.
+const WORDS_AT_ONCE: usize = 16;
+/// A block that comes alone, and this soon after the last, is taken for one of a feed or a watch.
+const RUN_BLOCKS: u32 = 32;
 /// Enough for the links of 50 busy epochs.
 const MAX_ANCHORS: usize = 100_000;
 
@@ -34,6 +40,8 @@ pub(crate) struct Panel {
     members: Vec<Arc<Member>>,
     /// Blocks from which hashes lead to a handover: one for each page that was read.
     anchors: Mutex<BTreeMap<Height, Checkpoint>>,
+    /// The last blocks that every node has said that it has.
+    vouched: Mutex<BTreeMap<Height, Hash>>,
     /// The member that gave the last page.
     quickest: AtomicUsize,
 }
@@ -59,7 +67,8 @@ struct Record {
 impl Panel {
     pub fn new(nodes: &[Client]) -> Self {
         let member = |node: &Client| Arc::new(Member { node: node.clone(), record: Mutex::default() });
-        Self { members: nodes.iter().map(member).collect(), anchors: Mutex::default(), quickest: 0.into() }
+        let members = nodes.iter().map(member).collect();
+        Self { members, anchors: Mutex::default(), vouched: Mutex::default(), quickest: 0.into() }
     }
 
     /// Takes the handovers of every node that may have news, and fails if they conflict.
@@ -77,46 +86,81 @@ impl Panel {
         }
     }
 
-    /// Fails if the header is of an old epoch, and not of the past that the handovers vouch for. A link may take an epoch's
-    /// headers, so it is given up if all the nodes say that they have the block. An honest one then does.
-    pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
-        let latest = self.verifier().latest();
-        if !self.verifier().epochs().is_old(header.epoch()) {
-            return Ok(());
+    /// Fails if a header is of an old epoch, and not of the past that the handovers vouch for. A link may take an epoch's
+    /// headers, so it is given up if all the nodes say that they have the blocks. An honest one then does.
+    pub async fn confirm(&self, headers: &[&Header]) -> Result<(), Error> {
+        let (latest, mut old) = (self.verifier().latest(), Vec::new());
+        for header in headers.iter().filter(|it| self.verifier().epochs().is_old(it.epoch())) {
+            if is_past_the_close(&latest, header) || header.height <= latest.of(header).epoch().height {
+                return Err(ProofError::BrokenChain.into());
+            }
+            old.extend(Some(Mark::of(header)).filter(|&it| !self.is_vouched(it)));
         }
-        let next = self.verifier().chain_in(header.epoch() + 1)?;
-        if is_past_the_close(&latest, header) || header.height <= latest.of(header).epoch().height {
-            return Err(ProofError::BrokenChain.into());
-        }
-        let words = self
-            .members
-            .iter()
-            .map(|it| it.node.endpoint().ancestors(header.checkpoint(), header.height - 1));
-        let words = try_join_all(Vec::from_iter(words));
+        let links = async {
+            for &mark in &old {
+                self.link(mark).await?;
+            }
+            Ok(())
+        };
+        let words = Vec::from_iter(old.iter().map(|&mark| self.vouch(mark, headers.len() == 1)));
         tokio::select! {
             biased;
-            linked = self.link(&next, header) => linked,
-            Ok(_) = words => Ok(()),
+            linked = links => linked,
+            Ok(()) = stream::iter(words).buffer_unordered(WORDS_AT_ONCE).try_collect() => Ok(()),
         }
     }
 
-    /// Follows the hashes back to the header's height, from the origin of the `next` epoch.
-    async fn link(&self, next: &Chain, header: &Header) -> Result<(), Error> {
+    /// The latest balances of each node that gives them within a turn.
+    pub async fn balances(&self, address: Address) -> Vec<Standing> {
+        let (addresses, awake) = ([address], self.members.iter().filter(|it| !lock(&it.record).is_silent));
+        let asked = awake.map(|it| timeout(TURN, it.node.balances(&addresses, None)));
+        join_all(Vec::from_iter(asked)).await.into_iter().flatten().flatten().collect()
+    }
+
+    fn is_vouched(&self, mark: Mark) -> bool {
+        lock(&self.vouched).get(&mark.height) == Some(&mark.checkpoint.hash)
+    }
+
+    /// Fails unless every node has this block. In a run of single blocks they are asked for the next ones too.
+    async fn vouch(&self, mark: Mark, is_alone: bool) -> Result<(), Error> {
+        let nodes = || self.members.iter().map(|it| &it.node);
+        if is_alone && lock(&self.vouched).range(mark.height - RUN_BLOCKS..mark.height).next().is_some() {
+            let branches = try_join_all(Vec::from_iter(nodes().map(|it| Branch::at(it, mark)))).await;
+            if let Ok(branches) = branches {
+                let mut shared = branches[0].hashes.clone();
+                shared.retain(|height, hash| branches.iter().all(|it| it.hashes.get(height) == Some(hash)));
+                *lock(&self.vouched) = shared;
+            }
+        }
+        if !self.is_vouched(mark) {
+            let words = nodes().map(|it| it.endpoint().ancestors(mark.checkpoint, mark.height - 1));
+            try_join_all(Vec::from_iter(words)).await?;
+            *lock(&self.vouched) = [(mark.height, mark.checkpoint.hash)].into();
+        }
+        Ok(())
+    }
+
+    /// Follows the hashes back to the block's height, from the origin of the next epoch.
+    pub async fn link(&self, mark: Mark) -> Result<(), Error> {
+        let next = self.verifier().chain_in(mark.epoch + 1)?;
         let close = next.epoch().height;
-        let nearest = lock(&self.anchors).range(header.height..close).next().map(|(&at, &it)| (at, it));
+        if mark.height > close || mark.height <= self.verifier().chain_in(mark.epoch)?.epoch().height {
+            return Err(ProofError::BrokenChain.into());
+        }
+        let nearest = lock(&self.anchors).range(mark.height..close).next().map(|(&at, &it)| (at, it));
         let (mut height, mut block) = nearest.unwrap_or((close, next.origin()));
-        while height > header.height {
-            let page = self.page(block, header.height).await?;
+        while height > mark.height {
+            let page = self.page(block, mark.height).await?;
             (height, block) = (page[0].height - 1, page[0].parent);
             let mut anchors = lock(&self.anchors);
             if anchors.len() >= MAX_ANCHORS {
                 anchors.clear();
             }
             // A feed wants the blocks of the last page next.
-            let kept = if height == header.height { page.len() } else { 1 };
+            let kept = if height == mark.height { page.len() } else { 1 };
             anchors.extend(page[..kept].iter().map(|it| (it.height - 1, it.parent)));
         }
-        if block == header.checkpoint() { Ok(()) } else { Err(ProofError::BrokenChain.into()) }
+        if block == mark.checkpoint { Ok(()) } else { Err(ProofError::BrokenChain.into()) }
     }
 
     /// From whichever node is quickest, so that none can draw a link out.
@@ -175,11 +219,13 @@ impl Member {
 
     /// An answer that comes after the turn still counts.
     async fn ask(self: Arc<Self>, turn: DropGuard) {
-        let (node, began) = (&self.node, Utc::now().0);
+        let (node, began, has_answered) = (&self.node, Utc::now().0, AtomicBool::new(false));
         let known = || node.verifier().latest().epoch().number;
         let compare = || async {
             // Handovers that do not verify may go on from another past.
-            let followed = node.follow().await;
+            let epochs = node.verifier().epochs();
+            let followed =
+                epochs.fetch_telling(node.endpoint(), u32::MAX, || has_answered.store(true, Relaxed)).await;
             let epoch = known();
             match parting(node).await? {
                 None => followed.map(|()| (epoch, None)),
@@ -198,7 +244,7 @@ impl Member {
             let before = known();
             match timeout(TURN, &mut answer).await {
                 Ok(answer) => break answer,
-                Err(_) if known() > before => {}
+                Err(_) if known() > before && has_answered.load(Relaxed) => {}
                 Err(_) => {
                     lock(&self.record).is_silent = true;
                     turn.take();

@@ -154,15 +154,7 @@ impl Verifier {
     }
 
     pub fn receipt(&self, receipt: &Receipt) -> Result<(), ProofError> {
-        self.receipt_in(receipt, &self.finality(&receipt.finality)?)
-    }
-
-    pub(crate) fn receipt_in(
-        &self,
-        receipt: &Receipt,
-        block: &Verified<FinalityProof>,
-    ) -> Result<(), ProofError> {
-        receipt.verify_with(&self.chain, block)?;
+        receipt.verify_with(&self.chain, &self.finality(&receipt.finality)?)?;
         self.check_age(&receipt.transfer, &receipt.finality.header)
     }
 
@@ -171,7 +163,7 @@ impl Verifier {
         if self.latest().is_retired(epoch) { Err(ProofError::Retired(epoch)) } else { Ok(()) }
     }
 
-    /// They can speak only for transfers of their own time. So they cannot settle one that is being sent now.
+    /// Their signatures speak only for transfers of their own time. So they cannot settle one that is being sent now.
     pub(crate) fn check_age(&self, transfer: &Transfer, block: &Header) -> Result<(), ProofError> {
         let Ok(next) = self.chain_in(block.epoch().saturating_add(1)) else { return Ok(()) };
         let is_later =

@@ -2,13 +2,17 @@
 
 mod serving;
 
+use std::io;
+use std::net::Shutdown;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Verifier};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Height, Offence, ProofError, fixture};
+use tessel_protocol::{FailureProof, FailureReason, Header, Receipt, Slot, Transfer, Wallet, merkle};
 
 use serving::{forgetful, say, serve};
 
@@ -382,5 +386,56 @@ async fn b890_a_fork_against_a_true_cursor_stops_the_users_other_feeds() {
     for (url, cursor) in [(other, &cursors[2]), (ours, &cursors[0])] {
         let mut feed = noting(&chain(), notes.path(), &[url]).feed(cursor.clone());
         assert!(outcome(&mut feed).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn b889_a_hung_node_gets_no_second_turn_for_the_handovers_of_another() {
+    let (hung, (url, _)) = (serve(|_, _stream| std::thread::park()), node(&chain(), &[1, 2, 4], 2, &[]));
+    // A starved machine may need more than one try.
+    for _ in 0..20 {
+        let (nodes, began) = (Nodes::new(&[&url, &hung], &forgetful(chain())).unwrap(), Instant::now());
+        nodes.home().block(Height(3)).await.unwrap();
+        if began.elapsed() < Duration::from_secs(8) {
+            return;
+        }
+    }
+    panic!("the first proof always waits for two turns");
+}
+
+#[tokio::test]
+async fn b974_keys_that_have_left_settle_a_lasting_transfer_only_in_a_block_that_hashes_lead_to() {
+    let (chain, [from, to]) = (chain(), [0, 1].map(|it| Wallet::dev(it).address()));
+    let (id, last_valid_slot) = (chain.id(), Slot(u32::MAX));
+    let paid = Transfer { chain: id, from, to, amount: 5, fee: 1, nonce: 0, last_valid_slot, tag: None };
+    let transfers_root = merkle::leaf(&[&paid.id().0]);
+    let [real, forged] =
+        [1, 2].map(|round| Header { transfers: 1, transfers_root, ..fixture::header(&chain, None, round) });
+    let terms = fixture::terms(&chain, *chain.parameters(), &[0, 1, 2], &[]);
+    let handover = fixture::handover(&chain, fixture::header(&chain, Some(&real), 3), terms, 0);
+    for (header, is_true) in [(real, true), (forged, false)] {
+        let rival = Receipt::new(paid, 0, Vec::new(), fixture::feed_block(&chain, &[header]).finality.into());
+        let (lost, handover) = (Transfer { fee: 0, ..paid }, handover.clone());
+        let url = serve(move |path, mut stream| {
+            let body = match path.split(['/', '?']).nth(2).unwrap() {
+                "handovers" => {
+                    json!({ "handovers": Vec::from_iter(path.ends_with("=0").then_some(&handover)) })
+                }
+                "headers" => json!({ "headers": [&handover.finality.header] }),
+                "failures" => {
+                    json!(FailureProof::claim(lost, FailureReason::Replaced { rival: rival.clone() }))
+                }
+                _ => json!({ "id": paid.id(), "status": "finalized", "receipt": rival }),
+            };
+            say(&stream, &body.to_string());
+            // A request's body that is left unread would reset the connection.
+            _ = stream.shutdown(Shutdown::Write).and_then(|()| io::copy(&mut stream, &mut io::sink()));
+        });
+        for urls in [&[&url][..], &[&url, &url]] {
+            let client = Nodes::new(urls, &forgetful(Arc::clone(&chain))).unwrap().home().clone();
+            client.chain_in(1).await.unwrap();
+            assert_eq!(client.transfer(paid.id(), Duration::ZERO).await.is_ok(), is_true, "{urls:?}");
+            assert_eq!(client.failure(lost, None).await.is_ok(), is_true, "{urls:?}");
+        }
     }
 }

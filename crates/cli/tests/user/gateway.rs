@@ -2,8 +2,10 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use tessel_client::Problem;
@@ -31,6 +33,10 @@ pub struct State {
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
     pub old_answer: Option<(String, String)>,
+    /// Paths, and for how long the answers there and below are held back.
+    pub held: (Vec<String>, Duration),
+    /// A request is lost if it makes `heads` this long.
+    pub lost_request: usize,
     /// Each request's head, as it came.
     pub heads: Vec<String>,
 }
@@ -105,6 +111,9 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let (node, transfers) = {
         let mut state = state.lock().unwrap();
         state.heads.push(head.join("\n"));
+        if state.heads.len() == state.lost_request {
+            return Ok(());
+        }
         (
             state.node.clone(),
             if ["/v1/transfers", "/v1/transfers/batch"].contains(&path) {
@@ -131,9 +140,14 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     node.write_all(
         &[format!("{method} {path}?{query} HTTP/1.1\r\n{fields}\r\n\r\n").as_bytes(), &body].concat(),
     )?;
-    thread::spawn(move || match transfers {
-        Transfers::Unanswered => io::copy(&mut node, &mut io::sink()),
-        _ => io::copy(&mut node, &mut client),
+    let (paths, wait) = state.lock().unwrap().held.clone();
+    let is_held = paths.iter().any(|it| Path::new(path).starts_with(it));
+    thread::spawn(move || {
+        thread::sleep(wait * is_held.into());
+        match transfers {
+            Transfers::Unanswered => io::copy(&mut node, &mut io::sink()),
+            _ => io::copy(&mut node, &mut client),
+        }
     });
     Ok(())
 }

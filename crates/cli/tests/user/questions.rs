@@ -1,12 +1,31 @@
 //! Commands that only ask, at nodes that are stale, frozen or of another chain.
 
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use tessel_node::devnet::free_addresses;
 
-use crate::gateway::Scene;
-use crate::shell::{Shell, until};
+use crate::founding::prove_a_fork;
+use crate::gateway::{Gateway, Scene};
+use crate::shell::{Background, Shell, until};
+
+/// A follower that reads through the scene's gateway, and its URL, once it is ready.
+fn follower(Scene { shell, gateway, .. }: &Scene) -> (Background, String) {
+    let http = free_addresses(1).unwrap()[0];
+    shell.ok(&format!("init --home follower --network net --http {http} --follow {}", gateway.url));
+    let (mut follower, url) = (shell.start("node --home follower"), format!("http://{http}"));
+    follower.wait_until(|| shell.status(&url).0 == 0);
+    (follower, url)
+}
+
+/// The same, once it has been cut off for long enough to say so.
+fn stale_follower(scene: &Scene) -> (Background, String) {
+    let (mut follower, url) = follower(scene);
+    scene.gateway.state().node.clear();
+    follower.wait_until(|| scene.shell.status(&url).0 != 0);
+    (follower, url)
+}
 
 #[test]
 fn b614_paying_the_wallet_that_an_id_spells_does_not_hide_its_receipt() {
@@ -29,13 +48,8 @@ fn b626_the_timeout_covers_asking_for_the_genesis() {
 
 #[test]
 fn b782_a_stale_node_neither_hides_a_payment_that_another_has_nor_passes_for_current() {
-    let Scene { shell, node, gateway, .. } = &Scene::with_wallets(2);
-    let (http, shop) = (free_addresses(1).unwrap()[0], shell.ok("wallet new shop.key"));
-    shell.ok(&format!("init --home follower --network net --http {http} --follow {}", gateway.url));
-    let (mut follower, stale) = (shell.start("node --home follower"), format!("http://{http}"));
-    follower.wait_until(|| shell.status(&stale).0 == 0);
-    gateway.state().node.clear();
-    follower.wait_until(|| shell.status(&stale).0 != 0);
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
+    let (shop, (_follower, stale)) = (shell.ok("wallet new shop.key"), stale_follower(scene));
 
     let paid = shell.json(&format!("send --node {node} --from dev:0 --to {shop} --amount 5"));
     let both = format!("--node {stale},{node}");
@@ -74,4 +88,90 @@ fn b785_a_node_that_was_not_asked_is_not_held_to_anothers_chain() {
     let Scene { shell, node, .. } = &Scene::with_wallets(2);
     shell.ok(&format!("balance dev:0 --node {node},http://{}", free_addresses(1).unwrap()[0]));
     assert_eq!(std::fs::read_dir(shell.path("home/.local/state/tessel/nodes")).unwrap().count(), 1);
+}
+
+#[test]
+fn b970_no_question_is_answered_beside_a_node_that_has_proved_a_fork() {
+    for question in ["receipt ID", "checkpoint", "history dev:1", "balance dev:1"] {
+        let scene @ Scene { shell, node, gateway, .. } = &Scene::with_wallets(2);
+        let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+        let (question, (_follower, other)) =
+            (question.replace("ID", paid["id"].as_str().unwrap()), follower(scene));
+        // Its answers come after the validator's.
+        let later = Gateway::to(&other);
+        later.state().held =
+            (vec!["/v1/evidence".into(), "/v1/transfers".into()], Duration::from_millis(200));
+        let both = format!("{question} --node {node},{}", later.url);
+        shell.ok(&both);
+
+        // Cut off, it cannot tell the validator.
+        gateway.state().node.clear();
+        prove_a_fork(shell, &other);
+        shell.fails(&both, "two quorums contradict each other");
+    }
+}
+
+#[test]
+fn b971_one_lost_request_does_not_make_a_stale_node_the_answer() {
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
+    let ((_follower, stale), current) = (stale_follower(scene), Gateway::to(node));
+    shell.ok(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    for (question, lost) in ["balance", "history"].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        current.state().heads.clear();
+        current.state().lost_request = lost;
+        let answer = shell
+            .json(&format!("{question} dev:1 --genesis net/genesis.json --node {},{stale}", current.url));
+        assert_eq!(answer["balance"], "1000000005", "{question} {lost}");
+    }
+}
+
+#[test]
+fn b887_b891_the_payments_of_a_key_that_has_left_are_found_with_any_second_node() {
+    let scene @ Scene { shell, node, .. } =
+        &Scene::on_devnet("--wallets 5 --slot-ms 400 --epoch-slots 16 --deposit 100 --seats 4");
+    let ((_follower, stale), at) = (stale_follower(scene), free_addresses(1).unwrap()[0]);
+    let send = |amount| shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount {amount}"));
+    let paid = Vec::from_iter((1..=24).map(send));
+    shell.ok(&format!("keys new --home new --name new --address {at}"));
+    shell.ok(&format!("init --home new --network net --http {at} --udp {at} --address {at} --follow {node}"));
+    let (mut heir, new) = (shell.start("node --home new --statements"), format!("http://{at}"));
+    shell.ok(&format!("validator claim --home net/validator-0 --owner dev:4 --node {node}"));
+    shell.ok(&format!("validator rotate --home new --owner dev:4 --node {node}"));
+    heir.wait_until(|| shell.status(&new).1["own_votes"] == "counted");
+
+    let [one, two] = [&new, &new].map(|url| Gateway::to(url));
+    let handovers = shell.json(&format!("checkpoint --node {new}"))["handovers"].take();
+    let closings = handovers.as_array().unwrap().iter().map(|it| &it["finality"]["header"]["round"]);
+    let links = Vec::from_iter(closings.map(|round| format!("/v1/headers/{round}")));
+    for gateway in [&one, &two] {
+        gateway.state().held = (links.clone(), Duration::from_secs(6));
+    }
+    // The hashes must be followed, which takes longer than a silent node is waited for.
+    shell.ok(&format!("receipt {} --node {},{stale}", paid[23]["id"].as_str().unwrap(), one.url));
+
+    // Whenever the nodes are asked for their word, the hashes are sought too.
+    let rounds = || {
+        let heads = std::mem::take(&mut one.state().heads);
+        heads.iter().filter(|head| links.iter().any(|link| head.contains(&format!("{link}?")))).count()
+    };
+    let both = format!("dev:1 --csv --node {},{}", one.url, two.url);
+    rounds();
+    assert_eq!(shell.ok(&format!("history {both}")).lines().count(), 25);
+    assert!(rounds() < 8);
+    let (lines, pipe) = std::io::pipe().unwrap();
+    let _watch = shell.start_into(&format!("watch {both} --from 1"), pipe);
+    assert_eq!(BufReader::new(lines).lines().take(25).count(), 25);
+    assert!(rounds() < 12);
+}
+
+#[test]
+fn b889_a_hung_spare_node_leaves_a_payment_with_no_time_to_wait_its_first_answers() {
+    let Scene { shell, node, .. } = &Scene::on_devnet("--wallets 2 --slot-ms 400 --epoch-slots 16");
+    until(|| shell.status(node).1["epoch"].as_u64() > Some(0));
+    let hung = TcpListener::bind("127.0.0.1:0").unwrap();
+    let both = format!("--node {node},http://{}", hung.local_addr().unwrap());
+    let send = format!("send {both} --from dev:0 --to dev:1 --amount 5 --id x --timeout 0");
+    // A starved machine may need more than one try.
+    let is_paid = || shell.json(&format!("balance dev:1 --node {node}"))["balance"] == "1000000005";
+    assert!((0..8).any(|_| (shell.output(send.split(' '), []), is_paid()).1));
 }

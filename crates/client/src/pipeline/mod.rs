@@ -239,7 +239,7 @@ impl Reader {
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
             let receipt = Box::new(inclusion.into_receipt(waiter.signed.transfer, block.shared()));
-            let verdict = self.client.verifier().receipt_in(&receipt, &block).map_err(Error::from);
+            let verdict = self.client.check_receipt(&receipt, &block).await;
             waiter.settle(verdict.map(|()| Outcome::Finalized { receipt }));
         }
         Ok(())

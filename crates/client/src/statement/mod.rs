@@ -28,8 +28,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Every transfer that moved money to or from some accounts, in the blocks after `opening` and up to `closing`.
 ///
 /// A node cannot leave one out unnoticed, unless it pays an account 0. If the period has not ended, it can stop at an old
-/// block, so look at `closing.time`. It can also say that an address was never paid, which has no proof: `closing.find` then
-/// gives `None`.
+/// block, so look at `closing.time`. That an address was never paid has no proof. If none of the client's nodes
+/// shows otherwise, `closing.find` gives `None`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Statement {
     pub opening: Standing,
@@ -78,6 +78,9 @@ impl Client {
         let (audit, (), closing) =
             tokio::try_join!(audit, self.fetch_pages(address, after, to, fetched), balances(to))?;
         closing.check_absences(&now)?;
+        if now.find(address).is_none() {
+            self.others_balances(address).await.iter().try_for_each(|it| closing.check_absences(it))?;
+        }
         Ok([audit.close(&closing)?, closing])
     }
 
@@ -187,15 +190,15 @@ impl Client {
     }
 
     /// Certificates are most of the work, so each core checks a share of them together.
-    async fn check_blocks(&self, blocks: Vec<EntryBlock>) -> Result<Checks, Error> {
+    async fn check_blocks(&self, mut blocks: Vec<EntryBlock>) -> Result<Checks, Error> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let most = blocks.len().div_ceil(cores).max(LEAST_BLOCKS_PER_THREAD);
         let mut shares: Vec<(Chain, Vec<EntryBlock>)> = Vec::new();
-        for mut block in blocks {
-            if block.entries.is_empty() {
-                return Err(Error::nonsense("a block has no entry"));
-            }
-            let chain = self.complete(&mut block.finality).await?;
+        if blocks.iter().any(|it| it.entries.is_empty()) {
+            return Err(Error::nonsense("a block has no entry"));
+        }
+        let chains = self.complete_all(Vec::from_iter(blocks.iter_mut().map(|it| &mut it.finality))).await?;
+        for (block, chain) in blocks.into_iter().zip(chains) {
             match shares.last_mut() {
                 Some((its, share)) if its.epoch().number == chain.epoch().number && share.len() < most => {
                     share.push(block)

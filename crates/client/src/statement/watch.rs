@@ -9,9 +9,11 @@ use tessel_protocol::{Address, Chain, Cursor, Height, SeenFork};
 use tokio::time::timeout;
 
 use super::{Audit, Standing, Statement, list};
+use crate::branch::Mark;
 use crate::doubts::noted_forks;
 use crate::endpoint::Lines;
 use crate::feed::{stall, stall_time};
+use crate::link::Link;
 use crate::lookout::{Lookout, grace};
 use crate::parting::is_spent;
 use crate::resumable::Resumable;
@@ -44,9 +46,11 @@ struct Watching {
     next_inquiry: Instant,
     /// The nodes that let their last inquiry pass.
     silent: Vec<usize>,
+    /// What the others showed in the last inquiry before a statement.
+    shown: Vec<(usize, Standing)>,
     /// The close of the last statement.
     standing: Option<Standing>,
-    lines: Option<Lines>,
+    link: Option<Link>,
     lookout: Lookout,
     fork: Option<Error>,
 }
@@ -63,8 +67,9 @@ impl Watch {
             after,
             next_inquiry: Instant::now() + lately(nodes[0].chain()),
             silent: Vec::new(),
+            shown: Vec::new(),
             standing: None,
-            lines: None,
+            link: None,
             fork: None,
             nodes,
         };
@@ -144,7 +149,7 @@ impl Watching {
     }
 
     fn change_node(&mut self) {
-        (self.serving, self.lagged, self.lines) =
+        (self.serving, self.lagged, self.link) =
             ((self.serving + 1) % self.nodes.len(), Duration::ZERO, None);
     }
 
@@ -161,32 +166,41 @@ impl Watching {
         let read =
             timeout(if self.nodes.len() > 1 { patience } else { Duration::MAX }, self.read(node)).await;
         self.overruns += u32::from(read.is_err());
-        let (statement, lines) =
+        let (statement, mut link) =
             read.map_err(|_| Error::Unreachable("it does not finish a statement".into()))??;
+        // A program that resumes after these balances never learns of an earlier payment to an account that they deny.
+        let denies = self.nodes.len() > 1
+            && link.is_some()
+            && self.addresses.iter().any(|&it| statement.closing.find(it).is_none());
         if let Some(mark) = statement.closing.mark {
             self.lookout.pass(mark);
             // An inquiry may have come upon another branch.
-            if !statement.postings.is_empty() || self.next_inquiry != inquiry {
-                self.lookout.ask(self.serving, Some(mark)).await?;
+            if denies || !statement.postings.is_empty() || self.next_inquiry != inquiry {
+                match &mut link {
+                    Some(link) if self.lookout.covers(self.serving, link, mark) => {}
+                    Some(link) => link.clear(self.ask_others(mark, denies)).await?,
+                    None => self.ask_others(mark, denies).await?,
+                }
                 self.lookout.retrace(self.serving).await?;
                 if let Some(fork) = self.lookout.rival(mark).await {
                     self.check_spent(fork, mark.height - 1).await?;
                 }
             }
         }
-        // A program that resumes after these balances never learns of an earlier payment to an account that they deny.
-        if self.nodes.len() > 1
-            && lines.is_some()
-            && self.addresses.iter().any(|&it| statement.closing.find(it).is_none())
-        {
-            self.inquire_without(self.silent.clone(), None)
-                .await
-                .iter()
-                .try_for_each(|(_, other)| statement.closing.check_absences(other))?;
+        if denies {
+            self.shown.iter().try_for_each(|(_, other)| statement.closing.check_absences(other))?;
         }
         self.after.get_or_insert(statement.opening.height);
-        (self.standing, self.lines, self.overruns) = (Some(statement.closing.clone()), lines, 0);
+        (self.standing, self.link, self.overruns) = (Some(statement.closing.clone()), link, 0);
         Ok(statement)
+    }
+
+    async fn ask_others(&mut self, mark: Mark, for_balances: bool) -> Result<(), Error> {
+        self.lookout.ask(self.serving, Some(mark)).await?;
+        if for_balances {
+            self.shown = self.inquire_without(self.silent.clone(), None).await;
+        }
+        Ok(())
     }
 
     /// The balances of those nodes that give any within a slot.
@@ -258,7 +272,7 @@ impl Watching {
         None
     }
 
-    async fn read(&mut self, node: Client) -> Result<(Statement, Option<Lines>), Error> {
+    async fn read(&mut self, node: Client) -> Result<(Statement, Option<Link>), Error> {
         let Some(opening) = self.standing.clone() else {
             let start = match self.after {
                 Some(_) => node.balances(&self.addresses, self.after).await?,
@@ -270,17 +284,19 @@ impl Watching {
             return Ok((late, None));
         }
         let after = opening.height;
-        let mut lines = match self.lines.take() {
-            Some(lines) => lines,
+        let mut link = match self.link.take() {
+            Some(link) => link,
             None => {
                 let path = format!("/v1/feed/accounts?addresses={}&after={after}", list(&self.addresses));
-                Lines::new(node.endpoint().success(node.endpoint().request(Method::GET, &path)).await?)
+                Link::new(Lines::new(
+                    node.endpoint().success(node.endpoint().request(Method::GET, &path)).await?,
+                ))
             }
         };
         let (mut audit, mut postings, mut heard) =
             (Audit::new(&self.addresses, opening), Vec::new(), Instant::now());
         loop {
-            match lines.next().await? {
+            match link.lines.next().await? {
                 AccountUpdate::Block { block } => {
                     let mut receipts = node.check_blocks(vec![*block]).await?.done().await?;
                     receipts
@@ -293,7 +309,7 @@ impl Watching {
                         return Err(Error::nonsense("its balances are no later than the last"));
                     }
                     let opening = audit.close(&closing)?;
-                    return Ok((Statement { opening, postings, closing }, Some(lines)));
+                    return Ok((Statement { opening, postings, closing }, Some(link)));
                 }
                 AccountUpdate::Heartbeat if heard.elapsed() < stall_time(node.chain()) => {}
                 AccountUpdate::Heartbeat => return Err(stall(&node, after, heard.elapsed()).await),

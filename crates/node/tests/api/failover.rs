@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use axum::http::{StatusCode, Uri};
 use parking_lot::Mutex;
-use tessel_client::{Client, Nodes, Patience};
-use tessel_protocol::SignedTransfer;
+use tessel_client::{Client, Nodes, Patience, Utc};
+use tessel_protocol::{Genesis, SignedTransfer, fixture};
 
 use crate::*;
 
@@ -23,6 +23,11 @@ async fn useless(answer: Option<Value>) -> (String, Arc<Mutex<Vec<Instant>>>) {
         }
     });
     (liars::serve(router).await, requests)
+}
+
+/// No key can have left its chain yet, so a client need not ask every node for handovers.
+fn young_stage() -> Stage {
+    Stage::of(Genesis { start: Utc::now().0, ..fixture::genesis(4) }, Limits::default())
 }
 
 fn saying(signed: &SignedTransfer, mut outcome: Value) -> Option<Value> {
@@ -54,7 +59,7 @@ fn useless_nodes_delay_one_payment_and_are_then_left_alone() {
 
 /// What each gets during three payments. `None` if the real node was so slow that a client is right to leave it.
 fn requests_to_useless_nodes() -> Option<[usize; 3]> {
-    let stage = stage();
+    let stage = young_stage();
     let first = stage.payment(0, 0);
     let patience = Duration::from_millis(Patience::of(&stage.chain).silent_ms);
     stage.run(async {
@@ -77,6 +82,22 @@ fn requests_to_useless_nodes() -> Option<[usize; 3]> {
         }
         Some([frozen, idle, liar].map(|(_, requests)| requests.lock().len()))
     })
+}
+
+#[test]
+fn b390_a_first_payment_on_an_old_chain_waits_for_every_nodes_handovers() {
+    let stage = stage();
+    stage.run(async {
+        let (frozen, requests) = useless(None).await;
+        let nodes = Nodes::new(&[&stage.url, &frozen], stage.client.verifier()).unwrap();
+        let paid = stage.payment(0, 0);
+        stage.core().receive(paid);
+        stage.core().finalize();
+        for _ in 0..3 {
+            assert_eq!(word(nodes.home().submit(&paid, NOW).await), "finalized");
+        }
+        assert_eq!(requests.lock().len(), 1);
+    });
 }
 
 #[test]

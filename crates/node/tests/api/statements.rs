@@ -1,9 +1,11 @@
 //! An account's transfers: whole from a node that has them, refused by one that does not, and missed if one is left out.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Instant;
 
-use axum::http::Uri;
-use tessel_client::{Client, EntryPage, Nodes, Period, Statement, Utc};
+use axum::http::{StatusCode, Uri};
+use tessel_client::{Client, EntryPage, Nodes, Period, Problem, READY_WITHIN_SLOTS, Statement, Utc};
 use tessel_protocol::{Address, Height, Transfer, Wallet};
 
 use crate::liars::serve;
@@ -337,17 +339,80 @@ fn b710_a_watch_from_now_on_does_not_start_at_an_old_block() {
     });
 }
 
+/// Edits an answer to say that no address was ever paid.
+fn deny_all(_: &str, answer: &mut Value) {
+    for list in ["accounts", "blocks"] {
+        answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
+    }
+}
+
+#[test]
+fn b812_one_of_several_nodes_cannot_deny_that_an_address_was_ever_paid() {
+    let stage = traded();
+    stage.run(async {
+        let urls = [liar(&stage, deny_all).await, stage.url.clone()];
+        let nodes = Nodes::new(&urls, stage.client.verifier()).unwrap();
+        let (liar, omitted) = (nodes.home(), Err(Error::Omitted(address(SHOP))));
+        assert_eq!(liar.statement(address(SHOP), heights(1, BLOCKS)).await.map(drop), omitted);
+        for (wallet, to) in [(SHOP, 2), (SHOP + 1, BLOCKS)] {
+            assert_eq!(listed(&liar.statement(address(wallet), heights(1, to)).await.unwrap()), []);
+        }
+    });
+}
+
+#[test]
+fn b888_a_watch_of_an_unpaid_address_does_not_ask_a_hung_node_before_each_statement() {
+    let (stage, asked) = (traded(), Arc::new(AtomicU32::new(0)));
+    stage.run(async {
+        let counted = Arc::clone(&asked);
+        let hang = async move |uri: Uri| {
+            counted.fetch_add((uri.path() == "/v1/balances").into(), Relaxed);
+            std::future::pending::<()>().await
+        };
+        let urls = [stage.url.clone(), serve(axum::Router::new().fallback(hang)).await];
+        let (nodes, began) = (Nodes::new(&urls, stage.client.verifier()).unwrap(), Instant::now());
+        let mut watch = nodes.watch(&[address(SHOP), address(SHOP + 1)], Some(Height(BLOCKS)));
+        for height in BLOCKS + 1..BLOCKS + 13 {
+            trade(&stage, height..=height);
+            while !watch.next().await.is_ok_and(|it| it.closing.height == Height(height)) {}
+        }
+        // It is also asked every few slots, however slow this machine is.
+        let rounds = began.elapsed().div_duration_f32(READY_WITHIN_SLOTS * stage.chain.slot_duration());
+        assert!(asked.load(Relaxed) <= 2 + rounds as u32, "{asked:?}");
+    });
+}
+
+#[test]
+fn b973_statements_that_come_while_a_far_node_is_asked_share_the_next_question() {
+    let (stage, asked) = (traded(), Arc::new(AtomicU32::new(0)));
+    stage.run(async {
+        let counted = Arc::clone(&asked);
+        let far = async move |uri: Uri| {
+            counted.fetch_add((uri.path() == "/v1/evidence").into(), Relaxed);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            (StatusCode::NOT_FOUND, serde_json::json!(Problem::new("not_found", "", false)).to_string())
+        };
+        let urls = [stage.url.clone(), serve(axum::Router::new().fallback(far)).await];
+        let nodes = Nodes::new(&urls, stage.client.verifier()).unwrap();
+        let mut watch = nodes.watch(&[address(SHOP), address(SHOP + 1)], Some(Height(BLOCKS - 1)));
+        while watch.next().await.unwrap().closing.height < Height(BLOCKS) {}
+        for height in BLOCKS + 1..=BLOCKS + 20 {
+            trade(&stage, height..=height);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let (before, began) = (asked.load(Relaxed), Instant::now());
+        while watch.next().await.unwrap().closing.height < Height(BLOCKS + 20) {}
+        // An answer stands for a second, and the node is also asked once in a slot.
+        assert!(u64::from(asked.load(Relaxed) - before) <= 4 + 2 * began.elapsed().as_secs(), "{asked:?}");
+    });
+}
+
 #[test]
 #[should_panic(expected = "the lie was believed")]
 fn known_b812_a_clients_only_node_can_deny_that_an_address_was_ever_paid() {
     let stage = traded();
     stage.run(async {
-        let deny = |_: &str, answer: &mut Value| {
-            for list in ["accounts", "blocks"] {
-                answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
-            }
-        };
-        let client = Client::new(&liar(&stage, deny).await, stage.client.verifier().clone()).unwrap();
+        let client = Client::new(&liar(&stage, deny_all).await, stage.client.verifier().clone()).unwrap();
         assert!(client.statement(address(SHOP), heights(1, BLOCKS)).await.is_err(), "the lie was believed");
     });
 }
