@@ -3,7 +3,7 @@
 (* and what must be on its disk first. Validator.tla says when it signs,    *)
 (* and nothing here depends on that. The network is left out, so anything   *)
 (* may arrive at any time.                                                  *)
-EXTENDS Signer, TLC
+EXTENDS Signer, Spent
 
 VARIABLES parent,  \* The parent of each checkpoint that it ever saw justified, or trusted to be.
           memory,  \* What a crash loses.
@@ -33,6 +33,7 @@ EmptyDisk ==
      closing   |-> Genesis,    \* The block of its last handover.
      vouched   |-> 0,          \* Its highest keep vote, which the record notes.
      entered   |-> 0,          \* Its highest entry vote, which the record notes too.
+     spent     |-> FALSE,      \* It holds a fork of this epoch that is spent, and so goes on.
      halted    |-> FALSE]
 
 (* The highest round for which it has seen a quorum's votes of one kind,    *)
@@ -53,6 +54,7 @@ MemoryFrom(stored) ==
      closer    |-> None,       \* The block whose finalize certificate has closed the epoch.
      presumed  |-> Genesis,    \* The last block that it presumed justified,
      unlinked  |-> FALSE,      \* and whether headers before that are still missing.
+     forgets   |-> FALSE,      \* It has never linked that block, in any life.
      keeps     |-> NoTally,
      entries   |-> NoTally,
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
@@ -73,8 +75,8 @@ Extends(block, ancestor) ==
 (* ancestors are synced.                                                    *)
 RECURSIVE IsSynced(_)
 IsSynced(block) ==
-    \/ block.round <= disk.anchor.round \/ block = memory.presumed
-    \/ block \in disk.blocks /\ Link(block) \in disk.certified /\ IsSynced(parent[block])
+    IF block.round <= disk.anchor.round \/ block = memory.presumed THEN TRUE
+    ELSE block \in disk.blocks \cap DOMAIN parent /\ Link(block) \in disk.certified /\ IsSynced(parent[block])
 
 IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks \cup {memory.presumed} /\ IsSynced(checkpoint)
 
@@ -96,7 +98,7 @@ Accept(certificate) ==
     /\ Running
     /\ Must("S1 a certificate has a quorum", HasQuorum(certificate))
     /\ IF Contradicted(memory.certified, certificate.vote) # {}
-       THEN Remember([memory EXCEPT !.conflict = ~memory.halted])
+       THEN Remember([memory EXCEPT !.conflict = ~memory.halted /\ ~disk.spent])
        ELSE Remember([memory EXCEPT !.certified = @ \cup {certificate.vote},
                                     !.highest = AfterVotes(@, {certificate.vote})])
 
@@ -123,13 +125,17 @@ Justify(link) ==
     /\ UNCHANGED <<signer, disk>>
 
 (* S3. A validator may vote on from a block that a quorum has finalized,    *)
-(* and so keeps, before it has checked the links that lead to it.           *)
-Presume(link) ==
+(* and so keeps, before it has checked the links that lead to it. Their     *)
+(* certificates may show that its record is old, so a starter needs a       *)
+(* mirror (L12). A block that ends an epoch counts only with its handover.  *)
+Presume(link, role, hasMirror) ==
     /\ Running /\ NotHalted
+    /\ Must("S3 a starter presumes only with a mirror", phase = "signing" \/ hasMirror)
+    /\ Must("S3 no block that closes or trails is presumed", role = "plain")
     /\ Must("S3 one block at a time is presumed, once both its certificates are synced",
             ~memory.unlinked /\ {link, FinalizeVote(link.target)} \subseteq disk.certified)
     /\ parent' = (link.target :> link.source) @@ parent
-    /\ memory' = [memory EXCEPT !.presumed = link.target, !.unlinked = TRUE]
+    /\ memory' = [memory EXCEPT !.presumed = link.target, !.unlinked = TRUE, !.forgets = ~IsJustified(link.target)]
     /\ UNCHANGED <<signer, disk>>
 
 IsLinked(block) == memory.unlinked => block.round < memory.presumed.round
@@ -198,16 +204,18 @@ SkipTo(block) ==
     /\ memory' = [memory EXCEPT !.valid = {link \in @ : link.target.round > block.round}]
     /\ UNCHANGED <<signer, parent>>
 
-Report(block) == SkipTo(block) /\ Must("S6 blocks are reported in order", parent[block] = disk.reported)
+Report(block) == SkipTo(block) /\ Must("S6 blocks are reported in order", IsJustified(block) /\ parent[block] = disk.reported)
 
-(* Any offence may be accused, but only two quorums in conflict halt a node.*)
-Accuse(a, b, culprits, halts) ==
+(* Any offence may be accused, in any epoch. by is what E13 goes by.        *)
+Accuse(a, b, culprits, halts, by) ==
+    LET isOwnFork == by.origin = disk.origin /\ IsFork(a, b, by) IN
     /\ phase # "down"
     /\ Must("S5 the accused messages conflict", Offence(a.vote, b.vote))
     /\ Must("the culprits are those who signed both", culprits = Culprits(a, b))
-    /\ Must("a fork halts a node, and nothing less",
-            halts = (a.vote.kind # "proposal" /\ HasQuorum(a) /\ HasQuorum(b)))
-    /\ Remember([memory EXCEPT !.conflict = @ /\ ~halts, !.halted = @ \/ halts])
+    /\ Must("E13 a fork that is not spent halts a node, and nothing else does", halts = Halts(a, b, by))
+    /\ memory' = [memory EXCEPT !.conflict = @ /\ ~halts /\ ~isOwnFork, !.halted = @ \/ halts]
+    /\ disk' = [disk EXCEPT !.spent = @ \/ (isOwnFork /\ ~halts)]
+    /\ UNCHANGED <<signer, parent>>
 
 -----------------------------------------------------------------------------
 (* Signing. The signer's own steps are those of Signer.tla.                 *)
@@ -249,7 +257,7 @@ GoOnAt(head, step) ==
 -----------------------------------------------------------------------------
 (* Epochs. The blocks go on, and the certificates and marks begin anew.     *)
 DiskIn(origin) ==
-    [disk EXCEPT !.origin = origin, !.closing = origin, !.certified = {}, !.vouched = 0, !.entered = 0,
+    [disk EXCEPT !.origin = origin, !.closing = origin, !.certified = {}, !.vouched = 0, !.entered = 0, !.spent = FALSE,
                  !.highest = [kind \in DOMAIN NoRounds |-> origin.round]]
 
 EnterEpoch(origin, isCarried, signed) ==
@@ -269,8 +277,12 @@ FindEpoch(origin, signed) ==
     /\ UNCHANGED <<parent, memory>>
 
 -----------------------------------------------------------------------------
-(* Crashes.                                                                 *)
-Stop == Crash /\ memory' = MemoryFrom(disk) /\ UNCHANGED <<parent, disk>>
+(* Crashes. What rests on a presumption is no longer justified after one.   *)
+Stop ==
+    LET lost == IF memory.unlinked /\ memory.forgets /\ ~Rule("S3 a presumption ends with its run", FALSE)
+                THEN {block \in DOMAIN parent : Extends(block, memory.presumed)} ELSE {}
+    IN  /\ Crash /\ memory' = MemoryFrom(disk) /\ UNCHANGED disk
+        /\ parent' = IF lost = {} THEN parent ELSE [block \in DOMAIN parent \ lost |-> parent[block]]
 
 (* An old disk is an empty one on which a start finds more than it expects. *)
 ReplaceDisk == ReplaceRecord(NoRecord) /\ disk' = EmptyDisk /\ UNCHANGED <<parent, memory>>

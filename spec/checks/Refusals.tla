@@ -20,7 +20,12 @@ With(lines, fields)    == <<fields @@ lines[1]>>
 Work(block)            == [parent |-> ParentOf(block), beat |-> block.round, body |-> [bytes |-> 0], state |-> block.hash]
 Executed(block, work)  == Line("computed", [checkpoint |-> block, from |-> work.parent.hash, done |-> work, claimed |-> work])
 Synced(fields)         == Line("synced", fields @@ [certificates |-> {}, skipped |-> None, blocks |-> {}, anchored |-> None, closing |-> None, fork |-> FALSE])
-Accused(a, b, fields)  == Line("accused", fields @@ [offence |-> <<Of("", a)[1], Of("", b)[1]>>, culprits |-> Three, fork |-> TRUE])
+Holder(number, since, until) == [number |-> number, since |-> since, until |-> until]
+AtOnce                 == [epoch |-> 0, origin |-> Genesis, epoch_slots |-> 1, slots |-> <<0>>, holders |-> {Holder(it, 0, None) : it \in 0 .. 3}]
+Outlived               == [AtOnce EXCEPT !.slots = <<0, 1>>, !.holders = {Holder(it, 0, 1) : it \in 0 .. 1} \cup {Holder(it, 0, None) : it \in 2 .. 3}
+                                                                        \cup {Holder(it, 1, None) : it \in 4 .. 5}]
+Accused(a, b, fields)  == Line("accused", fields @@ [offence |-> <<Of("", a)[1], Of("", b)[1]>>, culprits |-> Three, fork |-> TRUE, by |-> AtOnce])
+Presuming(block, role) == With(At("presumed", block), [role |-> [kind |-> role]])
 Resuming               == Line("resumed", [head |-> Genesis, from_record |-> TRUE, marks |-> NoMarks])
 Root                   == Line("rooted", [checkpoint |-> Genesis, beat |-> 0, state |-> 0, claimed |-> 0])
 Restarted(found) ==
@@ -35,8 +40,8 @@ Reached(block)   == Valid(block) \o Certified(block) \o At("justified", block)
 Final(block)     == Reached(block) \o Of("accepted", FinalizeVote(block)) \o At("finalized", block)
 Anchored(block, blocks) == Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}, anchored |-> block, blocks |-> blocks])
 Trusted(block)     == Certified(block) \o Of("accepted", FinalizeVote(block)) \o At("trusted", block)
-Presumed(block)    == Certified(block) \o Of("accepted", FinalizeVote(block))
-                      \o Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}]) \o At("presumed", block)
+Awaited(block)     == Certified(block) \o Of("accepted", FinalizeVote(block)) \o Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}])
+Presumed(block)    == Awaited(block) \o Presuming(block, "plain")
 Signed(vote)       == Of("voted", vote) \o Of("recorded", vote) \o Of("sent", vote)
 Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 
@@ -70,8 +75,11 @@ Cases == <<
     Case("S2 a valid block has a later beat than its parent, and keeps to its room",
          Starting \o Executed(A, [body |-> [bytes |-> 500000]] @@ Work(A))),
     Case("S3 a justified link has a justified source", Starting \o Certified(B) \o At("justified", B)),
-    Case("S3 one block at a time is presumed, once both its certificates are synced", Starting \o Certified(B) \o At("presumed", B)),
-    Case("S4 nothing is final by a presumption", Starting \o Presumed(B) \o At("finalized", B)),
+    Case("S3 one block at a time is presumed, once both its certificates are synced", Signing \o Certified(B) \o Presuming(B, "plain")),
+    Case("S3 a starter presumes only with a mirror", Starting \o Presumed(B)),
+    Case("S3 no block that closes or trails is presumed", Signing \o Awaited(B) \o Presuming(B, "closing")),
+    Case("S4 nothing is final by a presumption", Signing \o Presumed(B) \o At("finalized", B)),
+    Case("S4 only a justified checkpoint is final", Signing \o Presumed(B) \o Starting \o At("finalized", B)),
     Case("S4 a node never switches sides", Starting \o Final(A) \o Final(B) \o At("finalized", A)),
 
     Case("S6 only a new node trusts a checkpoint", Starting \o Final(A) \o Trusted(B)),
@@ -91,7 +99,10 @@ Cases == <<
 
     Case("S5 the accused messages conflict", Starting \o Accused(LinkTo(A), LinkTo(B), <<>>)),
     Case("the culprits are those who signed both", Starting \o Accused(LinkTo(B), LinkTo(X), [culprits |-> {0, 1}])),
-    Case("a fork halts a node, and nothing less", Starting \o Accused(LinkTo(B), LinkTo(X), [fork |-> FALSE])),
+    Case("E13 a fork that is not spent halts a node, and nothing else does", Starting \o Accused(LinkTo(B), LinkTo(X), [fork |-> FALSE])),
+    Case("E13 a fork that is not spent halts a node, and nothing else does",
+         Starting \o Certified(B) \o Certified(X) \o Accused(LinkTo(B), LinkTo(X), [fork |-> FALSE, by |-> Outlived])
+         \o Valid(A) \o Accused(LinkTo(B), LinkTo(X), [by |-> Outlived])),
     Case("a halted node stays halted", Starting \o Synced([fork |-> TRUE]) \o Restarted(<<>>)),
 
     Case("E3 the anchor stops at the closing block", Starting \o Closed(A) \o Final(B) \o Anchored(B, {B})),

@@ -1,17 +1,12 @@
 ------------------------------- MODULE Equal -------------------------------
 (* The code's rules equal Validator.tla: given the same input, they give    *)
-(* the same output. `cargo xtask` writes the module Traces, and requires    *)
-(* each trace to be announced as accepted. One that stops early has failed. *)
-EXTENDS Validator, Traces
+(* the same output.                                                         *)
+EXTENDS Validator, Stepping
 
-VARIABLES trace,     \* Which of the traces.
-          position,  \* Its next line.
-          rules      \* The validator's state, by the spec.
+VARIABLE rules  \* The validator's state, by the spec.
 
 (* TLC would build the tables anew at each use, so registers hold them.     *)
-ASSUME TLCSet(2, Traces) /\ TLCSet(3, DrawnLeaders) /\ TLCSet(4, DrawnSamples)
-Lines == TLCGet(2)[trace].lines
-Me    == TLCGet(2)[trace].me
+ASSUME TLCSet(3, DrawnLeaders) /\ TLCSet(4, DrawnSamples)
 DrawnLeader(round) == TLCGet(3)[<<>>, N][round]
 SampleAfter(sets, beat) == (CHOOSE row \in TLCGet(4)[sets, N] : row[1] = beat)[2]
 DrawnSample(beat)  == SampleAfter(<<>>, beat)
@@ -37,14 +32,6 @@ TracedLeader(round) == LET among == TLCGet(9)[IF round <= TLCGet(9)[5] THEN 4 EL
                        IN  among[TLCGet(3)[TLCGet(9)[6], Len(among)][round] + 1]
 TracedSample(beat)  == LET drawn == SampleAfter(TLCGet(9)[6], beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
 
-(* A condition that says its name when a line breaks it.                    *)
-Require(name, holds) ==
-    IF holds THEN TRUE
-    ELSE ~PrintT("rejected " \o ToString(TLCGet(1)[1]) \o " " \o ToString(TLCGet(1)[2]) \o " " \o name)
-
-Same(name, bySpec, byCode) ==
-    Require(name, IF bySpec = byCode THEN TRUE ELSE ~PrintT("expected " \o ToString(trace) \o " " \o ToString(bySpec)))
-
 (* A trace has no shares. Only the driver of random inputs knows which were *)
 (* bad, so a node is believed when it says so.                              *)
 Forged(line) ==
@@ -66,14 +53,7 @@ Handled(line) ==
                 line.shown)
         /\ rules' = s
 
-First == trace \in {t \in DOMAIN TLCGet(2) : ~TLCGet(2)[t].is_branch} /\ position = 1 /\ rules = None
-
-(* Takes the next line. At the end, a trace is accepted if `finish` holds.  *)
-Step(Take(_), finish) ==
-    /\ TLCSet(1, <<trace, position>>)
-    /\ IF position > Len(Lines)
-       THEN finish /\ PrintT("accepted " \o ToString(trace)) /\ FALSE
-       ELSE (\E line \in {Lines[position]} : Take(line)) /\ position' = position + 1 /\ UNCHANGED trace
+First == AtFirstLine /\ rules = None
 
 Follows(line) ==
     CASE line.event = "begun"      -> Begun(line)
@@ -81,7 +61,4 @@ Follows(line) ==
       [] line.event = "handled"    -> Handled(line)
 
 Compare == Step(LAMBDA line : SetCalendar(line) /\ Follows(line), TRUE)
-
-(* Each line has one outcome, so this tells states apart at no cost.        *)
-View == <<trace, position>>
 =============================================================================

@@ -11,9 +11,10 @@ VARIABLES owed,     \* The events that must come next, to carry out the rules' a
           stale,    \* The valid blocks that went so long with no certificate that they may have been dropped.
           setAhead, \* The time to which the clock was set ahead, if that was in the last two beats.
           history,  \* The origin of the epoch that it is in, and by origin what it has sent in the others.
+          mirrored, \* Whether the rules were last shown a mirror.
           results   \* The beat of each block that it can build on, and the state that it really holds after it.
 
-ties == <<owed, cutting, written, stale, setAhead, history, results>>
+ties == <<owed, cutting, written, stale, setAhead, history, mirrored, results>>
 
 PatienceRounds == 16
 
@@ -206,14 +207,14 @@ Happen(line) ==
       [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "finalized"     -> Finalize(line.checkpoint)
       [] line.event = "closed"        -> Close(line.checkpoint)
-      [] line.event = "presumed"      -> Presume(JustifyVote(line.parent, line.checkpoint))
+      [] line.event = "presumed"      -> Presume(JustifyVote(line.parent, line.checkpoint), line.role.kind, mirrored)
       [] line.event = "trusted"       -> Trust(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "backfilled"    -> Backfill(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor),
                                               Or(line.closing, disk.closing), line.fork)
       [] line.event = "reported"      -> Report(line.checkpoint)
       [] line.event = "skipped"       -> SkipTo(line.checkpoint)
-      [] line.event = "accused"       -> Accuse(line.offence[1], line.offence[2], line.culprits, line.fork)
+      [] line.event = "accused"       -> Accuse(line.offence[1], line.offence[2], line.culprits, line.fork, line.by)
       [] line.event = "voted"         -> SignVote(line.vote)
       [] line.event = "recorded"      -> SignerOnly(Record(line.vote))
       [] line.event = "sent"          -> SendOnce(line.vote)
@@ -259,6 +260,7 @@ Tie(line) ==
                             IF rules'.clock < setAhead + Settling THEN Min(setAhead, rules'.clock) ELSE None
                      [] OTHER -> setAhead
     /\ history' = IF line.event \in {"found_epoch", "entered"} THEN [origin |-> line.origin, sent |-> AllSent] ELSE history
+    /\ mirrored' = IF line.event = "handled" /\ line.input[1] = "Poll" THEN line.input[2].mirrored # None ELSE mirrored /\ line.event # "started"
     /\ results' = CASE line.event = "computed" -> WithResult(line.checkpoint, line.done)
                     [] line.event = "rooted"   -> WithResult(line.checkpoint, line)
                     [] line.event = "started"  -> <<>>
@@ -269,7 +271,7 @@ Take(line) ==
     /\ IF line.event = "begun" \/ line.event = "next_epoch" \/ line.event = "handled" THEN Follows(line) ELSE UNCHANGED rules
     /\ Happen(line) /\ Owe(line) /\ Tie(line)
 
-Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ setAhead = None /\ results = <<>>
+Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ setAhead = None /\ mirrored = FALSE /\ results = <<>>
           /\ history = [origin |-> Genesis, sent |-> <<>>]
 Init   == First /\ Untied
 

@@ -16,6 +16,7 @@ pub mod gauges;
 pub mod growth;
 pub mod load;
 pub mod messages;
+pub mod orders;
 pub mod owner;
 pub mod record;
 pub mod recovery;

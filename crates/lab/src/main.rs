@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::Parser;
 use tessel_lab::{
-    drill, explore, growth, load, recovery,
+    drill, explore, growth, load, orders, recovery,
     scenario::{DEFAULT_WALLETS, Scenario},
     sim, workload,
 };
@@ -59,6 +59,14 @@ enum Command {
     /// One validator of a drill
     #[command(hide = true)]
     Validator(drill::validator::Options),
+    /// Trace what the rules of seats make of random operations, for the spec to judge
+    #[command(hide = true)]
+    Orders {
+        #[arg(long)]
+        seed: u64,
+        #[arg(long)]
+        out: PathBuf,
+    },
     /// Print the transfers that a scenario sends, as a transfers.csv
     Workload {
         /// A folder with scenario.json
@@ -82,6 +90,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         Command::Load(options) => load::run(options),
         Command::Growth(options) => growth::run(&options),
         Command::Validator(options) => drill::validator::run(options).map(|()| true),
+        Command::Orders { seed, out } => orders::write(seed, &out).map(|()| true),
         Command::Workload { scenario, seed } => {
             workload::write_csv(Scenario::read(&scenario)?.rows(seed), std::io::stdout().lock())?;
             Ok(true)

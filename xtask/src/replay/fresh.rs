@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 
 use super::run::name_of;
 use super::{Run, Trace, replay, tampering};
@@ -17,8 +18,26 @@ use crate::shell;
 
 /// The run whose first trace is tampered with. It has both skipped and justified rounds early on.
 const TAMPERED: &str = "sim partitioned";
-/// Only the simulator can withhold finalize votes.
-const LEAPING: &str = "sim leaping";
+/// The scenarios of spec/replay that only the simulator runs, each with the case that some trace must reach.
+const SIMULATED: [(&str, Case); 13] = [
+    ("leaping", |run| run.traces.iter().all(has_leapt)),
+    ("presuming", |run| has(run, |it| name_of(it) == "presumed")),
+    ("quick", |_| true),
+    ("epochs", |run| has(run, |it| !it["input"]["Cross"].is_null())),
+    ("trailing", |run| has(run, |it| name_of(it) == "disk_replaced")),
+    ("trailed", |run| run.traces.iter().all(has_closed_by_a_trailing_block)),
+    ("latecomers", |run| run.traces.iter().all(has_closed_by_a_trailing_block)),
+    ("seats", has_convicted),
+    ("places", has_convicted),
+    ("changes", |run| has(run, |it| it["operations"][0]["kind"] == "change")),
+    ("haunted", |run| {
+        has(run, |it| name_of(it) == "accused" && it["fork"] == false && it["by"]["slots"][1].is_u64())
+    }),
+    ("numbers", |run| run.traces[0].validator == run.traces[2].validator),
+    ("ousting", |run| has(run, |it| name_of(it) == "invalid")),
+];
+
+type Case = fn(&Run) -> bool;
 
 #[derive(Clone, Copy)]
 pub enum Runner {
@@ -46,14 +65,32 @@ impl Lab {
         Ok(Self::built_in(target))
     }
 
+    pub fn at_hand(is_built: bool) -> Result<Self> {
+        if is_built {
+            Ok(Self::built_in(&shell::target()))
+        } else {
+            Self::build(&shell::root(), &shell::target())
+        }
+    }
+
     pub fn built_in(target: &Path) -> Self {
         Self(target.join("debug/tessel-lab"))
     }
 
     pub fn command(&self, runner: Runner, scenario: &Path) -> Command {
-        let mut lab = Command::new(&self.0);
+        let mut lab = self.program();
         lab.arg(runner.name()).arg(scenario).args(["--seed", "1"]);
         lab
+    }
+
+    /// Gives the rules of seats random operations. `lab` is the program, and nothing more.
+    pub fn record_orders(mut lab: Command, seed: u64, out: &Path) -> Result<Run> {
+        shell::run(lab.args(["orders", "--seed", &seed.to_string(), "--out"]).arg(out))?;
+        Run::read(out)
+    }
+
+    pub fn program(&self) -> Command {
+        Command::new(&self.0)
     }
 
     /// Runs a scenario, which leaves its report and traces in `out`. Whether the promises held is for the lab's own
@@ -77,20 +114,13 @@ fn title(runner: Runner, scenario: &Path) -> String {
 }
 
 pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
-    let lab = if is_built {
-        Lab::built_in(&shell::target())
-    } else {
-        Lab::build(&shell::root(), &shell::target())?
-    };
+    let lab = Lab::at_hand(is_built)?;
     let mut runs = Vec::new();
     for entry in fs::read_dir(shell::root().join("spec/replay/scenarios"))? {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
-    runs.extend(
-        ["leaping", "presuming", "quick", "epochs", "trailing", "seats", "places", "changes"]
-            .map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
-    );
+    runs.extend(SIMULATED.map(|(it, _)| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))));
     let results = checker.each(&runs, |(runner, scenario)| {
         let title = title(*runner, scenario);
         let out = shell::target().join("spec").join(title.replace(' ', "-"));
@@ -103,7 +133,11 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
         if rejected.is_empty() {
             let events: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
             println!("ok      {title}: {} traces, {events} events", verdicts.len());
-            ensure!(title != LEAPING || run.traces.iter().all(has_leapt), "{title} no longer has its leaps");
+            let case = SIMULATED.iter().find(|(name, _)| title == format!("sim {name}"));
+            ensure!(
+                case.is_none_or(|(_, is_reached)| is_reached(&run)),
+                "{title} no longer reaches its case"
+            );
             if title == TAMPERED {
                 passed.push(tampering::check(checker, &run)?);
             }
@@ -113,6 +147,19 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
     let (passed, kinds): (Vec<_>, Vec<_>) = results.into_iter().unzip();
     let is_covered = covers_everything(&kinds.into_iter().flatten().collect())?;
     shell::conclude("traces", passed.into_iter().flatten().chain([is_covered]))
+}
+
+fn has(run: &Run, is_wanted: impl Fn(&Value) -> bool) -> bool {
+    run.traces.iter().flat_map(Trace::events).any(is_wanted)
+}
+
+fn has_convicted(run: &Run) -> bool {
+    has(run, |it| it["operations"].as_array().into_iter().flatten().any(|it| it["kind"] == "accuse"))
+}
+
+fn has_closed_by_a_trailing_block(trace: &Trace) -> bool {
+    let mut pairs = trace.events().zip(trace.events().skip(1));
+    pairs.any(|(a, b)| [a, b].map(name_of) == ["finalized", "closed"] && a["checkpoint"] != b["checkpoint"])
 }
 
 /// A node is rooted at each start and snapshot, and otherwise only by a leap.

@@ -1,6 +1,6 @@
 //! Writes traces as the module `Traces`, runs TLC on it, and reads its verdicts.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::path::PathBuf;
 
@@ -11,6 +11,7 @@ use tessel_protocol::{
     Chain, Genesis, Parameters, Round, Rules, Time, ValidatorId, fixture, fixture::Credulous,
 };
 
+use super::parts;
 use super::run::{Run, Trace, name_of};
 use super::spelling::Speller;
 use crate::checker::{self, Checker, Model};
@@ -19,19 +20,6 @@ use crate::checker::{self, Checker, Model};
 const BATCH_LINES: usize = 15_000;
 /// The draw is given for this many rounds after a trace's last.
 const DRAWN_AHEAD: u32 = 64;
-/// What Together.tla looks at, besides what the rules were sent.
-const SHARED: [&str; 10] = [
-    "signalled",
-    "answered",
-    "sent",
-    "voted_to_skip",
-    "accepted",
-    "accepted_skip",
-    "reported",
-    "skipped",
-    "accused",
-    "distrusted",
-];
 
 /// The modules of spec/replay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +30,8 @@ pub enum Judge {
     Node,
     /// What the nodes of a run say of each other.
     Together,
+    /// What blocks did to the seats, and which forks halt.
+    Seats,
 }
 
 /// What the spec made of one node's trace.
@@ -75,12 +65,8 @@ impl fmt::Display for Verdict {
 impl Judge {
     /// One verdict for each trace, in order.
     pub fn judge(self, checker: &Checker, run: &Run) -> Result<Vec<Verdict>> {
-        if self == Self::Together {
-            return self.check(
-                checker,
-                &run.genesis,
-                &run.traces.iter().map(shared_part).collect::<Vec<_>>(),
-            );
+        if matches!(self, Self::Together | Self::Seats) {
+            return self.check(checker, &run.genesis, &run.traces);
         }
         let mut batches: Vec<Vec<&Trace>> = Vec::new();
         for trace in &run.traces {
@@ -101,7 +87,13 @@ impl Judge {
         genesis: &Genesis,
         batch: &[impl AsRef<Trace>],
     ) -> Result<Vec<Verdict>> {
-        let batch: Vec<&Trace> = batch.iter().map(AsRef::as_ref).collect();
+        let parts = Vec::from_iter(batch.iter().map(|trace| parts::of(trace.as_ref(), self)));
+        let batch = Vec::from_iter(&parts);
+        if self == Self::Seats
+            && parts.iter().flat_map(Trace::events).all(|it| !["enacted", "accused"].contains(&name_of(it)))
+        {
+            return Ok(Vec::new());
+        }
         let mut speller = Speller::new(genesis, batch.iter().flat_map(|trace| trace.events()))?;
         let mut traces = Vec::new();
         for trace in &batch {
@@ -121,33 +113,14 @@ impl Judge {
         let (name, behaviour) = match self {
             Self::Equal => ("Equal", "INIT First NEXT Compare"),
             Self::Node => ("Replay", "INIT Init NEXT Next CONSTANT Must <- Require"),
-            Self::Together => ("Together", "INIT First NEXT Next"),
+            Self::Together => ("Together", "INIT AtFirstLine NEXT Next"),
+            Self::Seats => ("Enacted", "INIT Init NEXT Next"),
         };
-        let (beats, bytes) =
-            (genesis.blocks_per_slot, genesis.slot_bytes.unwrap_or(Parameters::V3.slot_bytes));
-        let calendar = match batch
-            .iter()
-            .flat_map(|trace| trace.events())
-            .any(|it| traced_beats(it).is_some())
-        {
-            true => format!(
-                "BeatsPerSlot <- TracedBeats SlotBytes <- TracedBytes FoundedBeats = {beats} FoundedBytes = {bytes}"
-            ),
-            false => format!("BeatsPerSlot = {beats} SlotBytes = {bytes}"),
+        let constants = match self {
+            Self::Equal | Self::Node => constants(genesis, &batch, &speller.time(genesis.start.0)),
+            Self::Together | Self::Seats => String::new(),
         };
-        let size = genesis.validators.len();
-        let is_reseated = batch.iter().flat_map(|trace| trace.events()).any(|it| traced_size(it).is_some());
-        let members = match is_reseated && self != Self::Together {
-            true => format!(
-                "N <- TracedSize Validators <- TracedSet Leader <- TracedLeader Sample <- TracedSample FoundedSize = {size}"
-            ),
-            false => format!("N = {size} Leader <- DrawnLeader Sample <- DrawnSample"),
-        };
-        let config = format!(
-            "{behaviour} VIEW View CONSTANTS {members} Epoch = {} SlotLength = {} {calendar} None = None Dropped = {{}}",
-            speller.time(genesis.start.0),
-            genesis.slot_ms,
-        );
+        let config = format!("{behaviour} VIEW View CONSTANTS {constants} None = None Dropped = {{}}");
         let model = Model { module: name, config: &config, generated: Some(("Traces", &module)), workers: 1 };
         let output = checker.run(&model)?;
         match batch.iter().zip(1..).map(|(trace, number)| verdict(trace, number, &output)).collect() {
@@ -163,21 +136,24 @@ impl AsRef<Trace> for Trace {
     }
 }
 
-/// What concerns other nodes, each thing once.
-fn shared_part(trace: &Trace) -> Trace {
-    let (mut seen, mut lines) = (HashSet::new(), Vec::new());
-    for (number, event) in &trace.lines {
-        let input = &event["input"];
-        let event = match name_of(event) {
-            name if SHARED.contains(&name) => event.clone(),
-            _ if ["Signal", "Answer"].iter().all(|name| input[name].is_null()) => continue,
-            _ => serde_json::json!({ "event": "received", "input": input }),
-        };
-        if seen.insert(event.to_string()) {
-            lines.push((*number, event));
-        }
-    }
-    Trace { file: trace.file.clone(), validator: trace.validator, is_branch: false, lines }
+/// Those of Validator.tla.
+fn constants(genesis: &Genesis, batch: &[&Trace], start: &str) -> String {
+    let (beats, bytes) = (genesis.blocks_per_slot, genesis.slot_bytes.unwrap_or(Parameters::V3.slot_bytes));
+    let calendar = match batch.iter().flat_map(|trace| trace.events()).any(|it| traced_beats(it).is_some()) {
+        true => format!(
+            "BeatsPerSlot <- TracedBeats SlotBytes <- TracedBytes FoundedBeats = {beats} FoundedBytes = {bytes}"
+        ),
+        false => format!("BeatsPerSlot = {beats} SlotBytes = {bytes}"),
+    };
+    let size = genesis.validators.len();
+    let is_reseated = batch.iter().flat_map(|trace| trace.events()).any(|it| traced_size(it).is_some());
+    let members = match is_reseated {
+        true => format!(
+            "N <- TracedSize Validators <- TracedSet Leader <- TracedLeader Sample <- TracedSample FoundedSize = {size}"
+        ),
+        false => format!("N = {size} Leader <- DrawnLeader Sample <- DrawnSample"),
+    };
+    format!("{members} Epoch = {start} SlotLength = {} {calendar}", genesis.slot_ms)
 }
 
 /// Those of a line's epoch, if that is not the first.

@@ -39,7 +39,7 @@ struct Bug {
     /// Each is a whole expression.
     replace: String,
     with: String,
-    /// With none, the rules are given random inputs.
+    /// With none, the rules are given random inputs, or those of seats random operations if it `breaks` a rule.
     scenario: Option<PathBuf>,
     breaks: Option<String>,
     violates: Option<String>,
@@ -80,7 +80,15 @@ impl Bug {
     }
 
     fn is_caught(&self, checker: &Checker, planted: &Planted, out: &Path) -> Result<bool> {
-        let Some(scenario) = &self.scenario else { return self.differs(checker, planted, out) };
+        let Some(scenario) = &self.scenario else {
+            let Some(rule) = &self.breaks else { return self.differs(checker, planted, out) };
+            let verdicts = Options::USUAL.seeds().map(|seed| {
+                let mut lab = planted.lab.program();
+                lab.env(SWITCH, &self.name);
+                Judge::Seats.judge(checker, &Lab::record_orders(lab, seed, out)?)
+            });
+            return self.is_among(rule, verdicts);
+        };
         let mut lab = planted.lab.command(Runner::Sim, &shell::root().join("spec/replay").join(scenario));
         Lab::record(lab.env(SWITCH, &self.name), out)?;
         match (&self.breaks, &self.violates) {
@@ -90,7 +98,8 @@ impl Bug {
         }
     }
 
-    /// The spec is given only the shortest trace that the bug has changed, and only as far as the change.
+    /// The spec is given the shortest trace that the bug has changed, as far as the change. That may be only a change of
+    /// input, since the driver asks the rules what their peers would answer. It then gets the changed traces whole.
     fn differs(&self, checker: &Checker, planted: &Planted, out: &Path) -> Result<bool> {
         let runs =
             random::record(Command::new(&planted.driver).env(SWITCH, &self.name), out, &Options::USUAL)?;
@@ -101,12 +110,18 @@ impl Bug {
                 changed.extend(first.map(|first| (first, &run.genesis, trace)));
             }
         }
-        let Some(&(first, genesis, trace)) = changed.iter().min_by_key(|(first, ..)| first) else {
+        changed.sort_by_key(|(first, ..)| *first);
+        let Some(&(first, genesis, trace)) = changed.first() else {
             println!("FAILED  {}: no random input shows it", self.name);
             return Ok(false);
         };
         let start = Trace { lines: trace.lines[..=first].to_vec(), ..trace.clone() };
-        let rejection = Judge::Equal.check(checker, genesis, &[start])?.remove(0).rejection;
+        let tried = [(genesis, &start)]
+            .into_iter()
+            .chain(changed.iter().map(|&(_, genesis, trace)| (genesis, trace)));
+        let mut verdicts = tried.map(|(genesis, trace)| Judge::Equal.check(checker, genesis, &[trace]));
+        let rejection =
+            verdicts.find_map(|it| it.map(|mut it| it.remove(0).rejection).transpose()).transpose()?;
         match &rejection {
             Some(it) => println!(
                 "ok      {}: changes {} traces, and breaks \"{}\"",
@@ -114,7 +129,11 @@ impl Bug {
                 changed.len(),
                 it.rule
             ),
-            None => println!("FAILED  {}: the spec accepts {}", self.name, trace.file.display()),
+            None => println!(
+                "FAILED  {}: the spec accepts all {} traces that it changes",
+                self.name,
+                changed.len()
+            ),
         }
         Ok(rejection.is_some())
     }
@@ -130,11 +149,16 @@ impl Bug {
         Ok(found.is_some())
     }
 
-    /// Stops at the first trace that breaks the rule.
     fn is_rejected(&self, checker: &Checker, rule: &str, run: &Run) -> Result<bool> {
         let alone = run.traces.iter().map(|trace| Judge::Node.check(checker, &run.genesis, &[trace]));
+        let together = [Judge::Seats, Judge::Together].into_iter().map(|judge| judge.judge(checker, run));
+        self.is_among(rule, alone.chain(together))
+    }
+
+    /// Stops at the first trace that breaks the rule.
+    fn is_among(&self, rule: &str, batches: impl Iterator<Item = Result<Vec<Verdict>>>) -> Result<bool> {
         let mut rules = Vec::new();
-        for verdicts in alone.chain(std::iter::once_with(|| Judge::Together.judge(checker, run))) {
+        for verdicts in batches {
             rules.extend(verdicts?.into_iter().filter_map(|verdict: Verdict| Some(verdict.rejection?.rule)));
             if rules.iter().any(|broken| broken == rule) {
                 println!("ok      {}: breaks \"{rule}\"", self.name);

@@ -1,11 +1,14 @@
 //! `cargo xtask compare`: gives the rules random inputs, and requires the same outputs from spec/Validator.tla.
+//! The rules of seats get random operations, and are held to spec/Seats.tla.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
 
+use super::fresh::Lab;
 use super::judging::{Judge, Verdict};
 use super::run::Run;
 use crate::checker::Checker;
@@ -16,7 +19,7 @@ const DRIVER: &str = "debug/examples/random_inputs";
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// How many seeds. Each gives 19,500 inputs, on chains of five shapes.
+    /// How many seeds. Each gives 19,500 inputs, on chains of five shapes, and about 350 epochs of operations on seats.
     #[arg(long, default_value_t = Self::USUAL.seeds)]
     seeds: u64,
     #[arg(long, default_value_t = Self::USUAL.first_seed)]
@@ -25,6 +28,10 @@ pub struct Options {
 
 impl Options {
     pub const USUAL: Self = Self { seeds: 4, first_seed: 0 };
+
+    pub fn seeds(&self) -> Range<u64> {
+        self.first_seed..self.first_seed + self.seeds
+    }
 
     pub fn arguments(&self) -> [String; 3] {
         [self.first_seed, self.seeds, INPUTS as u64].map(|it| it.to_string())
@@ -58,7 +65,13 @@ pub fn check(checker: &Checker, options: &Options, is_built: bool) -> Result<()>
     let driver =
         if is_built { shell::target().join(DRIVER) } else { build(&shell::root(), &shell::target())? };
     let runs = record(&mut Command::new(driver), &shell::target().join("spec/random"), options)?;
-    let verdicts = judge(checker, &runs)?;
+    let mut verdicts = judge(checker, &runs)?;
+    let (lab, seeds) = (Lab::at_hand(is_built)?, Vec::from_iter(options.seeds()));
+    let orders = checker.each(&seeds, |&seed| {
+        let out = shell::target().join(format!("spec/orders/{seed}"));
+        Judge::Seats.judge(checker, &Lab::record_orders(lab.program(), seed, &out)?)
+    })?;
+    verdicts.extend(orders.into_iter().flatten());
     verdicts.iter().filter(|verdict| verdict.rejection.is_some()).for_each(|verdict| println!("{verdict}"));
     println!("{} inputs", verdicts.iter().map(|verdict| verdict.lines).sum::<usize>());
     shell::conclude("compare", verdicts.iter().map(|verdict| verdict.rejection.is_none()))

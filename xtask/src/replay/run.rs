@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tessel_protocol::{Genesis, Offence, Proposal, Signers};
 
 /// Events that are only for logs and the status page.
-const IGNORED: [&str; 4] = ["seen", "executed", "invalid", "kept"];
+const IGNORED: [&str; 3] = ["seen", "executed", "kept"];
 
 pub struct Run {
     pub genesis: Genesis,
@@ -60,6 +60,7 @@ impl Trace {
                 parse(line).with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
         }
+        let lines = join_details(lines);
         let validator = super::epochs::seat(&lines, validator);
         Ok(Self { file, validator, is_branch: false, lines: super::epochs::arrange(lines, genesis) })
     }
@@ -132,6 +133,22 @@ fn steps(event: Value) -> Vec<Value> {
     (1..=count).map(numbered).collect()
 }
 
+/// Some events are also for logs, so what only the spec needs of them comes in the line before.
+fn join_details(lines: Vec<(usize, Value)>) -> Vec<(usize, Value)> {
+    let mut joined = Vec::<(usize, Value)>::new();
+    for (number, mut event) in lines {
+        if let Some((_, mut detail)) = joined.pop_if(|(_, it)| ["judged", "presuming"].contains(&name_of(it)))
+        {
+            match name_of(&detail) {
+                "judged" => event["by"] = detail,
+                _ => event["role"] = detail["role"].take(),
+            }
+        }
+        joined.push((number, event));
+    }
+    joined
+}
+
 /// The spec has a proposal as a vote with one signer, and cannot hash a header.
 fn halves(offence: Offence) -> Value {
     let signed = |Proposal { header, .. }: &Proposal| {
@@ -162,11 +179,5 @@ mod tests {
         assert_eq!(numbers(&[&two, other, &one, other]), None);
         assert_eq!(numbers(&[&one, other, other]), None);
         assert_eq!(numbers(&[&one, other, "{\"at\":6,\"ev", &one, start]), None);
-    }
-
-    /// So one honest node may refuse a block that another takes, and their traces still replay.
-    #[test]
-    fn known_b840_replay_is_not_told_that_a_node_refused_a_block() {
-        assert_eq!(parse(r#"{"at":1,"event":"invalid"}"#).unwrap(), None, "B840 seems to be mended");
     }
 }

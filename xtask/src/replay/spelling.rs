@@ -16,7 +16,25 @@ const FAR: u64 = 1 << 29;
 /// Times are counted from this long before the earliest, so that none falls below zero.
 const MARGIN_MS: u64 = 1_000_000;
 /// The lists whose order means nothing.
-const SETS: [&str; 7] = ["branches", "to", "Ask", "forged", "absent", "certificates", "blocks"];
+const SETS: [&str; 13] = [
+    "branches",
+    "to",
+    "Ask",
+    "forged",
+    "absent",
+    "certificates",
+    "blocks",
+    "holders",
+    "seats",
+    "present",
+    "escrows",
+    "left",
+    "seated",
+];
+/// The texts that are only compared.
+const NUMBERED: [&str; 3] = ["hash", "previous_origin", "name"];
+/// The numbers that JSON has as text.
+const DECIMALS: [&str; 7] = ["amount", "balance", "deposit", "fee", "least", "nonce", "opening"];
 
 pub struct Speller {
     zero: u64,
@@ -85,7 +103,11 @@ impl Speller {
             Value::Number(number) => {
                 return Ok(self.number(key, number.as_u64().context("a number is not whole")?));
             }
-            Value::String(hash) if key == "hash" => {
+            Value::String(decimal) if DECIMALS.contains(&key) => {
+                ensure!(decimal.parse::<u64>()? < FAR, "the {key} {decimal} is too large for TLC");
+                return Ok(decimal.clone());
+            }
+            Value::String(hash) if NUMBERED.contains(&key) => {
                 let next = self.hashes.len();
                 return Ok(self.hashes.entry(hash.clone()).or_insert(next).to_string());
             }

@@ -58,7 +58,7 @@ impl Blocks {
         self.offered_terms.insert(from, (terms.hash(), terms));
     }
 
-    fn terms_of(&self, chain: &Chain, closing: &Block) -> Option<Terms> {
+    pub(super) fn terms_of(&self, chain: &Chain, closing: &Block) -> Option<Terms> {
         let is_named = |terms| closing.header.role() == Role::Closing { terms };
         let offered = || self.offered_terms.values().find(|it| is_named(it.0)).map(|it| it.1.clone());
         // If the store fails here, peers still have the terms, and the failure shows when the block is executed.

@@ -15,7 +15,7 @@ use tessel_protocol::{Header, Role, Vote};
 use super::advancing::trace_base;
 use super::{Block, Blocks, Place, Stage, Tip};
 use crate::context::Context;
-use crate::event::Event;
+use crate::event::{Detail, Event};
 use crate::notice::Notice;
 
 impl Blocks {
@@ -40,6 +40,7 @@ impl Blocks {
     pub fn presume(&mut self, cx: &mut Context, header: Arc<Header>, state: State) {
         if self.may_presume(&header) {
             let checkpoint = self.insert(Arc::clone(&header));
+            cx.trace(|| Some(Detail::Presuming { role: header.role() }));
             cx.emit(Event::Presumed { checkpoint, parent: header.parent });
             trace_base(cx, &Tip { checkpoint, header: Some(header) }, &state);
             self.tree

@@ -4,9 +4,12 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessel_protocol::{Hash, Header, Registry};
+use tessel_protocol::{Chain, Checkpoint, Hash, Header, Registry};
 
 use super::Blocks;
+use crate::event::Detail;
+use crate::seats::traced::{Enacted, Outcome};
+use crate::work::accounts;
 
 /// Beyond so many, those that no block of the tree names are left to the store.
 const CACHED_REGISTRIES: usize = 16;
@@ -26,6 +29,28 @@ impl Blocks {
     pub fn add_registry(&mut self, block: Arc<Header>, registry: Arc<Registry>) {
         self.cache(block.registry(), &registry);
         self.disk.batch().registry(block, registry);
+    }
+
+    /// What a valid block did to the seats, if its parent's state is still at hand.
+    pub(super) fn enacted(&self, chain: &Chain, checkpoint: Checkpoint) -> Option<Detail> {
+        let block = self.get(&checkpoint)?;
+        let (header, chain) = (&*block.header, &chain.of(&block.header));
+        let (parent, state) = match header.parent == self.root.checkpoint {
+            true => (self.root.header.as_deref(), &self.state),
+            false => self.get(&header.parent).and_then(|it| Some((Some(&*it.header), it.state()?)))?,
+        };
+        let operations = tessel_ledger::operations(block.body.as_ref()?.bytes()).ok()?;
+        if Enacted::is_idle(chain, parent, header, &operations) {
+            return None;
+        }
+        let (before, registry) = (self.registry(parent)?, &*self.registry(Some(header))?);
+        let outcome = Outcome {
+            operations: operations.into_iter().map(|it| (it, true)).collect(),
+            transfers: block.executed()?.transfers.list(),
+            registry,
+            terms: self.terms_of(chain, block),
+        };
+        Some(Detail::Enacted(Enacted::of(chain, parent, header, &before, accounts(state), outcome).into()))
     }
 
     fn cache(&self, hash: Hash, registry: &Arc<Registry>) {

@@ -11,7 +11,6 @@ use tessel_store::{Store, StoreError};
 
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::event::Event;
 use crate::interface::{Recipients, Step};
 use crate::message::{MAX_PIECES, Message};
 use crate::notice::Notice;
@@ -140,7 +139,7 @@ impl Closed {
             cx.send_in(chain.epoch().id(), listeners, Message::Offence(offence.clone()));
         }
         cx.notify(Notice::Accused { evidence, is_fork });
-        cx.emit(Event::Accused { culprits: offence.culprits(chain), offence, fork: is_fork });
+        cx.emit_accusation(chain.epoch().number, offence, &furthest, is_fork);
     }
 
     /// A peer has spoken from the present epoch. One that is behind may not know that a fork is spent, and halt.
