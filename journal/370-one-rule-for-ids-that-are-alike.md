@@ -16,4 +16,6 @@ Three exceptions to that had each paid an id twice, and are gone: for ids that c
 | Refuse an equal payment whose id has another pattern of digits than the last | It needs names too. It refuses `10` after `9`, and misses a rounded number |
 | Compare nothing, as bf61214a did | One save in a spreadsheet pays a payroll twice |
 
+Hashes also limit what the command line can find. It tries the capitals that people use, and not every mixture, so `abcd` is a new id after `aBcD`. No spreadsheet makes that change.
+
 So the two methods stay, since the two journals hold different things. `sdk/test/rewritten-ids.json` is their one definition: each pair in it is run in both directions by the command line, and by the queue for recent and for old orders.

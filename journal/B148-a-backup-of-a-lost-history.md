@@ -29,12 +29,14 @@ Where they do not settle it, with 14 bits or more, the journal notes the other e
 
 **What is left. Open:** after a guess, that backup can still give two orders the same receipt, though both are paid. `skip` and `closedBy` are still believed.
 
-**Why no fix exists.** It could be mended at either restore.
+**Why it is not mended.** It could be mended at either restore.
 
 At the first, `reconcile` would have to give each lost transfer to the order that it was signed for. Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits. The queue promises one marker for a batch, which has 64, and a transfer's life of up to 8 slots could carry 3 more each.
 So two different batches leave the same chain, and any choice is wrong for one of them. Refusing to choose would break the guide's steps, which pay equal orders too.
 
 At the second, `pay(A)` would have to hold back the receipt that the backup has. But at that call, the backup of a lost history is the same as a good backup of a history that went on: both have A as paid, and both are behind the chain.
-Holding back both would break the guide's order of steps, in which the books take in what the backup has before they tell `reconcile` or `skip` what the other transfers paid. It would also leave every paid order unanswered after a restart, until the chain had proved the wallet.
+Only the books can tell them apart, and the queue hears from them later, in `reconcile`. So after every start it would have to hold back each paid order's receipt until a node had proved the wallet.
+A stall, a wrong clock or one stray transfer would then leave paid orders unanswered, and no journal could be read offline. A restore by `skip` would fail too, since its caller must first learn which orders the backup has paid.
+That second way is possible at this price, and was not taken. The fault needs a backup that the guide says to delete, it loses no payment, and the guide's unique index catches it.
 
 **Tests.** Two named B148 in `sdk/test/orders.test.ts`, seen to fail without the fix. `known_b148` shows the rest.

@@ -147,6 +147,28 @@ fn validators_join_rotate_and_leave_a_chain_that_was_founded_without_seats() {
 }
 
 #[test]
+fn b992_a_journal_learns_of_payments_from_before_most_keys_changed() {
+    let all @ Operators { shell, addresses } =
+        &Operators { shell: Shell::new(), addresses: free_addresses(6).unwrap() };
+    found_with(shell, &addresses[..4], -5, "--slot-ms 1000 --epoch-slots 3 --deposit 100");
+    let mut nodes = Vec::from_iter((0..4).map(|node| shell.start(&format!("node --home v{node}"))));
+    nodes[3].wait_until(|| (0..4).all(|node| shell.status(&all.url(node)).0 == 0));
+    for owner in ["founder", "other"] {
+        shell.write(owner, shell.ok(&format!("wallet new {owner}.key")));
+        all.pay(3, owner, 50, &format!("{owner}.json"));
+    }
+    for (old, new, owner) in [(0, 4, "founder"), (1, 5, "other")] {
+        shell.ok(&all.guide::<2>("Opening", old, owner)[1]);
+        nodes.push(all.start(new));
+        shell.ok(&all.guide::<1>("Changing", new, owner)[0]);
+        nodes[new].wait_until(|| all.is_counted(new));
+    }
+    let send = format!("send --node {} --from treasury.key --to founder.key --journal new", all.url(3));
+    shell.ok(&format!("{send} --id a --amount 7"));
+    shell.fails(&format!("{send} --id b --amount 50"), "which is not in this journal, has PAID");
+}
+
+#[test]
 fn b652_the_balances_for_a_new_chain_give_each_deposit_back_even_to_an_owner_with_no_account() {
     let all @ Operators { shell, addresses } =
         &Operators { shell: Shell::new(), addresses: free_addresses(2).unwrap() };
