@@ -1,8 +1,10 @@
 //! Metrics for Prometheus. `deploy/alerts.yml` has rules that use them.
 
 use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use bytes::Bytes;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -13,6 +15,7 @@ use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
 use tessel_ledger::Refusal;
 use tessel_replica::{Event, keeper_count};
 use tessel_store::Heights;
+use tokio::sync::Mutex;
 
 use super::disk::{Disk, Room};
 use super::mailbox::Answer;
@@ -20,6 +23,8 @@ use super::{Api, Rejection, status};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
+/// Clients that are over their limits share one text for so long.
+const SHARED_FOR: Duration = Duration::from_secs(1);
 const FINALITY_BUCKETS: [f64; 11] = [0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.5, 4.0, 12.0, 20.0];
 
 /// What is counted as it happens. Everything else is read when it is scraped.
@@ -37,6 +42,8 @@ pub struct Metrics {
     failures: Counter,
     /// Of the store's own disk, and of the one that its eras are on.
     disks: [Disk; 2],
+    /// The text for clients that are over their limits, and when it was made.
+    shared: Mutex<Option<(Instant, Bytes)>>,
 }
 
 impl Metrics {
@@ -64,6 +71,7 @@ impl Metrics {
             ),
             registry,
             disks: Default::default(),
+            shared: Mutex::default(),
         }
     }
 
@@ -95,6 +103,17 @@ impl Metrics {
             _ => return,
         };
         counter.inc();
+    }
+
+    /// For clients that cannot pay. However many of them ask, that costs the work and the memory of one text a second.
+    pub async fn render_shared(&self, api: &Api) -> Result<Bytes, Rejection> {
+        let mut shared = self.shared.lock().await;
+        if let Some((_, text)) = shared.as_ref().filter(|(made, _)| made.elapsed() < SHARED_FOR) {
+            return Ok(text.clone());
+        }
+        let text = Bytes::from(self.render(api).await?);
+        *shared = Some((Instant::now(), text.clone()));
+        Ok(text)
     }
 
     pub async fn render(&self, api: &Api) -> Result<String, Rejection> {

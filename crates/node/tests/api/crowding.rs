@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{IpAddr, TcpStream};
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use reqwest::RequestBuilder;
 use tessel_client::Batch;
@@ -145,6 +146,23 @@ fn health_checks_are_answered_for_an_address_that_is_over_its_rate() {
     let refusal = stage.run(async { request.send().await }).unwrap();
     let seconds: u32 = refusal.headers()["retry-after"].to_str().unwrap().parse().unwrap();
     assert!(refusal.status() == 429 && seconds > 300, "{refusal:?}");
+}
+
+/// Each text counts the scrapes before it, so two that are equal were made once.
+#[test]
+fn b1010_scrapes_from_an_address_that_is_over_its_rate_share_their_work() {
+    let stage = Stage::new(4, Limits { points_per_second: NonZeroU32::MIN, ..Limits::default() });
+    stage.core().finalize();
+    overspend(&stage, "192.0.2.1");
+    let scrape = async || {
+        let response = at(1).get(format!("{}/metrics", stage.url)).send().await.unwrap();
+        response.error_for_status().unwrap().text().await.unwrap()
+    };
+    let are_shared = (0..20).any(|_| stage.run(scrape()) == stage.run(scrape()));
+    assert!(are_shared, "each scrape was made anew");
+    let before = stage.run(scrape());
+    std::thread::sleep(Duration::from_secs(1));
+    assert_ne!(stage.run(scrape()), before, "the text is over a second old");
 }
 
 #[test]
