@@ -60,6 +60,7 @@ pub struct Caller {
     /// What its present request prefers. A connection has one request at a time.
     is_brief: AtomicBool,
     reads_late: AtomicBool,
+    is_streaming: AtomicBool,
 }
 
 /// An open connection. It counts against the client of its latest request, and before that against its peer.
@@ -117,6 +118,7 @@ impl Callers {
             account: Arc::clone(account),
             is_brief: AtomicBool::new(false),
             reads_late: AtomicBool::new(false),
+            is_streaming: AtomicBool::new(false),
         };
         drop(known);
         let place = self.connections.barge_in(&caller.holder);
@@ -138,6 +140,7 @@ impl Connection {
         let (name, brief) = tessel_client::PREFER_BRIEF;
         current.0.is_brief.store(headers.get_all(name).iter().any(|value| value == brief), Relaxed);
         current.0.reads_late.store(false, Relaxed);
+        current.0.is_streaming.store(false, Relaxed);
         Arc::clone(&current.0)
     }
 
@@ -150,6 +153,12 @@ impl Connection {
     /// Whose buffers pay for answers that wait in the kernel, if the latest request may leave them there.
     pub fn late_reader(&self) -> Option<Arc<Caller>> {
         Some(Arc::clone(&lock(&self.current).0)).filter(|caller| caller.reads_late.load(Relaxed))
+    }
+
+    /// Lets the rest of the present answer wait in the kernel. False if it may already, or if it has no end.
+    pub fn leave_rest_to_kernel(&self) -> bool {
+        let caller = &lock(&self.current).0;
+        !caller.is_streaming.load(Relaxed) && !caller.reads_late.swap(true, Relaxed)
     }
 
     pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {
@@ -188,6 +197,11 @@ impl Caller {
     /// Lets it write its present request to the end before it reads the answers.
     pub fn allow_reading_late(&self) {
         self.reads_late.store(true, Relaxed);
+    }
+
+    /// Its present answer goes on for as long as it is read.
+    pub fn begin_stream(&self) {
+        self.is_streaming.store(true, Relaxed);
     }
 
     /// Whether it would rather fetch the long parts of a proof by itself.

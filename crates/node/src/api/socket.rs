@@ -6,6 +6,9 @@
 //! The kernel wakes a blocked writer only when a good part of what it holds has gone. So a long
 //! wait does not show that a client takes nothing. But the kernel accepts a write as soon as it has any room, so a
 //! blocked write is tried again from time to time, without being woken.
+//!
+//! The client's own kernel tells of its reading only after about 100 kB, so a slow reader looks like one that has stopped.
+//! Either is cut off. But first the kernel is given the rest of an answer that has an end, and longer to send it.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -24,6 +27,8 @@ use super::quota::Claim;
 
 /// A client that takes no byte for this long is cut off, which frees what was buffered for it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the kernel then goes on with no sign of progress. A client that reads 1 kB a second gives one sooner.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(240);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel begins no further packet, of up to 64 kB, while so much is unsent. What is on its way does not count.
 const FREE_UNSENT_BYTES: usize = 16 << 10;
@@ -53,9 +58,12 @@ impl Socket {
 
     /// Waits until all is sent, for as long as the client reads. Once a socket is closed, nothing counts what it holds.
     pub async fn finish(&self) {
-        let mut moved = self.blocked.as_ref().map_or_else(Instant::now, |blocked| blocked.since);
+        let (mut moved, patience) = match &self.blocked {
+            Some(blocked) => (blocked.since, WRITE_TIMEOUT),
+            None => (Instant::now(), CLOSING_TIMEOUT),
+        };
         let mut unsent = unsent_bytes(&self.stream);
-        while unsent > 0 && moved.elapsed() < WRITE_TIMEOUT && self.stream.peer_addr().is_ok() {
+        while unsent > 0 && moved.elapsed() < patience && self.stream.peer_addr().is_ok() {
             sleep(RETRY_INTERVAL / 10).await;
             if std::mem::replace(&mut unsent, unsent_bytes(&self.stream)) > unsent {
                 moved = Instant::now();
@@ -98,6 +106,9 @@ impl Socket {
         while since.elapsed() < WRITE_TIMEOUT {
             ready!(retry.as_mut().poll(cx));
             retry.as_mut().reset(Instant::now() + RETRY_INTERVAL);
+        }
+        if self.connection.leave_rest_to_kernel() {
+            return self.poll_send(cx, parts);
         }
         Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
     }
@@ -226,6 +237,29 @@ mod tests {
             drop(socket);
         };
         assert_eq!(tokio::join!(close, client.read_to_end(&mut answer)).1.unwrap(), written);
+    }
+
+    /// To the node it looks just like a client that reads a few kilobytes a second.
+    #[tokio::test]
+    async fn b941_a_client_that_shows_no_progress_for_a_minute_gets_the_end_of_an_answer_but_not_of_a_stream()
+    {
+        for is_stream in [false, true] {
+            let (mut socket, mut client) = connect_to(&Callers::new(&Limits::default()), false).await;
+            if is_stream {
+                socket.connection.caller(&Default::default()).begin_stream();
+            }
+            tokio::time::pause();
+            let serve = tokio::spawn(async move {
+                let written = socket.write_all(&vec![0; 1_000_000]).await;
+                socket.finish().await;
+                written.map_err(|error| error.kind())
+            });
+            sleep(4 * WRITE_TIMEOUT).await;
+            tokio::time::resume();
+            let is_whole = client.read_to_end(&mut Vec::new()).await.is_ok_and(|bytes| bytes == 1_000_000);
+            let end = if is_stream { Err(io::ErrorKind::TimedOut) } else { Ok(()) };
+            assert_eq!((serve.await.unwrap(), is_whole), (end, !is_stream));
+        }
     }
 
     /// B153. A client of the transfers' stream may read only when it has written its whole request.

@@ -170,6 +170,9 @@ async fn meter(State(api): Shared, Extension(caller): Called, request: Request, 
         rejection = caller.evicted() => rejection.into_response(),
     };
     api.metrics.count_request(route, response.status());
+    if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON_LINES) {
+        caller.begin_stream();
+    }
     // Nothing here is private or needs a cookie, so any page may read it.
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));
