@@ -35,7 +35,7 @@ impl Blocks {
     }
 
     /// The next epoch, once this one's handover is on its way to the disk.
-    pub(super) fn closed_into(&self) -> Option<&Chain> {
+    pub fn closed_into(&self) -> Option<&Chain> {
         match &self.ending {
             Ending::Writing(next) | Ending::Synced(next, _) => Some(next),
             Ending::Open | Ending::Unknown => None,
