@@ -12,6 +12,10 @@ Yet blocks held 1,000 to 2,000 transfers while a backlog waited. A stall also ma
 A later pair of runs on one set of hosts did not bear that out. Among 300 under `sabotage`, the p99 was 7.3 s both before and at 15126315, which had the change.
 At 20,000 a second that build waited 2.9 s at the median and 14.3 at the p99, for 4.9 and 19.8 before. It had other changes too, and each ran once. So taking this one back may have cost a gain. Try it by itself, on slow hosts too.
 
-**Open.** On [starved hosts](283-three-hundred-on-crowded-hosts.md#was-it-the-hosts-or-the-code) over a quarter of the transfers expire. A better sign of overload must tell a leader that cannot keep up from one that follows a stall.
+On [starved hosts](283-three-hundred-on-crowded-hosts.md#was-it-the-hosts-or-the-code) over a quarter of the transfers expired.
 
-**Test.** `known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large`.
+**Fix.** Nodes accepted far more than any chain could pay. They now [refuse early](375-refusing-early.md), and hold about three slots' worth.
+
+**Left.** A leader that cannot keep up is still sent several blocks of that backlog, which costs capacity. And a node needs about two slots to notice, in which it accepts all that comes.
+
+**Tests.** `b520_…` and the others in `crates/ledger/tests/ledger/backlog.rs`. `known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large` shows what is left.

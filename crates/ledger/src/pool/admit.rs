@@ -46,6 +46,9 @@ impl Pool {
             return outcome;
         }
         let (number, account) = self.screen(&transfer)?;
+        if origin == Origin::Client {
+            self.take_from_ration(number, transfer.nonce - account.nonce, &transfer, now)?;
+        }
         let rivals = self.entries.range(Key::rivals(number, transfer.nonce));
         let least_rival = rivals.map(|(_, rival)| rival.signed.transfer.fee).min();
         let displaced = if least_rival.is_some() { self.displaced_rival(number, &transfer)? } else { None };
@@ -66,10 +69,21 @@ impl Pool {
             true => Rank::Far { gap: Gap(0) },
             false => sender.rank_waiting(&transfer, since, true),
         };
-        let (earned, came_ms) = (sender.has_earned(transfer.nonce), self.progress_ms);
+        let (earned, came_ms, runs_from) = (sender.has_earned(transfer.nonce), self.progress_ms, self.slot);
         self.insert(
             key,
-            Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now, came_ms },
+            Entry {
+                id,
+                signed,
+                origin,
+                rank,
+                runnable: false,
+                earned,
+                since,
+                offered: now,
+                came_ms,
+                runs_from,
+            },
         );
         self.run_ahead(number);
         self.make_room(key, origin).inspect_err(|_| _ = self.give_up(key))?;

@@ -94,6 +94,8 @@ impl Pool {
             return Backing::Claimed;
         };
         match key.nonce.saturating_sub(sender.account.nonce) {
+            // It would be paid if it got in, but it will not.
+            _ if self.market.leaves_out(bid.fee.0) => Backing::Claimed,
             0 => Backing::Next,
             gap if gap.saturating_mul(bid.fee.0) <= sender.credit.fees.saturating_mul(2) => Backing::Paid,
             _ => Backing::Claimed,

@@ -1,7 +1,7 @@
 //! What fee would get a transfer in now.
 //!
 //! A node sees few of the transfers that wait, but all that are paid. So it goes by the final blocks,
-//! and by its own pool only when that is full. This is advice, and binds nobody.
+//! and by its own pool only when that is full or rationed. This is advice, and binds nobody.
 
 use tessel_protocol::Chain;
 
@@ -32,6 +32,11 @@ impl Market {
         self.latest.or(self.previous).is_some()
     }
 
+    /// Whether the last whole slot was crowded, and nine tenths of it, and of any such slot since, paid more than this.
+    pub fn leaves_out(&self, fee: u64) -> bool {
+        self.latest.or(self.previous).min(self.previous).is_some_and(|price| fee < price - 1)
+    }
+
     pub fn next_slot(&mut self) {
         self.fees.clear();
         self.bytes = 0;
@@ -51,12 +56,13 @@ impl Market {
 
 impl Pool {
     /// The fee with which a transfer would go ahead of those that are waiting. It is the chain's
-    /// least unless blocks or this pool are full. A fee for opening an account counts towards it.
+    /// least unless blocks are full, or this pool is full or rationed. A fee for opening an account counts towards it.
     pub fn fee_now(&self) -> u64 {
         let for_blocks = self.market.latest.max(self.market.previous).unwrap_or(0);
         let is_full = self.rooms.clients.is_full_of_runnable(self.limits.clients);
         let for_room = if is_full { self.fee_for_room(&self.rooms.clients) } else { 0 };
-        self.fees.least.max(for_blocks).max(for_room)
+        let for_ration = self.backlog.rationed_fee().map_or(0, |fee| fee.saturating_add(1));
+        self.fees.least.max(for_blocks).max(for_room).max(for_ration)
     }
 
     /// Whether the final blocks of late were nearly full.

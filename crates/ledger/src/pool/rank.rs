@@ -211,6 +211,7 @@ impl Pool {
         let Some(sender) = self.senders.get_mut(&number) else { return };
         for (key, rank) in sender.run(number, &self.entries) {
             if let Some(entry) = self.entries.get_mut(&key) {
+                entry.begin_to_run(self.slot);
                 self.rooms.refile(key, entry, rank, true, sender.has_earned(key.nonce));
             }
         }
@@ -248,6 +249,7 @@ impl Pool {
                 let rank =
                     runs.map_or_else(|| sender.rank_waiting(transfer, entry.since, is_new), |(_, rank)| rank);
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
+                entry.begin_to_run(self.slot);
                 self.rooms.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce));
             }
         }

@@ -14,13 +14,16 @@ impl Pool {
     /// clients' transfers that left unpaid. Several blocks may have one `slot`.
     pub fn settle(&mut self, slot: Slot, block: &Executed) -> Vec<(TransferId, Refusal)> {
         let is_new_slot = self.enter(slot);
-        let before = self.client_len();
+        let mut own_fees = Vec::new();
         for id in block.transfers.ids() {
-            if let Some(&key) = self.keys.get(id) {
-                self.take_out(key, Sender::pay);
+            if let Some(&key) = self.keys.get(id)
+                && let Some(entry) = self.take_out(key, Sender::pay).filter(|it| it.origin == Origin::Client)
+            {
+                own_fees.push(entry.signed.transfer.fee);
             }
         }
-        self.allowance.paid(before - self.client_len(), block.transfers.len());
+        self.allowance.paid(own_fees.len(), block.transfers.len());
+        self.backlog.paid(&own_fees, block.transfers.len());
         self.market.paid(&block.transfers);
         self.credits.paid(&block.transfers);
         let recipients = block.transfers.list().iter().filter_map(|it| self.numbers.get(&it.to));
@@ -43,6 +46,7 @@ impl Pool {
             self.allowance.next_slot();
             self.market.next_slot();
             self.credits.next_slot();
+            self.backlog.next_slot(slot, self.slot_ms);
         }
         std::mem::replace(&mut self.slot, slot) != slot
     }
@@ -111,6 +115,7 @@ impl Pool {
         };
         let failed = dead.into_iter().filter_map(tell).collect();
         self.rank_again();
+        self.measure_backlog();
         failed
     }
 }

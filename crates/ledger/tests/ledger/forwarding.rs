@@ -402,6 +402,20 @@ fn b679_claimed_fees_keep_nobody_out_of_a_lanes_first_burst() {
     }
 }
 
+/// Blocks are full at a fee of 5. The payroll's first nonce is at another node, and each of 600 wallets offers only 1.
+#[test]
+fn b942_transfers_that_full_blocks_leave_out_take_no_turns_from_a_payroll_that_offers_more() {
+    let (mut node, mut elsewhere) = (Node::new(603, RICH_BALANCE), Node::new(603, RICH_BALANCE));
+    submit_all(&mut elsewhere, 1, 0..1_000, 100);
+    submit_all(&mut elsewhere, 2, 0..60_000, 5);
+    (0..2).for_each(|_| node.settle(&elsewhere.step().0).clear());
+    (3..603).for_each(|wallet| node.submit(wallet, 0).unwrap());
+    submit_all(&mut node, 1, 1_001..2_000, 100);
+    node.aim(3, &[FIRST]);
+    let sent = transfers(&node.send());
+    assert!(sent.len() > 200 && sent.iter().all(|it| it.fee == 100), "{}", sent.len());
+}
+
 /// Another node has its first nonce, and every transfer is useless until those before it have gone.
 #[test]
 fn b679_a_payroll_with_two_fees_is_forwarded_in_order_though_it_cannot_run_here() {
@@ -440,8 +454,8 @@ fn a_transfer_is_forwarded_again_once_the_rival_that_outbid_it_turns_out_to_be_a
 
 /// Slow leaders cut their blocks at a few transfers, all of which pay 7.
 #[test]
-fn known_b813_fee_now_stays_at_the_least_while_short_blocks_leave_that_fee_out() {
-    let mut node = Node::new(201, RICH_BALANCE);
+fn known_b813_fee_now_stays_at_the_least_at_a_node_that_holds_nothing_which_short_blocks_leave_out() {
+    let (mut node, mut idle) = (Node::new(201, RICH_BALANCE), Node::new(201, RICH_BALANCE));
     node.submit(0, 0).unwrap();
     for wallet in 1..=200 {
         node.admit(Transfer { fee: 7, ..node.transfer(wallet, 0, 1, 0) }, Origin::Client).unwrap();
@@ -450,8 +464,10 @@ fn known_b813_fee_now_stays_at_the_least_while_short_blocks_leave_that_fee_out()
         let block = node.build(2_000);
         assert_eq!(block.transfers.list().iter().map(|it| it.fee).min(), Some(7));
         node.settle(&block);
+        idle.settle(&block);
     }
-    assert_eq!(node.pool.fee_now(), 1, "B813 seems to be mended");
+    assert_eq!(node.pool.fee_now(), 8, "the node that holds the backlog knows");
+    assert_eq!(idle.pool.fee_now(), 1, "B813 seems to be mended");
 }
 
 /// This node led a round that was lost, and so holds a busy wallet's whole run. No other node has its last nonce.

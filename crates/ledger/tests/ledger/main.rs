@@ -1,5 +1,6 @@
 //! The ledger from outside: its commitments against plain models, and the pool against its abusers.
 
+mod backlog;
 mod blocks;
 mod crowding;
 mod fees;

@@ -1,0 +1,161 @@
+//! Refusing clients' transfers while the chain pays this node's more slowly than they come.
+//!
+//! `pending` is a promise, so a node must not take what would wait for long. It sees neither how much the others accept
+//! nor what the leaders can do, and short blocks say nothing, since slow leaders cut those too. So it goes by its own
+//! transfers. Once one that could run has been left out of a whole slot's blocks, the node holds only as many as the chain
+//! has paid for it in the last few slots. Slots in which nothing was paid do not count, so a stall refuses nobody.
+//!
+//! A higher fee than the one that was left out still gets in, and nothing that was accepted is dropped.
+
+use std::collections::VecDeque;
+use std::ops::Bound;
+
+use tessel_protocol::{AccountNumber, Chain, Slot, Time, Transfer};
+
+use super::rank::{Bid, Rank};
+use super::{Key, Origin, Pool};
+use crate::{Refusal, compact};
+
+/// The node holds what was paid for it in so many slots, which is about how long a transfer then waits.
+const HELD_SLOTS: usize = 3;
+/// A transfer is overdue once so many slots with final blocks have begun and ended since it could first run.
+const OVERDUE_SLOTS: usize = 1;
+/// All nodes together may always hold what the slowest leaders pay in those slots, and each a few.
+const LEAST_HELD_BYTES: usize = 150_000;
+const LEAST_HELD_TRANSFERS: usize = 16;
+
+/// A slot in which blocks became final.
+struct Paying {
+    /// The last slot that was closed when it began, and the time at which that one ended.
+    after: Slot,
+    began: Time,
+    /// Of this node's clients' transfers that were paid in it.
+    fees: Vec<u64>,
+    /// Whether anybody's were.
+    has_paid: bool,
+}
+
+/// It applies to transfers that offer no more than `fee`.
+#[derive(Clone, Copy)]
+struct Ration {
+    fee: u64,
+    /// How many more are taken before the next final block.
+    left: usize,
+    /// [`Pool::progress_ms`] when a backlog last called for it.
+    needed_ms: u64,
+}
+
+pub(super) struct Backlog {
+    start: Time,
+    least_held: usize,
+    /// Newest first.
+    slots: VecDeque<Paying>,
+    /// When a client last sent a transfer.
+    now: Time,
+    ration: Option<Ration>,
+}
+
+impl Backlog {
+    pub fn new(chain: &Chain) -> Self {
+        let least_held = LEAST_HELD_TRANSFERS.max(LEAST_HELD_BYTES / compact::MIN_BYTES / chain.size());
+        Self {
+            start: chain.start_of(Slot(0)),
+            least_held,
+            slots: VecDeque::new(),
+            now: Time(0),
+            ration: None,
+        }
+    }
+
+    /// A final block has closed the slot `after`, and perhaps some before it.
+    pub fn next_slot(&mut self, after: Slot, slot_ms: u64) {
+        let began = self.start + (u64::from(after.0) + 1) * slot_ms;
+        self.slots.pop_front_if(|slot| !slot.has_paid);
+        self.slots.truncate(HELD_SLOTS);
+        self.slots.push_front(Paying { after, began, fees: Vec::new(), has_paid: false });
+    }
+
+    /// A final block paid `all` transfers, among them this node's clients' with these fees.
+    pub fn paid(&mut self, own_fees: &[u64], all: usize) {
+        if let Some(slot) = self.slots.front_mut() {
+            slot.fees.extend(own_fees);
+            slot.has_paid |= all > 0;
+        }
+    }
+
+    /// The highest fee that is rationed, if any is.
+    pub fn rationed_fee(&self) -> Option<u64> {
+        self.ration.map(|ration| ration.fee)
+    }
+
+    /// How many transfers with at most this fee may wait. The newest slot is not over, so it counts only if it is the better.
+    fn most_held(&self, fee: u64) -> usize {
+        let paid = |slot: &Paying| slot.fees.iter().filter(|&&paid| paid <= fee).count();
+        let paid = Vec::from_iter(self.slots.iter().map(paid));
+        let from = |newest| paid.iter().skip(newest).take(HELD_SLOTS).sum::<usize>();
+        self.least_held.max(from(0)).max(from(1))
+    }
+}
+
+impl Pool {
+    /// Sets the ration until the next final block.
+    pub(super) fn measure_backlog(&mut self) {
+        let now = self.progress_ms;
+        // A few that were left out may only have met bad leaders or slow links. It takes half as many to keep a ration going.
+        let part = |fee| if self.backlog.rationed_fee() >= Some(fee) { 2 } else { 1 };
+        let renewed =
+            self.overdue_fee().filter(|&fee| self.waiting(fee) > self.backlog.most_held(fee) / part(fee));
+        // It outlasts the backlog, since all who were refused are about to try again.
+        let lasting = self.backlog.ration.filter(|it| now <= it.needed_ms + HELD_SLOTS as u64 * self.slot_ms);
+        let cause = renewed.map(|fee| (fee, now)).or(lasting.map(|it| (it.fee, it.needed_ms)));
+        self.backlog.ration = cause.map(|(fee, needed_ms)| Ration {
+            fee,
+            needed_ms,
+            left: self.backlog.most_held(fee).saturating_sub(self.waiting(fee)),
+        });
+    }
+
+    /// How many clients' transfers are due at no more than this fee. The far end of a payroll holds nobody up, and does not count.
+    fn waiting(&self, fee: u64) -> usize {
+        let waits = |bid: Bid| bid.fee.0 <= fee && self.backlog.now >= { bid.since };
+        let places = self.rooms.of_clients(Bound::Unbounded, false);
+        places.filter(|&(rank, _)| matches!(rank, Rank::Due(bid) if waits(bid))).count()
+    }
+
+    /// The fee of the best transfer of a client that could run all through a slot, and is still unpaid.
+    fn overdue_fee(&self) -> Option<u64> {
+        let slot = self.backlog.slots.get(OVERDUE_SLOTS)?;
+        let could_run = |key| self.entries.get(&key).is_some_and(|entry| entry.runs_from < slot.after);
+        self.rooms.of_clients(Bound::Unbounded, true).find_map(|(rank, key)| match rank {
+            Rank::Due(bid) if slot.began > { bid.since } && could_run(key) => Some(bid.fee.0),
+            _ => None,
+        })
+    }
+
+    /// Takes a client's new transfer out of the ration, if one applies to it.
+    pub(super) fn take_from_ration(
+        &mut self,
+        sender: AccountNumber,
+        gap: u64,
+        transfer: &Transfer,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        self.backlog.now = now;
+        let is_earned = self.backlog.ration.is_some() && self.is_earned(sender, gap, transfer);
+        let Some(ration) = self.backlog.ration.as_mut().filter(|it| transfer.fee <= it.fee) else {
+            return Ok(());
+        };
+        // It replaces a transfer that was accepted, or one of those waits for it.
+        let mut later = self.entries.range(Key::span(sender, transfer.nonce, u64::MAX));
+        let is_owed = later.any(|(_, entry)| entry.origin == Origin::Client);
+        // So to take one behind a gap is to promise all the nonces in that gap.
+        let missing =
+            self.senders.get(&sender).map_or(gap, |it| transfer.nonce.saturating_sub(it.ahead.nonce));
+        let has_room = missing < ration.left as u64 && (missing == 0 || is_earned);
+        if !is_owed && !has_room {
+            return Err(Refusal::Busy);
+        }
+        ration.left = ration.left.saturating_sub(1);
+        Ok(())
+    }
+}

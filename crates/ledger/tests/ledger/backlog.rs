@@ -1,0 +1,127 @@
+//! A node whose leaders pay less than its clients send.
+
+use tessel_ledger::{Origin, Refusal};
+use tessel_protocol::{Slot, Transfer};
+
+use crate::fixture::{Node, RICH_BALANCE};
+
+/// What slow leaders put in a block. No slot of those is crowded.
+const SHORT_BYTES: usize = 14_000;
+const WALLETS: u32 = 8_000;
+
+/// The wallets that have not sent anything yet.
+type Fresh = std::ops::Range<u32>;
+
+fn node() -> (Node, Fresh) {
+    (Node::new(WALLETS, RICH_BALANCE), 1..WALLETS)
+}
+
+fn offer(node: &mut Node, wallet: u32, nonce: u64, fee: u64) -> Result<(), Refusal> {
+    node.admit(Transfer { fee, ..node.transfer(wallet, 0, 1, nonce) }, Origin::Client)
+}
+
+/// So many wallets each offer one transfer. Returns how many were taken.
+fn crowd(node: &mut Node, fresh: &mut Fresh, count: usize, fee: u64) -> usize {
+    let verdicts = Vec::from_iter(fresh.take(count).map(|wallet| offer(node, wallet, 0, fee)));
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Ok(()) | Err(Refusal::Busy))));
+    verdicts.iter().flatten().count()
+}
+
+/// The next slot has one block of at most this size. Returns how many it paid.
+fn pay(node: &mut Node, most_bytes: usize) -> usize {
+    let block = node.build(most_bytes);
+    assert_eq!(node.settle(&block), [], "an accepted transfer was dropped");
+    node.now = node.chain.start_of(node.slot + 1);
+    block.transfers.len()
+}
+
+/// Twelve slots in which about twice as many are offered as paid, until the node takes no more.
+fn overloaded(fee: u64) -> (Node, Fresh) {
+    let (mut node, mut fresh) = node();
+    for _ in 0..12 {
+        pay(&mut node, SHORT_BYTES);
+        crowd(&mut node, &mut fresh, 400, fee);
+    }
+    (node, fresh)
+}
+
+#[test]
+fn b520_a_node_holds_only_what_is_paid_in_a_few_slots_and_takes_everything_again_afterwards() {
+    let (mut node, mut fresh) = overloaded(1);
+    assert!(!node.pool.is_crowded());
+    let paid = pay(&mut node, SHORT_BYTES);
+    assert_eq!(crowd(&mut node, &mut fresh, 400, 1), paid, "it takes as many as were paid");
+    assert_eq!([0; 4].map(|_| pay(&mut node, SHORT_BYTES)), [paid, paid, paid, 0]);
+    (0..3).for_each(|_| _ = pay(&mut node, SHORT_BYTES));
+    assert_eq!((crowd(&mut node, &mut fresh, 2_000, 1), node.pool.fee_now()), (2_000, 1));
+}
+
+#[test]
+fn b813_fee_now_gets_in_at_a_node_that_refuses_the_going_fee() {
+    let (mut node, mut fresh) = overloaded(7);
+    assert_eq!(node.pool.fee_now(), 8);
+    assert_eq!([1, 7, 8].map(|fee| crowd(&mut node, &mut fresh, 1, fee)), [0, 0, 1]);
+    assert_eq!(node.build(SHORT_BYTES).transfers.list()[0].fee, 8);
+}
+
+#[test]
+fn a_node_that_refuses_still_takes_repeats_replacements_and_what_an_accepted_transfer_waits_for() {
+    let (mut node, mut fresh) = node();
+    let (gapped, last) = (fresh.next().unwrap(), WALLETS - 1);
+    offer(&mut node, gapped, 2, 5).unwrap();
+    for _ in 0..12 {
+        pay(&mut node, SHORT_BYTES);
+        crowd(&mut node, &mut fresh, 400, 5);
+    }
+    assert_eq!(offer(&mut node, last, 0, 5), Err(Refusal::Busy));
+    assert_eq!(
+        [(2, 5), (2, 4), (1, 5), (0, 5)].map(|(nonce, fee)| offer(&mut node, gapped, nonce, fee)),
+        [Ok(()); 4]
+    );
+    assert_eq!(offer(&mut node, gapped, 3, 5), Err(Refusal::Busy));
+    pay(&mut node, SHORT_BYTES);
+    assert_eq!([1, 0].map(|nonce| offer(&mut node, last, nonce, 5)), [Err(Refusal::Busy), Ok(())]);
+}
+
+#[test]
+fn neither_a_stall_nor_empty_blocks_refuse_anybody() {
+    let (mut node, mut fresh) = node();
+    for slot in 0..10 {
+        assert_eq!(crowd(&mut node, &mut fresh, 500, 1), 500);
+        if slot < 5 {
+            node.now = node.chain.start_of(Slot(slot + 1));
+        } else {
+            pay(&mut node, 0);
+        }
+    }
+}
+
+/// On slow links any transfer misses some blocks. An earlier rule then had everyone outbid a stranger.
+#[test]
+fn a_few_dear_transfers_that_are_left_out_do_not_raise_fee_now() {
+    let ((mut node, mut fresh), (mut leader, _)) = (node(), node());
+    crowd(&mut node, &mut fresh, 20, 109);
+    for _ in 0..8 {
+        crowd(&mut leader, &mut fresh, 1, 109);
+        node.settle(&leader.step().0);
+        assert_eq!(node.pool.fee_now(), 1);
+    }
+}
+
+/// They are old, but only now can they run, and one cheap rival could void them all.
+#[test]
+fn high_fees_that_were_parked_behind_a_gap_refuse_nobody_when_it_closes() {
+    let (mut node, mut fresh) = node();
+    let parked = fresh.next().unwrap();
+    (1..2_000).for_each(|nonce| offer(&mut node, parked, nonce, 1_000).unwrap());
+    for slot in 0..7 {
+        assert_eq!(crowd(&mut node, &mut fresh, 10, 1), 10);
+        let block = node.build(SHORT_BYTES);
+        if slot == 6 {
+            offer(&mut node, parked, 0, 1_000).unwrap();
+        }
+        node.settle(&block);
+        node.now = node.chain.start_of(node.slot + 1);
+        assert_eq!(node.pool.fee_now(), 1);
+    }
+}
