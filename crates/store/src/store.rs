@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tessel_protocol::{Chain, ChainId, Handover, Height};
+use tessel_protocol::{Chain, ChainId, Handover, Height, Slot};
 
 use crate::background::Background;
 use crate::evidence::EvidenceFile;
@@ -42,8 +42,8 @@ pub struct Options {
     /// Whether the store [goes back](crate::heal) to before damage that it cannot mend. Only a running node asks for that,
     /// since only it can fetch the rest again. A tool must not answer from less than the store had: see journal/89.
     pub heals: bool,
-    /// Whether it also goes back to before [what it cannot read](crate::unread) at its start.
-    pub passes_bad_sectors: bool,
+    /// Whether it also goes back to before [what it cannot read](crate::unread) at its start, which is in this slot.
+    pub passes_bad_sectors: Option<Slot>,
     /// Whether it is open only [to be looked at](crate::looking).
     pub is_read_only: bool,
     /// How many heights share a folder of bodies. A store keeps the number that it was created with.
@@ -68,7 +68,7 @@ impl Default for Options {
         Self {
             is_threaded: true,
             heals: false,
-            passes_bad_sectors: false,
+            passes_bad_sectors: None,
             is_read_only: false,
             salt: RandomState::new().hash_one(0),
             era_blocks: ERA_BLOCKS,
@@ -175,7 +175,7 @@ impl Store {
         migration::run(&folder, chain, noted.frame)?;
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
-        if options.passes_bad_sectors {
+        if options.passes_bad_sectors.is_some() {
             unread::keep(&folder, chain, options)?;
         }
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
@@ -338,7 +338,7 @@ impl Options {
     pub const SMALL: Self = Self {
         is_threaded: false,
         heals: false,
-        passes_bad_sectors: false,
+        passes_bad_sectors: None,
         is_read_only: false,
         salt: 0,
         era_blocks: 4,

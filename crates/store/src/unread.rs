@@ -2,7 +2,7 @@
 //!
 //! A read that fails says nothing of the file, and the same fault may have met every node that has it. So the store first gives
 //! its log, packs, snapshots and manifest second names in `unread`. None of those is ever changed in place. It then
-//! takes what it cannot read for [damaged](crate::heal). Until it has applied a block beyond all that it confirmed, it
+//! takes what it cannot read for [damaged](crate::heal). Until the chain has gone beyond all that it can have had, it
 //! removes no body, and each opening begins by putting those files back.
 
 use std::path::Path;
@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tessel_protocol::Chain;
+use tessel_protocol::{Chain, Header};
 
 use crate::files::{Folder, LOG, MANIFEST, OLD_EVIDENCE, PACKS, SNAPSHOTS, UNREAD};
 use crate::fs::{File, if_found};
 use crate::manifest::Manifest;
-use crate::{Options, Store, StoreError};
+use crate::{ERA_BLOCKS, Options, Store, StoreError};
 
 const FOLDERS: [&str; 3] = [LOG, PACKS, SNAPSHOTS];
 /// So many of the reads that failed are tried again.
@@ -102,10 +102,27 @@ fn discard(Folder { fs, path, .. }: &Folder) -> Result<(), StoreError> {
 }
 
 impl Store {
-    /// Peers have made the loss good once the store is beyond all that it confirmed.
+    /// Whether it has all that it confirmed, and a justified block that was made after its start. That descends from every block
+    /// that can be final, so no vote needs the old files. A vote to finalize it may follow, which they would not bear out.
+    fn has_made_good(&self) -> Result<bool, StoreError> {
+        let (applied, confirmed) = (self.applied()?, self.confirmed_height);
+        let (height, newest) = (self.tips().applied.height, self.recent().manifest.stored.clone());
+        let start = self.shared.packs.chain.get().zip(self.shared.options.passes_bad_sectors);
+        let is_new = |block: &&Header| {
+            block.height > confirmed && start.is_some_and(|(chain, slot)| self.slot_of(chain, block) > slot)
+        };
+        for block in newest.values().map(|(header, _)| &**header).chain(&applied).filter(is_new) {
+            if height >= confirmed && self.justification(block)?.is_some() {
+                return Ok(true);
+            }
+        }
+        // The clock may have been far ahead.
+        Ok(height > confirmed + ERA_BLOCKS)
+    }
+
     pub(crate) fn discard_unread_if_passed(&self) -> Result<(), StoreError> {
         let folder = &self.shared.folder;
-        if folder.unread.is_kept() && self.tips().applied.height > self.confirmed_height {
+        if folder.unread.is_kept() && self.has_made_good()? {
             discard(&folder.inner(UNREAD))?;
             folder.unread.is_kept.store(false, Relaxed);
             folder.unread.failures.lock().clear();

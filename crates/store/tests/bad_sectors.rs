@@ -8,12 +8,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use common::{Block, World, files_in, film, write};
-use tessel_protocol::Height;
+use tessel_protocol::{Height, Slot};
 use tessel_store::fs::Call;
 use tessel_store::{ErasDisk, MemoryFs, Options, Store, StoreError};
 
 const HEALING: Options = Options { heals: true, ..Options::SMALL };
-const PASSING: Options = Options { passes_bad_sectors: true, ..HEALING };
+/// The block after the confirmed one was made before this start, and the next after it.
+const PASSING: Options = Options { passes_bad_sectors: Some(Slot(2 * CONFIRMED as u32 + 2)), ..HEALING };
 const FOLDERS: [&str; 4] = ["store/log", "store/eras", "store/snapshots", "store/headers"];
 const CONFIRMED: usize = 11;
 
@@ -77,7 +78,7 @@ fn applied(store: &Store) -> usize {
 }
 
 #[test]
-fn b768_a_store_goes_back_before_a_bad_sector_and_drops_its_old_files_once_it_is_beyond_them() {
+fn b768_a_store_goes_back_before_a_bad_sector_and_drops_its_old_files_once_a_new_block_is_justified() {
     for folder in FOLDERS {
         let data = Data::new();
         data.spoil(folder);
@@ -86,10 +87,13 @@ fn b768_a_store_goes_back_before_a_bad_sector_and_drops_its_old_files_once_it_is
         assert!(applied(&store) < CONFIRMED && !store.can_read_again(), "{folder}");
         assert_eq!(store.confirmed_height(), Height(CONFIRMED as u32));
         data.mend();
-        data.commit(&store, applied(&store)..CONFIRMED);
+        data.commit(&store, applied(&store)..CONFIRMED + 1);
+        let new = &data.blocks[CONFIRMED + 1];
+        write(&store, |batch| new.store(batch)).unwrap();
         assert!(store.can_read_again() && !files_in(&data.disk, "store/unread").is_empty());
-        data.commit(&store, CONFIRMED..20);
+        write(&store, |batch| batch.certificate(data.world.certificate(new.header.link()))).unwrap();
         assert!(!store.can_read_again() && files_in(&data.disk, "store/unread").is_empty());
+        data.commit(&store, CONFIRMED + 1..20);
         drop(store);
         assert_eq!(data.height(), 20);
     }
@@ -125,7 +129,7 @@ fn b768_a_power_cut_while_the_old_files_are_put_back_or_dropped_loses_nothing() 
         data.spoil(folder);
         let store = data.start(PASSING).unwrap();
         let frames = film(&data.disk);
-        data.commit(&store, applied(&store)..if goes_on { CONFIRMED + 1 } else { applied(&store) });
+        data.commit(&store, applied(&store)..if goes_on { CONFIRMED + 2 } else { applied(&store) });
         drop(store);
         data.start(HEALING).unwrap();
         let frames = std::mem::take(&mut *frames.lock().unwrap());

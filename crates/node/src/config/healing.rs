@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tessel_ledger::State;
-use tessel_protocol::{Chain, Height};
+use tessel_protocol::{Chain, Height, Slot, Time};
 use tessel_store::fs::{Fs, OsFs};
 use tessel_store::{Batch, ErasDisk, Options, SPAN_TRANSFERS, Store, StoreError};
 
@@ -16,10 +16,10 @@ const PAUSE_SECONDS: [u64; 4] = [1, 2, 2, 3];
 impl Config {
     /// Locks the store, and creates it if there is none.
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
-        self.open_healing(chain, false)
+        self.open_healing(chain, None)
     }
 
-    fn open_healing(&self, chain: &Chain, passes_bad_sectors: bool) -> Result<Store> {
+    fn open_healing(&self, chain: &Chain, passes_bad_sectors: Option<Slot>) -> Result<Store> {
         let path = self.store_path();
         let disk = self.prepare_eras()?;
         let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
@@ -48,9 +48,9 @@ impl Config {
     }
 
     /// The store and its state.
-    pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
+    pub(crate) fn open_and_load(&self, chain: &Chain, now: Time) -> Result<(Store, State)> {
         for seconds in PAUSE_SECONDS {
-            match self.try_to_load(chain, false) {
+            match self.try_to_load(chain, None) {
                 Err(error) if is_bad_read(&error) => {
                     tracing::warn!("a read of the store failed, so it tries again in {seconds} s")
                 }
@@ -58,14 +58,14 @@ impl Config {
             }
             std::thread::sleep(Duration::from_secs(seconds));
         }
-        self.try_to_load(chain, false).or_else(|error| match is_bad_read(&error) {
-            true => self.try_to_load(chain, true).map_err(|_| error),
+        self.try_to_load(chain, None).or_else(|error| match is_bad_read(&error) {
+            true => self.try_to_load(chain, Some(chain.slot_at(now))).map_err(|_| error),
             false => Err(error),
         })
     }
 
     /// Some damage is mended only by the opening after the one that met it.
-    fn try_to_load(&self, chain: &Chain, passes_bad_sectors: bool) -> Result<(Store, State)> {
+    fn try_to_load(&self, chain: &Chain, passes_bad_sectors: Option<Slot>) -> Result<(Store, State)> {
         let open = || {
             let store = self.open_healing(chain, passes_bad_sectors)?;
             anyhow::Ok((store.clone(), self.load_state(chain, &store)?))
