@@ -10,6 +10,7 @@ So did one in a body since the newest snapshot, in a recent pack, or in a layer 
 Four validators on that disk wrote empty packs over sound ones, and a lone one dropped its only snapshots. Payments with receipts were in no store, which is worse than the bug.
 
 **Fix.** [Going back can now be undone](360-going-back-on-trial.md). After eight seconds of failed reads, the store gives its files second names and goes back. It drops those only once it has caught up with a chain that goes on, and until then each start puts them back.
+An old pack that cannot be read becomes a hole, and each later start takes back what its old file then gives.
 The only validator of a chain, with no upstream, still exits: nobody has what its disk cannot give.
 
 **Tests.** The `b768_` tests in `crates/store/tests/bad_sectors.rs`.

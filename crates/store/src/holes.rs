@@ -39,7 +39,7 @@ impl Store {
     ) -> Result<Option<T>, StoreError> {
         match read {
             Err(StoreError::Damaged(_)) if self.can_do_without(pack) => Ok(None),
-            read => read.map(Some).map_err(|error| self.suspect(error)),
+            read => read.map(Some).map_err(|error| self.suspect_pack(pack, error)),
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tessel_protocol::{Chain, ChainId, Handover, Height, Slot};
+use tessel_protocol::{Chain, ChainId, Handover, Height, Round, Slot};
 
 use crate::background::Background;
 use crate::evidence::EvidenceFile;
@@ -186,6 +186,9 @@ impl Store {
         *store.shared.guarded_handovers.lock() = handovers.into();
         if options.heals {
             store.go_back_before_lost_packs(chain)?;
+            store.mend_unread_packs(chain)?;
+            // A node reads this as it starts.
+            store.first_final_after(Round(0))?;
         }
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);

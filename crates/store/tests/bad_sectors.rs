@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use common::{Block, World, files_in, film, write};
 use tessel_protocol::{Height, Slot};
@@ -186,4 +187,35 @@ fn b950_reads_of_the_log_that_fail_during_a_fold_cost_no_body() {
         data.mend();
         assert!(store.reads_back(Height(CONFIRMED as u32)).unwrap());
     }
+}
+
+#[test]
+fn b768_an_old_pack_that_cannot_be_read_becomes_a_hole_until_it_can() {
+    let mut data = Data { blocks: Vec::new(), disk: Arc::default(), world: World::new(100) };
+    for round in (1..=3).chain(4_100..4_108).chain([9_000]) {
+        data.blocks.push(data.world.block(data.blocks.last(), round, 5));
+    }
+    let abandoned = data.world.certificate(data.world.block(data.blocks.get(2), 4, 0).header.link());
+    write(&data.start(HEALING).unwrap(), |batch| batch.certificate(abandoned.clone())).unwrap();
+    data.commit(&data.start(HEALING).unwrap(), 0..CONFIRMED);
+    write(&data.start(HEALING).unwrap(), |_| ()).unwrap();
+    let is_bad = |call, path: &Path| matches!(call, Call::Read(_)) && path.ends_with("headers/000000000000");
+    // The pack's next version is elsewhere on the disk.
+    let is_replaced = Arc::new(AtomicBool::new(false));
+    data.disk.set_hook(move |call, path| {
+        is_replaced.fetch_or(path.ends_with("headers/000000000000.draft"), Relaxed);
+        let is_old = !is_replaced.load(Relaxed) || !path.starts_with("store/headers");
+        if is_bad(call, path) && is_old { Err(io::Error::from_raw_os_error(5)) } else { Ok(()) }
+    });
+    assert!(data.start(HEALING).is_err());
+    data.commit(&data.start(PASSING).unwrap(), CONFIRMED..CONFIRMED + 1);
+
+    let store = data.start(HEALING).unwrap();
+    assert_eq!((applied(&store), store.final_header(Height(1)).unwrap()), (CONFIRMED + 1, None));
+    assert_eq!(store.last_hole(), Some(Height(1)..Height(4)));
+    drop(store);
+    data.mend();
+    assert_eq!(data.height(), CONFIRMED + 1);
+    assert!(data.start(HEALING).unwrap().certificate_for(abandoned.vote).unwrap().is_some());
+    assert!(files_in(&data.disk, "store/damaged").is_empty());
 }
