@@ -160,6 +160,7 @@ test("B871: an id whose shortened form was paid is refused though it follows ano
   await assert.rejects(payAfter("1234567890123422", "1234567890123420", "1234567890123423"), Invalid);
   await assert.rejects(payAfter("other", "1234567890123420", "1234567890123421"), Invalid);
   await assert.rejects(payAfter("2027.9", "2027.1", "2027.10"), Invalid);
+  await assert.rejects(payAfter("1,233", "1234", "1,234"), Invalid);
 });
 
 /** A queue that has paid these ids, and keeps nothing else of them. */

@@ -250,6 +250,13 @@ fn b871_an_id_whose_shortened_form_was_paid_is_refused_though_it_follows_another
 }
 
 #[test]
+fn b871_paid_ids_that_gained_a_separator_are_refused_though_a_new_one_comes_first() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("1234,dev:1,5\n1235,dev:1,5\n"));
+    scene.refuses(&[("1,233;dev:1;5\n1,234;dev:1;5\n1,235;dev:1;5\n", "line 2: this id may be")]);
+}
+
+#[test]
 fn b990_of_two_rows_that_are_alike_the_one_to_change_is_never_the_paid_one() {
     let scene = &Scene::with_wallets(2);
     scene.shell.ok(&scene.pay_file("007,dev:1,5\n"));
