@@ -14,6 +14,8 @@ use crate::cpu::give_way;
 
 /// When cores are short, votes and datagrams go ahead of jobs, and jobs ahead of the API.
 const NICE: u8 = 5;
+/// A node that is behind has no votes to put first, and its jobs would only give way to other programs.
+const BEHIND_NICE: u8 = 0;
 /// A coming leader has one round to check all that it is sent, and its block lacks the rest.
 const SIGNATURES_NICE: u8 = 1;
 
@@ -21,8 +23,14 @@ type Task = Box<dyn FnOnce() + Send>;
 
 /// Dropping them abandons the jobs that have not begun.
 pub(super) struct Workers {
-    round: Crew,
     transfers: Crew,
+    level: Crews,
+    /// A thread cannot take its priority back, so these are others.
+    behind: Crews,
+}
+
+struct Crews {
+    round: Crew,
     background: Crew,
 }
 
@@ -45,29 +53,36 @@ struct Queue {
 }
 
 impl Workers {
-    /// Background jobs get a thread less, so that they leave a core.
     pub fn start(count: usize) -> std::io::Result<Self> {
-        let background = Crew::start("background", count.saturating_sub(1).max(1), NICE)?;
         Ok(Self {
-            round: Crew::start("worker", count, NICE)?,
             transfers: Crew::start("signatures", 1, SIGNATURES_NICE)?,
-            background,
+            level: Crews::start(count, NICE)?,
+            behind: Crews::start(count, BEHIND_NICE)?,
         })
     }
 
     /// Over how many one block may be spread.
     pub fn threads(&self) -> Threads {
-        Threads::new(self.round.threads.len())
+        Threads::new(self.level.round.threads.len())
     }
 
-    pub fn push(&self, lane: Lane, task: impl FnOnce() + Send + 'static) {
+    pub fn push(&self, lane: Lane, is_behind: bool, task: impl FnOnce() + Send + 'static) {
+        let crews = if is_behind { &self.behind } else { &self.level };
         let crew = match lane {
-            Lane::Round => &self.round,
+            Lane::Round => &crews.round,
             Lane::Transfers => &self.transfers,
-            Lane::Background => &self.background,
+            Lane::Background => &crews.background,
         };
         crew.shared.queue.lock().tasks.push_back(Box::new(task));
         crew.shared.queued.notify_one();
+    }
+}
+
+impl Crews {
+    /// Background jobs get a thread less, so that they leave a core.
+    fn start(count: usize, nice: u8) -> std::io::Result<Self> {
+        let background = Crew::start("background", count.saturating_sub(1).max(1), nice)?;
+        Ok(Self { round: Crew::start("worker", count, nice)?, background })
     }
 }
 
@@ -113,12 +128,26 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn b801_the_jobs_of_a_node_that_is_behind_keep_its_priority() {
+        let nice = || rustix::process::getpriority_process(None).unwrap();
+        let (workers, (report, reports)) = (Workers::start(2).unwrap(), mpsc::channel());
+        for lane in [Lane::Round, Lane::Background] {
+            for (is_behind, expected) in [(true, nice()), (false, (nice() + 5).min(19))] {
+                let report = report.clone();
+                workers.push(lane, is_behind, move || report.send(nice()).unwrap());
+                assert_eq!(reports.recv().unwrap(), expected);
+            }
+        }
+    }
+
+    #[test]
     fn every_other_thread_is_free_while_background_jobs_are_stuck() {
         let (workers, gate) = (Workers::start(2).unwrap(), Arc::new(Mutex::new(())));
         let (shut, (report, reports)) = (gate.lock(), mpsc::channel());
         let push = |lane| {
             let (gate, report) = (Arc::clone(&gate), report.clone());
-            workers.push(lane, move || {
+            workers.push(lane, false, move || {
                 report.send(lane).unwrap();
                 drop(gate.lock());
             });
