@@ -1,6 +1,8 @@
 # B324: a few needed askers
 
-**Open on links of about a second.** A validator on quick links heeds those who ask for its votes only if they are a third. When a third is dead, the quorum needs every
+**Fixed for up to seven such validators,** by [entry 385](385-hops-that-were-wasted.md), and open for more that are under a third. What follows is from before that.
+
+A validator on quick links heeds those who ask for its votes only if they are a third. When a third is dead, the quorum needs every
 slow validator, however few. Unheeded, they get each certificate from a collector, and a block takes eight of their hops, not four. It costs time only.
 
 Simulated on `world`. Each cell has the median time to finality and the median wait, in seconds.

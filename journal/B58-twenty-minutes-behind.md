@@ -71,3 +71,5 @@ What makes `far-behind-lossy` late is in L13. All 21 that are up are needed, so 
 The last column was an experiment, and is not in the code: it triples the deliveries of a hurry, and was tried neither among 1,200 nor in the spec. With one such repeat, seed 1 took 18.7 s.
 
 **Found by** the audit of overload, at 1f00fe2.
+
+**The wide repeats are now in the code,** for sets of up to 64 ([entry 385](385-hops-that-were-wasted.md)).

@@ -25,3 +25,5 @@ Ending no round early by its header gave 124, so that is now done only on the sl
 In the one that was traced, 210012199, a leader was down beside the Byzantine one, and each lost round took 8.7 s on `world`.
 
 **Found by** the audit of recoveries, at 1f00fe2.
+
+Two more ideas were tried in [entry 385](385-hops-that-were-wasted.md), and neither helped.

@@ -16,3 +16,5 @@ In the simulator 4 of 200 runs with several restarts were late, by up to 0.7 s, 
 **On real nodes,** [run 7](109-the-promises-run-by-run.md#run-7-traced) had 3 of 14 such reboots late, with up to 22.0 s. In one of them the ten rounds after the resumption were skipped in two steps, which took 8.3 s.
 
 **Found by** the model `Timed`.
+
+**Less often now.** In a hurry, a validator names its head without waiting for the stall ([entry 385](385-hops-that-were-wasted.md)). The plan that CI runs is still late.

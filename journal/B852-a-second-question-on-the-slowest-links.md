@@ -9,3 +9,5 @@
 **Test.** `cargo xtask spec B852`.
 
 **Found by** a model check that was written with the rule.
+
+**Weighed, and not built.** A starter's question could stand in for its first answer, since both only show which run it is. That would save a hop. It changes the wait for witnesses, which has forked the chain more than once, for 0.3 s on the very slowest links.

@@ -275,10 +275,7 @@ fn known_b827_with_a_third_dead_on_slow_links_most_payers_wait_for_over_three_sl
 }
 
 #[test]
-fn known_b324_a_few_needed_validators_on_links_of_a_second_are_not_heeded() {
+fn b324_so_are_a_few_on_links_of_a_second() {
     let ms = finality_with_two_needed_and_slow(1_000);
-    assert!(
-        ms > 5 * 1_000,
-        "B324 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+    assert!(ms <= 5 * 1_000, "{ms} ms");
 }

@@ -392,8 +392,10 @@ fn known_b503_a_needed_validator_that_is_eighty_epochs_behind_returns_late() {
 }
 
 #[test]
-fn known_b826_a_needed_restart_on_slow_links_is_late_for_no_known_reason() {
-    expect_failure("B826", 9_204_719, "finality had not resumed", |_| ());
+fn b826_a_leader_whose_clock_is_far_ahead_is_not_waited_for() {
+    let (funds, seed) = (Funds::new(WALLETS_WITH_OWNERS).unwrap(), 9_204_719);
+    let scenario = explore::with_seats(explore::scenario(seed, false), seed, &funds);
+    assert_eq!(sim::run(&scenario, seed, &funds, None).unwrap().check().violations, []);
 }
 
 #[test]
