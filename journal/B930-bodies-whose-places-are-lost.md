@@ -9,6 +9,7 @@
 **Fix.** Once the headers are back, the node searches the era's files. One that was a segment of the log still has its frames. Any other has its bodies in order, and a header gives each one's length and number of transfers.
 What matches its header is written again. Until the search is done, a look-up gets `busy`.
 
+The first version missed a lone stamp that came before another body's operations, since the two also read as one body. It now follows both readings.
 A second copy of the places was rejected. It would need writes to the disk of eras, and would not help a store that had lost its pack under an earlier release.
 
 **Cost.** The old files stay until their era is pruned, so those bodies take twice the room.

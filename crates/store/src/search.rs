@@ -4,12 +4,12 @@
 //! another, and near its end perhaps some that were abandoned. Nothing counts as found before it is checked against its header,
 //! and what is found is written again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_ledger::{Transfers, body_lengths, record_length};
+use tessel_ledger::{STAMP_BYTES, Transfers, body_lengths, record_length};
 use tessel_protocol::{Header, Height};
 
 use crate::fs::{is_bad_read, read_around};
@@ -167,14 +167,19 @@ struct Walk<'a, S> {
 
 impl<S: Searcher> Walk<'_, S> {
     fn go_through(&mut self, file: &Bytes) -> Result<(), StoreError> {
-        let (mut offset, mut skipped) = (0, 0);
-        while offset < file.len() && !self.wanted.is_empty() && !self.searcher.is_stopped() {
+        let (mut starts, mut skipped) = (BTreeSet::from([0]), 0);
+        while let Some(offset) = starts.pop_first().filter(|&offset| offset < file.len())
+            && !self.wanted.is_empty()
+            && !self.searcher.is_stopped()
+        {
             let rest = file.slice(offset..);
-            let length = match self.take_frame(&rest)? {
-                None => self.take_body(&rest, skipped)?,
-                length => length,
+            let lengths = match self.take_frame(&rest)? {
+                Some(length) => vec![length],
+                None => self.take_bodies(&rest, skipped)?,
             };
-            (offset, skipped) = length.map_or((offset + 1, skipped + 1), |length| (offset + length, 0));
+            starts.extend(lengths.iter().map(|length| offset + length));
+            skipped = if starts.is_empty() { skipped + 1 } else { 0 };
+            starts.extend((skipped > 0).then_some(offset + 1));
         }
         Ok(())
     }
@@ -194,10 +199,10 @@ impl<S: Searcher> Walk<'_, S> {
         Ok(Some(length))
     }
 
-    /// The same for a body with its nonces. Only where one must begin is every header tried.
-    fn take_body(&mut self, bytes: &Bytes, skipped: usize) -> Result<Option<usize>, StoreError> {
+    /// The same for each body, with its nonces. Only where one must begin is every header tried.
+    fn take_bodies(&mut self, bytes: &Bytes, skipped: usize) -> Result<Vec<usize>, StoreError> {
         if bytes.iter().take(BLANK_BYTES).all(|&byte| byte == 0) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let next = self.headers.range(self.last + 1..).chain(self.headers.range(..=self.last));
         let (next, mut passed) = (next.map(|(_, header)| header), 0);
@@ -210,17 +215,28 @@ impl<S: Searcher> Walk<'_, S> {
         let accounts = self.headers.values().next_back().map_or(0, |header| header.state.accounts);
         let most = next.clone().map(|header| header.transfers as usize).max().unwrap_or(0);
         let lengths = Vec::from_iter(body_lengths(bytes, accounts).take(most + 1));
-        let fitting =
-            next.filter(|header| lengths.get(header.transfers as usize) == Some(&header.body.size()));
+        // What follows a lone stamp may be the operations of the next body.
+        let is_stamp = |size| size == STAMP_BYTES && lengths.first() > Some(&size);
+        let fitting = next.filter(|header| {
+            lengths.get(header.transfers as usize) == Some(&header.body.size())
+                || is_stamp(header.body.size())
+        });
+        let mut found = BTreeMap::new();
         for header in Vec::from_iter(fitting.cloned()) {
-            if let Some(length) = record_length(bytes, header.body.size())
+            let is_twin = |body: &_| *body == header.body && self.wanted.contains(&header.height);
+            if found.get(&header.body.size()).is_none_or(is_twin)
+                && let Some(length) = record_length(bytes, header.body.size())
                 && self.offer(&header, bytes.slice(..length))?
             {
-                self.last = header.height;
-                return Ok(Some(length));
+                self.last = if found.is_empty() { header.height } else { self.last };
+                found.insert(length, header.body);
+                // No transfer is in two blocks, but two bodies may have the same stamp or operations.
+                if header.transfers > 0 {
+                    break;
+                }
             }
         }
-        Ok(None)
+        Ok(found.into_keys().collect())
     }
 
     /// Says whether it is the header's, and keeps it if it is wanted.

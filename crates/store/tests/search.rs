@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use common::{Block, World, content, files_in, find, flip, write};
 use tessel_ledger::Transfers;
-use tessel_protocol::{Header, Height};
+use tessel_protocol::{Header, Height, Operation, Signature, Signers, encode};
 use tessel_store::fs::{Call, Fs};
 use tessel_store::{ErasDisk, Heights, MemoryFs, Options, Search, Searcher, Store};
 
@@ -38,9 +38,24 @@ impl Searcher for Archive {
 impl Archive {
     /// Every fifth block is empty.
     fn planned(transfers: u32, eras_disk: ErasDisk) -> Self {
+        Self::with_bodies(transfers, eras_disk, &[])
+    }
+
+    /// The first blocks have these bodies, and no transfer.
+    fn with_bodies(transfers: u32, eras_disk: ErasDisk, bodies: &[Vec<u8>]) -> Self {
         let (world, mut blocks) = (World::new(100), Vec::new());
         for round in (1..=LOST as u32).map(|height| 2 * height).chain(4_100..4_112) {
-            blocks.push(world.block(blocks.last(), round, if round % 5 == 0 { 0 } else { transfers }));
+            let given = bodies.get(blocks.len());
+            let mut block = world.block(
+                blocks.last(),
+                round,
+                if round % 5 == 0 || given.is_some() { 0 } else { transfers },
+            );
+            if let Some(body) = given {
+                block.body = body.clone().into();
+                Arc::make_mut(&mut block.header).body.bytes = body.len() as u32;
+            }
+            blocks.push(block);
         }
         Self { world, blocks, disk: Arc::default(), options: Options { eras_disk, ..OPTIONS } }
     }
@@ -155,4 +170,20 @@ fn b930_a_search_whose_reads_failed_changes_no_file_of_bodies_and_is_made_again(
     archive.disk.set_hook(|_, _| Ok(()));
     archive.expect_back_but(store, search, Heights::new());
     assert!(contents() == before);
+}
+
+/// A stamp and the next body's operations read as one body too.
+#[test]
+fn b930_bodies_with_no_transfer_come_back_in_any_order() {
+    let present = encode(&Operation::Present { signers: Signers::of(1, []), signature: Signature([7; 96]) });
+    let operations = [&[0x81, 0, 1, present.len() as u8][..], &present].concat();
+    let stamp = [&[0x80, 0][..], &[9; 32]].concat();
+    let kinds = [[&stamp[..], &operations].concat(), stamp, operations];
+    for order in 0..27 {
+        let bodies = [1, 3, 9].map(|place| kinds[order / place % 3].clone());
+        let archive = Archive::with_bodies(5, ErasDisk::Same, &bodies);
+        archive.commit_from(0);
+        let (store, search) = archive.lose_a_pack();
+        archive.expect_back_but(store, search, Heights::new());
+    }
 }
