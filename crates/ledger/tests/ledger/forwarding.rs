@@ -416,6 +416,25 @@ fn b942_transfers_that_full_blocks_leave_out_take_no_turns_from_a_payroll_that_o
     assert!(sent.len() > 200 && sent.iter().all(|it| it.fee == 100), "{}", sent.len());
 }
 
+/// Blocks are full, and more wait here than one lane is renewed with.
+#[test]
+fn b1011_a_follower_sends_each_new_transfer_at_once_since_its_wait_begins_at_the_upstream() {
+    let mut elsewhere = Node::among(1_200, 3);
+    submit_all(&mut elsewhere, 0, 0..30_000, 1);
+    let block = elsewhere.step().0;
+    let sent = [false, true].map(|is_follower| {
+        let mut node = Node::among(1_200, 3);
+        node.pool.use_upstreams(is_follower);
+        node.settle(&block);
+        submit_all(&mut node, 1, 0..5_000, 1);
+        next_slot(&mut node);
+        node.now = node.now + 20_000;
+        node.submit(2, 0).unwrap();
+        transfers(&node.drain()).len()
+    });
+    assert_eq!(sent, [0, 1]);
+}
+
 /// Another node has its first nonce, and every transfer is useless until those before it have gone.
 #[test]
 fn b679_a_payroll_with_two_fees_is_forwarded_in_order_though_it_cannot_run_here() {
