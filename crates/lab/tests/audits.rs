@@ -272,12 +272,11 @@ fn slow_leaders_pay_all_that_was_accepted_with_seed_15() {
     assert!(report.violations.is_empty(), "{:?}", report.violations);
 }
 
-/// The same scenario, with another seed.
+/// Clients send four times what is paid. What nodes accept before they notice is more than five short blocks hold.
 #[test]
 fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
-    let report = run(&slow_backlog(20), 2, |_| {});
     assert!(
-        report.violations.iter().any(|it| it.promise == Promise::NotLost),
+        broken_in_overload(80, 700, 50).contains(&Promise::NotLost),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
