@@ -338,16 +338,22 @@ fn the_lab_turns_away_a_transfer_that_is_no_clients() {
 
 /// The run of `explore --seats` with this seed, which an open bug must make fail in these words.
 fn expect_failure(bug: &str, seed: u64, words: &str, look: impl FnOnce(Run)) {
+    explored(seed, |run| {
+        let violations = run.check().violations;
+        assert!(violations.iter().all(|it| it.detail.contains(words)), "{violations:?}");
+        assert!(
+            !violations.is_empty(),
+            "{bug} is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+        );
+        look(run);
+    });
+}
+
+/// Looks at the run that `explore --seats` makes of a seed.
+fn explored<T>(seed: u64, look: impl FnOnce(Run) -> T) -> T {
     let funds = Funds::new(WALLETS_WITH_OWNERS).unwrap();
     let scenario = explore::with_seats(explore::scenario(seed, false), seed, &funds);
-    let run = sim::run(&scenario, seed, &funds, None).unwrap();
-    let violations = run.check().violations;
-    assert!(violations.iter().all(|it| it.detail.contains(words)), "{violations:?}");
-    assert!(
-        !violations.is_empty(),
-        "{bug} is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
-    look(run);
+    look(sim::run(&scenario, seed, &funds, None).unwrap())
 }
 
 /// A validator returns some ten rounds before a handover, which then lets it lead turns that it had declined.
@@ -399,8 +405,8 @@ fn b826_a_leader_whose_clock_is_far_ahead_is_not_waited_for() {
 }
 
 #[test]
-fn known_b504_a_validator_announces_a_certificate_that_it_was_not_to_count() {
-    expect_failure("B504", 9_501_386, "it told everyone of a certificate", |_| ());
+fn b504_a_certificate_that_is_completed_during_a_handover_may_be_announced() {
+    assert_eq!(explored(9_501_386, |run| run.check().violations), []);
 }
 
 #[test]
@@ -409,11 +415,9 @@ fn known_b392_a_chain_waits_for_a_needed_validator_with_a_disk_from_before_its_s
 }
 
 #[test]
-fn known_b446_the_simulated_feed_is_too_slow_to_catch_up_after_a_long_eclipse() {
-    expect_failure("B446", 532, "exchange 0 is stuck", |Run { record, .. }| {
-        let credited = &record.witnesses[0].credited;
-        let times = Vec::from_iter(credited.iter().map(|&(at, _)| at).chain([record.end]));
-        let longest_ms = times.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
-        assert!(longest_ms < 1_000, "it stood still for {longest_ms} ms");
+fn b446_the_simulated_feed_catches_up_after_a_long_eclipse() {
+    explored(532, |run| {
+        assert_eq!(run.check().violations, []);
+        assert!(run.record.witnesses[0].credited.len() > 500, "the feed had little to catch up on");
     });
 }

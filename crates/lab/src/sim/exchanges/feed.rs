@@ -13,6 +13,8 @@ use crate::sim::Simulation;
 
 /// A node that brings no block for this long is left for the next.
 const PATIENCE_SLOTS: u64 = 3;
+/// A real feed that is behind gets this many blocks for a round trip.
+const PAGE_BLOCKS: u32 = 100;
 
 pub struct Feed {
     number: usize,
@@ -45,7 +47,7 @@ impl Feed {
             self.fork =
                 held.into_iter().find(|it| it.proves_fork(&sim.chain) && sim.epochs.verify(it).is_ok());
         }
-        if self.fork.is_none() && !self.read(sim, nodes[self.serving])? {
+        if self.fork.is_none() && !self.read_page(sim, nodes[self.serving])? {
             (self.serving, self.since, self.next_lookout) = ((self.serving + 1) % nodes.len(), now, now);
             self.reader.change_node();
         }
@@ -61,6 +63,19 @@ impl Feed {
         }
         sim.schedule_turn(now + pause_ms, self.number, Turn::Feed);
         Ok(())
+    }
+
+    /// Takes a page if the node has a whole one, and otherwise one block. Says whether to stay with the node.
+    fn read_page(&mut self, sim: &mut Simulation, node: ValidatorId) -> Result<bool> {
+        let last = self.reader.wanted() + (PAGE_BLOCKS - 1);
+        let has_page = sim.api(self.number, node).is_some_and(|api| api.desk.feed_block(last).is_ok());
+        loop {
+            let (wanted, stays) = (self.reader.wanted(), self.read(sim, node)?);
+            let is_next = self.fork.is_none() && !self.reader.is_searching() && self.reader.wanted() > wanted;
+            if !(stays && has_page && is_next && wanted < last) {
+                return Ok(stays);
+            }
+        }
     }
 
     /// Asks a node for one block, and says whether to stay with it.

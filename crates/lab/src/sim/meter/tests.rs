@@ -109,6 +109,27 @@ fn only_one_that_honest_voters_chose_may_tell_everyone_and_only_once() {
 }
 
 #[test]
+fn b504_a_collector_may_announce_once_more_between_its_epochs_close_and_the_next() {
+    let (chain, repeats) = (chain(), Repeats::default());
+    let (roster, broadcast) = (Roster::new(&chain), certified(&chain, Recipients::Everyone));
+    let counts = |round, me| roster.collectors(Round(round)).contains(&me);
+    let collector = chain.validators().find(|&it| counts(6, it) && !counts(5, it)).unwrap();
+    let accepted =
+        Output::Event(Event::AcceptedSkip { round: Round(5), signers: Signers::none(chain.size()) });
+    let (origin, parameters) = (chain.origin(), *chain.parameters());
+    let closed = Output::Event(Event::Closed { checkpoint: origin });
+    let entered = Output::Event(Event::Entered { epoch: 1, origin, parameters, members: None });
+    let is_reported = |me, outputs: &[&Output]| {
+        let mut announcer = Announcer::default();
+        [&accepted].iter().chain(outputs).any(|output| announcer.see(&roster, &repeats, me, output).is_some())
+    };
+    assert!(!is_reported(collector, &[&closed, &broadcast]));
+    assert!(is_reported(collector, &[&broadcast]) && is_reported(PEER, &[&closed, &broadcast]));
+    assert!(is_reported(collector, &[&closed, &broadcast, &broadcast]));
+    assert!(is_reported(collector, &[&closed, &entered, &broadcast]));
+}
+
+#[test]
 fn a_request_excuses_one_answer() {
     let mut meter = Meter::default();
     let request = Arc::new(Message::Ask(Request::Pieces { source: Source::Bodies, indices: vec![1] }));
