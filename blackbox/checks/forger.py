@@ -3,10 +3,10 @@
 import copy
 from collections import Counter
 
-from checks import crowd, forged_calls, forged_crowd, nodes
+from checks import crowd, forged_calls, forged_crowd, forged_epochs, nodes
 from checks.record import Record
 
-FORGERIES = forged_calls.FORGERIES | {"plain": forged_crowd.FORGERIES}
+FORGERIES = forged_calls.FORGERIES | {"plain": forged_crowd.FORGERIES, "keys_gone_wrong": forged_epochs.FORGERIES}
 
 
 class Forger:
@@ -14,6 +14,8 @@ class Forger:
 
     def __init__(self, true):
         self.events, self.true = list(true.events), true
+        # The nodes are killed at the end, and tidying up after that may take any time.
+        self.late = min(true.end - 1, true["fault"][-1]["at"] - 0.1)
 
     def every(self, kind, test=lambda _: True):
         """Of any kind, if `kind` is None."""
@@ -31,11 +33,11 @@ class Forger:
 
     def add(self, kind, **fields):
         """Something that a healthy node said at the end."""
-        at = self.true.end - 1
+        at = self.late
         self.events.insert(-1, {"kind": kind, "at": at, "sent": at, "node": "v3", **fields})
 
     def say(self, number, word, ago=0, **fields):
-        at = self.true.end - 1 - ago
+        at = self.late - ago
         self.add("said", **({"at": at, "route": "single", "http": 409, "rows": [[number, at, word]]} | fields))
 
     def receipts(self):

@@ -1,41 +1,60 @@
 """The promises that hold whoever the clients are. Each check takes a Record, and yields every breach that it finds."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
 from itertools import pairwise
 
 import formats as f
+from checks.record import Record
+from proofs import Invalid
+
+
+def certificates_in(record: Record) -> Iterator[tuple[int, dict]]:
+    """Every certificate that a client saw, with its epoch. That of one which came alone is the one that signed it."""
+    blocks = [block for call in record.calls for block in call["answer"].get("blocks", [])]
+    finalities = [value for value in record.proofs.values() if "header" in value] + [it["finality"] for it in blocks]
+    epochs = {}
+    for finality in finalities:
+        epoch = epochs[finality["certificate"]["vote"]["target"]["hash"]] = f.epoch_of(finality["header"])
+        carried = [header.get("parent_certificate") for header in (finality["header"], *finality["descendants"])]
+        yield from ((epoch, each) for each in (finality["certificate"], *carried) if each)
+    for alone in [it for it in record.proofs.values() if "signers" in it] + [it["justification"] for it in blocks]:
+        target = alone["vote"]["target"]["hash"]
+        yield epochs[target] if target in epochs else signing_epoch(record, alone), alone
+
+
+def signing_epoch(record: Record, certificate: dict) -> int:
+    """One that no epoch has signed is a breach of another check."""
+    for epoch in record.verifier.epochs:
+        with suppress(Invalid):
+            epoch.signers(certificate)
+            return epoch.number
+    return 0
 
 
 def votes_never_conflict(record):
     """Takes each validator's votes from its own trace, and from every certificate that a client saw.
 
-    Only votes of one epoch can conflict."""
-    votes = defaultdict(dict)
-    for epoch, event in record.in_epochs("sent"):
-        if event["node"] in record.newcomers:
-            votes[event["node"], epoch][f.vote(event["vote"])] = event["vote"]
-            continue
-        number = record.number(event["node"])
-        # Each copy of a doubled key is honest code, and must at least agree with itself.
-        signer = event["node"] if number in record.doubled else record.validators[number]
-        votes[signer, epoch][f.vote(event["vote"])] = event["vote"]
-    if record.form == "calls":
-        voters = [
-            *record.validators,
-            *(each["node"] for each in record["key_copied"] if record.number(each["node"]) in record.doubled),
-        ]
-        yield from (f"{node} traced no votes, so they cannot be checked" for node in voters if (node, 0) not in votes)
-    blocks = [block for call in record.calls for block in call["answer"].get("blocks", [])]
-    certificates = [value.get("certificate", value) for value in record.proofs.values()]
-    certificates += [each for block in blocks for each in (block["justification"], block["finality"]["certificate"])]
-    finalities = [value for value in record.proofs.values() if "header" in value]
-    epochs = {it["certificate"]["vote"]["target"]["hash"]: f.epoch_of(it["header"]) for it in finalities}
-    for certificate in (each for each in certificates if "signers" in each):
+    Only votes of one epoch can conflict. A node is believed about its epoch only if no certificate shows it."""
+    votes, certified = defaultdict(dict), {}
+    doubled = {record.validators[number] for number in record.doubled}
+    for epoch, certificate in certificates_in(record):
         bits, vote = int.from_bytes(bytes.fromhex(certificate["signers"]), "little"), certificate["vote"]
-        epoch = epochs.get(vote["target"]["hash"], 0)
+        certified[vote["target"]["hash"]] = epoch
         for number, signer in record.verifier.epochs[: epoch + 1][-1].validators.items():
-            if bits >> number & 1 and number not in record.doubled:
+            if bits >> number & 1 and signer["name"] not in doubled:
                 votes[signer["name"], epoch][f.vote(vote)] = vote
+    holders, voters = {each["node"]: each["of"] for each in record["key_copied"]}, set()
+    for epoch, event in record.in_epochs("sent"):
+        node, vote = event["node"], event["vote"]
+        # Each copy of a doubled key is honest code, and must at least agree with itself.
+        signer = node if holders.get(node, node) in doubled else holders.get(node, node)
+        votes[signer, certified.get(vote["target"]["hash"], epoch)][f.vote(vote)] = vote
+        voters.add(signer)
+    if record.form == "calls":
+        due = [*record.validators, *(node for node, original in holders.items() if original in doubled)]
+        yield from (f"{node} traced no votes, so they cannot be checked" for node in due if node not in voters)
 
     def numbers(vote):
         target = 2 * vote["target"]["round"]
