@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import verdicts
+from checks.checker import STRICT
 from checks.vectors import ROOT, wrong_vectors
 from harness.cluster import PR_SET_PDEATHSIG
 from harness.node import LIBC
@@ -35,6 +36,7 @@ class Run:
     out: Path
     # Then only its record is left to check. That takes all of one core, and so is not done beside a story.
     is_played: bool
+    is_strict: bool = False
     seconds: float = 0
     # Its share of each.
     cores: dict[int, float] = field(default_factory=dict)
@@ -42,7 +44,8 @@ class Run:
 
     @property
     def needs(self):
-        return 1 if self.is_played else STORIES[self.story].cores
+        usual = STORIES[self.story].cores
+        return 1 if self.is_played else STRICT["cores"].get(self.story, usual) if self.is_strict else usual
 
     @property
     def name(self):
@@ -55,6 +58,7 @@ class Run:
     def start(self, options, cores):
         command = [ROOT / "blackbox/play.py", self.story, str(self.seed), options.tessel, self.folder]
         command += ["--recheck" if self.is_played else "--no-check"] + ["--keep-disks"] * options.keep_disks
+        command += ["--strict"] * self.is_strict
         # What such a story mounts and plugs in is its own, and ends with it.
         alone = ["unshare", "--mount", "--net"] * ("root" in STORIES[self.story].needs and not self.is_played)
         self.cores = cores
@@ -205,6 +209,7 @@ def main():
     )
     parser.add_argument("--no-tests", action="store_true", help="play the stories, and run none of the named tests")
     parser.add_argument("--list", action="store_true", help="print each story's cores and what it does")
+    parser.add_argument("--strict", action="store_true", help="with fewer cores and no later allowances")
     parser.add_argument("--slow", action="store_true", help="run the slow tests too")
     options = parser.parse_args()
     if options.list:
@@ -214,6 +219,8 @@ def main():
     options.tessel, options.out = options.tessel.resolve(), options.out.resolve()
     options.out.mkdir(parents=True, exist_ok=True)
     is_whole, runs, about = not options.stories, choose(parser, options), describe(options)
+    for run in runs:
+        run.is_strict = options.strict
     if not options.recheck:
         prepare(runs)
 
@@ -223,7 +230,7 @@ def main():
     os.environ |= dict.fromkeys(["no_proxy", "NO_PROXY"], "*")
     print(f"Records go to {options.out}.", flush=True)
     play_all(runs, options)
-    if is_whole and runs and not options.recheck:
+    if is_whole and runs and not options.recheck and not options.strict:
         seconds = {run.story: round(run.seconds) for run in runs if run.story in STORIES}
         (options.out / "seconds.json").write_text(json.dumps(seconds))
     by_name = {run.name: run for run in runs_in(options.out) + runs}

@@ -26,6 +26,8 @@ async def play(options, note):
         # It has a network of its own.
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     stage = (CrowdStage if story.has_crowd else ClientStage)(options.tessel, options.folder, note, options.seed)
+    if options.strict:
+        stage.be_strict()
     try:
         await story.plot(stage)
     except Missed as missed:
@@ -57,6 +59,7 @@ def main():
     parser.add_argument("--recheck", action="store_true")
     parser.add_argument("--no-check", action="store_true")
     parser.add_argument("--keep-disks", action="store_true")
+    parser.add_argument("--strict", action="store_true")
     options = parser.parse_args()
     # The end of main.py sends this, and a shell's background job would ignore it.
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -72,7 +75,7 @@ def main():
         return
     record = Record(load(options.folder / "record.jsonl"))
     found = checker.judge(options.story, record, options.tessel, options.folder)
-    lines = list(checker.summary(record))
+    lines = [*checker.summary(record), *checker.take_known(options.story, record, found)]
     lines += [f"FAILED {name}, {len(all)} times. First: {all[0]}" for name, all in found.items() if all]
     (options.folder / "breaches.json").write_text(
         json.dumps({name: all[:200] for name, all in found.items()}, indent=1)

@@ -1,16 +1,23 @@
 # B842. Some fault tests were made easier after they failed
 
-**Open.** Found by a model that read the journal for faults that were left.
+**Fixed in part.** Found by a model that read the journal for faults that were left. [The lists of changed tests](changed-tests) have each change.
 
-[The lists of changed tests](changed-tests) have each change. The strict forms have not been put back.
+**Fix.** These strict forms now stand beside the easier ones. The slow ones run in `cargo xtask slow`.
 
-- `disks` has two cores for one, and most other stories two to four times theirs.
-- `any_bit` accepts a 503, and does not bound how far a node goes back.
-- Two tests of catching up, the seeds that once failed, three replays and the stories of rot and pruning run at four beats, where new chains have twenty. Five groups of tests run version 3 of the formats, and the stories of epochs version 5 of the rules.
-- The table of recoveries stops at the first final block.
-- The lab's meter allows a peer far more than it did, and `missed_slots` and `inclusion` excuse more.
+| What was made easier | Its strict form | Result |
+|---|---|---|
+| Two tests of catching up run at four beats | Both at twenty | **Late,** at 31.6 and 35.3 s. They are expected failures of [B275](B275-thousands-of-blocks-behind.md) |
+| The 40 seeds that once failed and nine sieges run at four beats | The `strict_` tests of `sim.rs` | They pass |
+| The stories of epochs run version 5 of the rules | Each also runs the newest | They pass |
+| The table of recoveries stops at the first final block | It goes on for a minute, and so do two tests in `strict.rs` | A dead third passes. **A Byzantine third stalls the chain again,** which is [B61](B61-colluders-on-slow-links.md) |
+| The meter allows a peer four or five times as much | 21 adversaries under the old bounds on jobs, hurried votes, shards and history | They pass. Deliveries and signature checks go by rounds, and are left out |
+| The meter excuses most validators as announcers, and 1.2 million deliveries | On a healthy chain, seven announcers at most, and broadcasts that make under a million deliveries among 1,200 | It passes |
+| Stories have more cores, and four of them four beats. `any_bit` accepts a 503, and a node that goes back need not recover. Streams are not judged on full cores | `blackbox/run --strict` takes all of that back | [strict.toml](../blackbox/strict.toml) lists what is known to fail |
+
+**What is left.**
+
+- Three replays run at four beats, and five groups of tests on version 3 of the formats. Each needs its own order of leaders to bring its case about.
+- `missed_slots` and `inclusion` excuse more than they did.
 - The store's fuzz target no longer reaches the decoders, and `failed_read` and `api_flood` are lighter.
 - `shared-links` and a scenario of B59 pass with their own seeds, and fail with some others.
 - Several of these changes had no independent reader.
-
-**Test.** None.

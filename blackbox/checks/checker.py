@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -10,6 +11,8 @@ from checks import anchors, calls, capacity, crowd, forger, nodes, progress, res
 from checks.record import Record
 
 Check = Callable[[Record], Iterator[str]]
+
+STRICT = tomllib.loads(Path(__file__).resolve().parents[1].joinpath("strict.toml").read_text())
 
 # To find nothing, these checks must have had something to look at: the events of a kind that only some stories have.
 CHECKED_BY_EVENT = {
@@ -61,6 +64,15 @@ def judge(story: str, record: Record, tessel: Path, folder: Path) -> dict[str, l
         found["forgeries_are_noticed"] = list(forger.unnoticed(story, record, found))
     idle = {name for kind, names in CHECKED_BY_EVENT.items() if not record[kind] for name in names.split()}
     return {name: breaches for name, breaches in found.items() if breaches or name not in idle}
+
+
+def take_known(story: str, record: Record, found: dict[str, list[str]]) -> Iterator[str]:
+    """Takes out what an open bug is known to break in a strict run, and describes it. Such a check has no verdict."""
+    known = STRICT["known"].get(story, {}) if record.is_strict else {}
+    for name in known.get("checks", ()):
+        breaches = found.pop(name, [])
+        first = f"First: {breaches[0]}" if breaches else "Is it mended?"
+        yield f"KNOWN B{known['bug']}: {name}, {len(breaches)} times. {first}"
 
 
 def summary(record: Record) -> Iterator[str]:

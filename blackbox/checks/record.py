@@ -58,7 +58,7 @@ class Record:
         for fault in self["fault"]:
             self.moments[fault["node"], fault["action"]].append(fault["at"])
         self.tags = {event["number"]: event["tag"] for event in self["adopted"] + self["allowed"]}
-        self.points = {}
+        self.points, self.is_strict = {}, bool(self["strict"])
         self.form, self.calls = self["opened"][0]["form"], self["call"]
         self.doubled = {number for event in self["doubled"] for number in event["numbers"]}
 
@@ -277,7 +277,8 @@ class Record:
 
     def is_crowded(self, since, until):
         """Whether the cores were full. A node's API gives way to all else, so it may then be as late as it likes."""
-        return any(each["idle"] < 0.05 for each in self["host"] if since <= each["at"] <= until + 1 + each["clients"])
+        samples = (each for each in self["host"] if since <= each["at"] <= until + 1 + each["clients"])
+        return not self.is_strict and any(each["idle"] < 0.05 for each in samples)
 
     def host(self, since, until):
         """How late the check's own parts were in between, in words."""

@@ -41,7 +41,18 @@ class Stage:
         self.net, self.note, self.seed = Cluster(tessel, folder, note), note, seed
         self.rng = random.Random(f"faults {seed}")
         self.watchers: list[asyncio.Task[None]] = []
+        self.is_strict = False
         note("opened", form=self.form)
+
+    def be_strict(self) -> None:
+        """Takes back what was allowed after stories had failed."""
+        self.is_strict = True
+        self.note("strict")
+
+    @property
+    def former_beats(self) -> int | None:
+        """For a story that kept four blocks in a slot when new chains got twenty."""
+        return None if self.is_strict else 4
 
     def found(
         self,

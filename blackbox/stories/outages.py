@@ -27,7 +27,7 @@ async def plain(s):
 @story(cores=2)
 async def nemesis(s):
     """600 transfers a second, amid every fault at random."""
-    await s.open(rate=600, blocks=4, keep_bodies=60)
+    await s.open(rate=600, blocks=s.former_beats, keep_bodies=60)
     await Nemesis(s, step_s=2.5).run(240)
     await s.drain()
 
@@ -51,7 +51,7 @@ async def nemesis_small(s):
 @story(cores=1)
 async def nemesis_slow(s):
     """Links of 1.9 s throughout, with time shrunk fourfold. So only a hang fails promise 5 here, and no lateness."""
-    await s.open(rate=150, slot_ms=1000, blocks=4, keep_bodies=60, extras=3)
+    await s.open(rate=150, slot_ms=1000, blocks=s.former_beats, keep_bodies=60, extras=3)
     await Nemesis(s, step_s=1.2, delay=(1, 1.9)).run(240)
     await s.drain()
 
@@ -98,7 +98,7 @@ async def unfinalized(s):
 @story(cores=4)
 async def peak(s):
     """The brief's 3,000 transfers a second, first in a calm and then amid faults."""
-    await s.open(rate=3000, blocks=4, keep_bodies=60)
+    await s.open(rate=3000, blocks=s.former_beats, keep_bodies=60)
     await s.calm("the peak load", 20)
     await Nemesis(s, step_s=2).run(100)
     await s.drain()

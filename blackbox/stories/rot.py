@@ -58,7 +58,7 @@ def repair(s, name):
 
 
 async def halted_follower(s):
-    await s.open(rate=30, size=4, slot_ms=1000, blocks=4, extras=0)
+    await s.open(rate=30, size=4, slot_ms=1000, blocks=s.former_beats, extras=0)
     await s.recover("a light load", least=6)
     await s.halt("follower")
     await s.net.terminate("follower")
@@ -150,6 +150,18 @@ async def any_bit(s, flips=200):
         s.net.kill(*s.all)
         return has_said_so and is_mended
 
+    async def catches_up() -> bool:
+        """Once it has somebody to ask, it has its height again and every receipt that it is asked for."""
+
+        async def is_whole() -> bool:
+            has_height = (await s.get("follower", "/v1/status")).get("height", 0) >= status["height"]
+            return has_height and {await look_up(id) for id in ids[-ASKED_BLOCKS:]} == {200}
+
+        s.net.start(*s.all)
+        has_caught_up = await until(is_whole, RETURN_S)
+        s.net.kill(*s.all)
+        return has_caught_up
+
     async def outcome(is_halted, may_go_back):
         await s.first_word("follower", seconds=60)
         if is_halted and not await until(has_evidence, 10):
@@ -171,12 +183,14 @@ async def any_bit(s, flips=200):
             and (await s.crowd.call("follower", "/ready"))[0] == 503
             and codes <= {200, 503}
         ):
+            if s.is_strict and not is_halted and not await catches_up():
+                return "BAD: goes back, and does not catch up with its upstream"
             return "says so, goes back, and waits for peers"
         if now.get("height") != status["height"] or is_halted != (now["phase"] == "halted"):
             return f"BAD: is {now.get('phase')} at height {now.get('height')}, of {status['height']}"
         if codes <= {200}:
             return "whole, as far as it was read"
-        if [answers[id] for id in withheld] == [503] and await fetches_again(withheld[0]):
+        if not s.is_strict and [answers[id] for id in withheld] == [503] and await fetches_again(withheld[0]):
             return "says so, and fetches that block again"
         return (
             "says so, and is unhealthy" if health != 200 and codes <= {200, 500} else f"BAD: gives {codes} for receipts"

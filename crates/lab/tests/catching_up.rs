@@ -29,8 +29,7 @@ fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool)
 
 #[test]
 fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind");
-    let stood_still = Scenario { blocks_per_slot: Some(4), ..Scenario::read(&folder).unwrap() };
+    let stood_still = Scenario { blocks_per_slot: Some(4), ..far_behind() };
     // Peers keep the state at which the chain stood still. If it has only just stopped, bodies are needed too.
     let mut just_stopped = stood_still.clone();
     just_stopped.faults[1].at_s = 1239.0;
@@ -42,6 +41,16 @@ fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots()
             assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
         },
     );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn known_b275_strict_at_a_new_chains_pace_that_third_is_late() {
+    expect_only_lateness(&far_behind());
+}
+
+fn far_behind() -> Scenario {
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind")).unwrap()
 }
 
 /// Slow processors stand in for a heavy load. Validator 3 misses 100 s of it, and the chain needs it from `needed_at_s`.
@@ -96,6 +105,11 @@ fn a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_w
     println!("finality resumed after {:?} ms", report.recoveries_ms);
 }
 
+#[test]
+fn known_b275_at_a_new_chains_pace_that_validator_reports_late() {
+    expect_only_lateness(&missed_minutes(5));
+}
+
 /// B275. How long the others wait for a final block, once a validator that has missed so many minutes is back and needed.
 fn others_wait_ms(minutes: u32, crash: &str) -> u64 {
     let mut scenario = missed_minutes(minutes);
@@ -124,9 +138,12 @@ fn after_a_reboot_a_validator_signs_nothing_until_it_has_every_certificate_that_
 /// It verifies a certificate for each block that it missed, before it reports any. That may cost time, and nothing else.
 #[test]
 fn known_b275_a_needed_validator_on_a_crowded_host_reports_late_after_thousands_of_blocks() {
-    let scenario = missed_minutes(7);
+    expect_only_lateness(&missed_minutes(7));
+}
+
+fn expect_only_lateness(scenario: &Scenario) {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
-    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    let run = sim::run(scenario, 1, &funds, None).unwrap();
     let violations = run.check().violations;
     assert!(violations.iter().all(|it| it.detail.contains("finality resumed only after")), "{violations:?}");
     assert!(

@@ -9,6 +9,7 @@ use tessel_lab::record::Fact;
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
+use tessel_protocol::Rules;
 use waiting::{expect_only_the_wait, vouched};
 
 const WALLETS: u32 = 40;
@@ -17,6 +18,13 @@ const WALLETS: u32 = 40;
 fn story(validators: usize, duration_s: f64, faults: Value) -> Value {
     json!({"validators": validators, "duration_s": duration_s, "rules": 5, "epoch_slots": 3, "network": "world", "traces": [],
         "load": {"per_second": 8, "wallets": WALLETS}, "faults": faults})
+}
+
+/// The same under the rules that a new chain gets.
+fn newest(validators: usize, duration_s: f64, faults: Value) -> Value {
+    let mut story = story(validators, duration_s, faults);
+    story["rules"] = json!(Rules::NEWEST);
+    story
 }
 
 /// A chain of version 3 that votes itself other beats, shards and epochs, and later on longer beats again.
@@ -39,7 +47,7 @@ type Story = fn(usize, f64, Value) -> Value;
 fn each_story(seeds: std::ops::Range<u64>, test: impl Fn(Story, u64) + Sync) {
     seeds
         .into_par_iter()
-        .for_each(|seed| [story, upgrade].into_par_iter().for_each(|story| test(story, seed)));
+        .for_each(|seed| [story, newest, upgrade].into_par_iter().for_each(|story| test(story, seed)));
 }
 
 /// Every promise must hold, and each of these branches be reached.

@@ -64,7 +64,7 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     };
     let is_late = |&&(before, faulty, network, seed): &&_| {
         let row = Row { before, faulty, network };
-        let trial = trial(row, setting, seed, &funds).unwrap();
+        let trial = trial(row, setting, seed, 0, &funds).unwrap();
         assert_only_late(&trial.violations, seed);
         println!("{row} seed {seed}: {} ms", trial.recovery_ms);
         trial.recovery_ms > FIVE_SLOTS_MS

@@ -1,9 +1,11 @@
 //! The recovery table, which measures promise 5: the time from the network settling until every
-//! honest validator has finalized a new block.
+//! honest validator has finalized a new block. That one is often justified already, so a run goes on for a minute, and
+//! counts as stalling if nothing is final for over five slots in it.
 
 mod row;
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -13,11 +15,14 @@ use serde::Serialize;
 
 pub use self::row::{Before, Faulty, GIVE_UP_MS, Links, Row, Setting, WALLETS};
 use crate::check::{Promise, Violation, recovery_after};
+use crate::record::{Fact, Record};
 use crate::report::Spread;
-use crate::scenario::Fault;
+use crate::scenario::{Fault, Scenario};
 use crate::sim::{Funds, Simulation};
 
 const FIVE_SLOTS_MS: u64 = 20_000;
+/// How long a run of the table goes on after it has recovered.
+pub const WATCHED_MS: u64 = 60_000;
 /// How often a run looks whether it is over.
 const GLANCE_MS: u64 = 1_000;
 /// How many of a row's slowest seeds are listed.
@@ -53,6 +58,8 @@ pub struct Options {
 pub struct Trial {
     pub seed: u64,
     pub recovery_ms: u64,
+    /// The longest time after that in which no block became final.
+    pub longest_gap_ms: u64,
     /// Promises other than the one measured that did not hold.
     pub violations: Vec<Violation>,
 }
@@ -63,6 +70,7 @@ struct Line {
     row: Row,
     runs: usize,
     over_five_slots: usize,
+    stalling: usize,
     p50_ms: u64,
     p99_ms: u64,
     max_ms: u64,
@@ -76,12 +84,17 @@ struct Line {
 pub fn run(options: &Options) -> Result<bool> {
     let funds = Funds::new(WALLETS)?;
     fs::create_dir_all(&options.out).with_context(|| format!("cannot make {}", options.out.display()))?;
-    println!("before   faulty     network       runs  over 5 slots   p50 s   p99 s   max s  slowest seeds");
+    println!(
+        "before   faulty     network       runs  over 5 slots  stalling   p50 s   p99 s   max s  slowest seeds"
+    );
     let (mut lines, mut held) = (Vec::new(), true);
     for row in options.rows() {
         let seeds = options.first_seed..options.first_seed.saturating_add(options.seeds);
-        let one =
-            |seed| options.write_scenario(row, seed).and_then(|()| trial(row, options.setting, seed, &funds));
+        let one = |seed| {
+            options
+                .write_scenario(row, seed)
+                .and_then(|()| trial(row, options.setting, seed, WATCHED_MS, &funds))
+        };
         let trials = seeds.into_par_iter().map(one).collect::<Result<Vec<_>>>()?;
         for Trial { seed, violations, .. } in &trials {
             violations
@@ -99,8 +112,8 @@ pub fn run(options: &Options) -> Result<bool> {
     Ok(held)
 }
 
-/// Runs one seed of one row until it has recovered.
-pub fn trial(row: Row, setting: Setting, seed: u64, funds: &Funds) -> Result<Trial> {
+/// Runs one seed of one row until it has recovered, and then for `watched_ms`, as far as its load lasts.
+pub fn trial(row: Row, setting: Setting, seed: u64, watched_ms: u64, funds: &Funds) -> Result<Trial> {
     let scenario = row.scenario(setting, seed);
     let settled = scenario.faults.last().map_or(0, Fault::at_ms);
     let mut simulation = Simulation::new(&scenario, seed, funds, None)?;
@@ -108,9 +121,31 @@ pub fn trial(row: Row, setting: Setting, seed: u64, funds: &Funds) -> Result<Tri
         simulation.run_until(settled + waited);
         recovery_after(&scenario, simulation.record(), settled)
     });
+    let recovery_ms = recovery_ms.unwrap_or(GIVE_UP_MS);
+    let watched = settled + recovery_ms..settled + (recovery_ms + watched_ms).min(GIVE_UP_MS);
+    if !watched.is_empty() {
+        simulation.run_until(watched.end);
+    }
+    let longest_gap_ms = longest_gap_ms(&scenario, simulation.record(), watched);
     let mut violations = simulation.finish()?.check().violations;
     violations.retain(|violation| violation.promise != Promise::Recovery);
-    Ok(Trial { seed, recovery_ms: recovery_ms.unwrap_or(GIVE_UP_MS), violations })
+    Ok(Trial { seed, recovery_ms, longest_gap_ms, violations })
+}
+
+/// Between two moments, or a block's first report by an honest validator and the next's.
+fn longest_gap_ms(scenario: &Scenario, record: &Record, within: Range<u64>) -> u64 {
+    let mut highest = None;
+    let firsts =
+        record.entries.iter().filter(|it| scenario.is_honest(it.validator)).filter(|it| match &it.fact {
+            Fact::Finalized(block) if Some(block.height) > highest => {
+                highest = Some(block.height);
+                true
+            }
+            _ => false,
+        });
+    let times = firsts.map(|it| it.at.since(record.start)).filter(|ms| within.contains(ms));
+    let times = Vec::from_iter([within.start].into_iter().chain(times).chain([within.end]));
+    times.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap_or_default()
 }
 
 impl Options {
@@ -145,6 +180,7 @@ impl Line {
             row,
             runs: trials.len(),
             over_five_slots: over().count(),
+            stalling: trials.iter().filter(|trial| trial.longest_gap_ms > FIVE_SLOTS_MS).count(),
             p50_ms: spread.p50,
             p99_ms: spread.p99,
             max_ms: spread.max,
@@ -156,9 +192,9 @@ impl Line {
 
 impl std::fmt::Display for Line {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { row, runs, over_five_slots, slowest_seeds, .. } = self;
+        let Self { row, runs, over_five_slots, stalling, slowest_seeds, .. } = self;
         let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms].map(|ms| ms as f64 / 1000.0);
-        write!(f, "{row} {runs:6} {over_five_slots:13} {p50:7.1} {p99:7.1} {max:7.1}")?;
+        write!(f, "{row} {runs:6} {over_five_slots:13} {stalling:9} {p50:7.1} {p99:7.1} {max:7.1}")?;
         slowest_seeds.iter().take(3).try_for_each(|seed| write!(f, "  {seed}"))
     }
 }
