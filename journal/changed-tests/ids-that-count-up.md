@@ -5,7 +5,6 @@ No second reader has checked these yet.
 | Test | Before | Now | Why |
 |---|---|---|---|
 | `b718_ids_that_count_up_…` in the command line's `ambiguous`, and the SDK's "B718: ids that count up are all paid" | `7.1` to `7.300`, and numbers from 10^17 on, were all paid with equal terms | The same ids are paid with different terms, and with equal terms if a word is before them | The old lines required the guess that was [B871](../B871-a-rounded-id-that-seemed-to-count-up.md). This is a real loss: such equal payments are now refused, and the tests named B871 require that |
-| The SDK's "B511: reconcile takes a block's payments from the feed" | Its node denied look-ups by id | It denies those by nonce too | Otherwise the feed would no longer be read. The assertions are the same |
 | `known_b864` | `7` was paid after `007` | `xa` is paid after `Xa` | The first is mended, and B864's tests require its refusal |
 
 The SDK's devnet funds two more wallets, for two new tests.

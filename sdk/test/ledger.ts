@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 
 import {
   type Client,
+  type Cursor,
   type Journal,
   type Receipt,
   type SignedTransfer,
@@ -22,6 +23,8 @@ export class Ledger {
   readonly newcomers = new Set<string>();
   balance = 1_000_000n;
   slot = 100;
+  /** How many blocks with no transfer follow each that has one, and how many blocks feeds have brought. */
+  readonly blocks = { between: 0, read: 0 };
   /** Called before each offer is judged. */
   onOffer: (transfer: Transfer) => void = () => {};
   readonly #receipts: Receipt[] = [];
@@ -62,9 +65,8 @@ export class Ledger {
       feeNow: async () => BigInt(this.fees.least),
       leastFees: async (payees: string[]) => new Map(payees.map((to) => [to, feeFor(to)])),
       receiptsAt: async () => this.#receipts,
-      receiptByNonce: async () => undefined,
-      blocks: () =>
-        this.#receipts.map(({ transfer, finality }) => ({ block: { transfers: [transfer], finality } })),
+      cursorBefore: async (_: string, nonce: bigint) => ({ height: Number(nonce) }),
+      blocks: (cursor: Cursor) => this.#blocksAfter(cursor),
       sendAll: async (offers: SignedTransfer[], onReceipt: (receipt: Receipt) => void) => {
         for (const { transfer } of offers) {
           this.#offer(transfer);
@@ -74,6 +76,14 @@ export class Ledger {
       },
     };
     return Withdrawals.open(client as unknown as Client, signer, journal, { maxFee: 100n, ...options });
+  }
+
+  *#blocksAfter({ height }: Cursor): Generator<object> {
+    for (const { transfer, finality } of this.#receipts.slice(height)) {
+      const cursor = { height: ++height };
+      for (let at = 0; at <= this.blocks.between; at++, this.blocks.read++)
+        yield { block: { transfers: at > 0 ? [] : [transfer], finality }, cursor };
+    }
   }
 
   #offer(transfer: Transfer): void {

@@ -67,6 +67,16 @@ test("known_b148: a backup of a lost history can then give two paid orders one r
   assert.equal((await restoreALostHistory(many)).isShared, true, "this is mended, so expect false");
 });
 
+test("B511: reconcile passes over a long stretch between two lost transfers", async () => {
+  const [ledger, journal] = stage();
+  const [queue, lose] = [await ledger.open(journal), journal.backUp()];
+  await queue.pay(order("a"));
+  lose();
+  ledger.blocks.between = 5000;
+  await (await ledger.open(journal)).reconcile(chain.firstCursor, () => order("a"));
+  assert.ok(ledger.blocks.read < 500, `${ledger.blocks.read}`);
+});
+
 const SPELLINGS = [
   "café-7\r",
   "\uFEFFcafé-7",
