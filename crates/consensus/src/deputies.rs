@@ -70,7 +70,7 @@ impl Consensus {
     pub(crate) fn appoint(&mut self) {
         let (round, deputy) = (self.present.round, self.deputy(self.present.round));
         let Deputies { ready, pinged, appointed } = &mut self.deputies;
-        appointed.retain(|&past, _| past + LONGEST_RUN >= round);
+        appointed.retain(|&past, _| past != round && past + LONGEST_RUN >= round);
         appointed.extend(deputy.map(|deputy| (round, deputy)));
         (*ready, *pinged) = (ready.split_off(&round), pinged.split_off(&round));
     }
@@ -80,10 +80,11 @@ impl Consensus {
         self.deputies.ready.split_off(&(self.present.round + LONGEST_RUN));
     }
 
-    /// One that was taken for missing has its turn after all, unless its deputy has begun.
+    /// One that was taken for missing has its turn after all, unless its deputy has begun. So it has once the chain is no longer steady.
     pub(crate) fn reconsider(&mut self, claimant: ValidatorId) {
         let is_open = self.present.lead == Lead::Silent && self.present.seen_at.is_none();
-        if is_open && self.deputy(self.present.round) == Some(claimant) {
+        let round = self.present.round;
+        if is_open && self.deputy(round).unwrap_or_else(|| self.roster.leader(round)) == claimant {
             self.appoint();
         }
     }

@@ -50,8 +50,12 @@ fn last_recovery_ms(scenario: &Scenario, seed: u64) -> u64 {
     *simulate(scenario, seed).recoveries_ms.last().expect("the quorum was lost and came back")
 }
 
-/// Runs of the recovery table. Returns how many were late.
+/// Runs of the recovery table, on the chain on which most of these seeds were found. Returns how many were late.
 fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize {
+    count_late_under(3, validators, runs)
+}
+
+fn count_late_under(rules: u32, validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize {
     let funds = Funds::new(WALLETS).unwrap();
     let setting = Setting {
         validators,
@@ -59,8 +63,7 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
         slow_ms: 1900.0,
         adversary: Behaviour::Sabotage,
         tactics: None,
-        // The seeds were found on that chain.
-        rules: 3,
+        rules,
     };
     let is_late = |&&(before, faulty, network, seed): &&_| {
         let row = Row { before, faulty, network };
@@ -72,11 +75,22 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     runs.par_iter().filter(is_late).count()
 }
 
-/// One run in a hundred of these rows is late, so a change of timing may draw all five anew.
+/// These were the expected failure of B54.
+#[test]
+fn b54_a_third_that_is_needed_as_links_turn_slow_is_in_time() {
+    let runs = [(Fixed, 5050), (Fixed, 5052), (Fixed, 5059), (Fixed, 5085), (ThirdSlow, 5050)];
+    assert_eq!(count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, seed))), 0);
+}
+
+#[test]
+fn b1054_a_leader_whose_deputy_never_began_has_its_turn_after_links_have_turned_slow() {
+    assert_eq!(count_late_under(4, 16, &[3_850_115, 3_100_144].map(|seed| (Chaos, Crash, Fixed, seed))), 0);
+}
+
+/// One run in some hundreds of this row is late, so a change of timing may draw these anew.
 #[test]
 fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
-    let runs = [(Fixed, 5050), (Fixed, 5052), (Fixed, 5059), (Fixed, 5085), (ThirdSlow, 5050)];
-    let late = count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, seed)));
+    let late = count_late_under(4, 16, &[3_850_097, 3_850_200].map(|seed| (Chaos, Crash, Fixed, seed)));
     assert!(
         late > 0,
         "look for new seeds with `tessel-lab recovery`. If 16,000 runs have none, B54 {MENDED}"
