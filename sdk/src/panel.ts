@@ -19,6 +19,10 @@ const TURN_MS = 4000;
 const REQUEST_MS = 10_000;
 /** A node that has failed is asked no more often than this. */
 const RETRY_MS = 1000;
+/** One that proofs have waited for rests this many times as long, or one that fails slowly would delay them all. */
+const REST_FACTOR = 8;
+/** A silent node that has not been asked for this long may be well again, and is waited for. */
+const FORGIVEN_MS = 60_000;
 /** How long after one node the next is asked for a page of headers too, and after how long a busy one is asked again. */
 const STAGGER_MS = 250;
 /** For how long a node's answer stands on a chain with no epochs, which must change its rules before a key can leave. */
@@ -33,9 +37,11 @@ interface Member {
   /** The client's epoch and the time when the node last had no other handovers. */
   agreed: { epoch: number; atMs: number };
   conflict?: Parting | undefined;
-  failedMs?: number;
+  restsUntilMs?: number;
+  /** When its last question ended. */
+  endedMs?: number;
   /** It let its last turn pass. It is still asked, but not waited for, or it could stop any client. */
-  isSilent?: boolean;
+  isSilent?: boolean | undefined;
   /** Set while a question is open. It ends with that, or with its turn. */
   turn?: Promise<void> | undefined;
 }
@@ -185,12 +191,12 @@ export class Panel {
     );
   }
 
-  #isDue({ agreed, conflict, failedMs = -Infinity }: Member): boolean {
+  #isDue({ agreed, conflict, restsUntilMs = -Infinity }: Member): boolean {
     const { epoch, genesis } = this.#nodes.epochs.latest;
     // Seats change once in an epoch, and one change leaves no quorum free to sign again.
     const lastsMs = epoch.parameters.epoch_slots * genesis.slot_ms || FIXED_SET_MS;
     const stands = agreed.epoch === epoch.number && Date.now() < agreed.atMs + lastsMs;
-    return !stands && !conflict && performance.now() >= failedMs + RETRY_MS;
+    return !stands && !conflict && performance.now() >= restsUntilMs;
   }
 
   async #ask(member: Member, node: number, endTurn: () => void): Promise<void> {
@@ -215,13 +221,18 @@ export class Panel {
       if (conflict && !epochs.isSpent(conflict)) sightings.add(conflict);
       member.agreed = { epoch, atMs };
     };
+    const startMs = performance.now();
+    member.isSilent &&= startMs < member.endedMs! + FORGIVEN_MS;
     wait();
     // One broken connection must not hide what the node knows.
     await compare()
       .catch((trouble) => (isLate ? Promise.reject(trouble) : compare()))
-      .catch(() => (member.failedMs = performance.now()));
+      .catch(() => {
+        const waitedMs = isLate ? 0 : Math.min(performance.now() - startMs, TURN_MS);
+        member.restsUntilMs = performance.now() + Math.max(RETRY_MS, REST_FACTOR * waitedMs);
+      });
     cancel();
-    Object.assign(member, { isSilent: isLate, turn: undefined });
+    Object.assign(member, { isSilent: isLate, turn: undefined, endedMs: performance.now() });
     endTurn();
   }
 

@@ -5,6 +5,7 @@ import { createHash } from "node:crypto";
 import type { IncomingMessage } from "node:http";
 import { Socket } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { encode, ensure, hash } from "../src/encoding.js";
 import { Account, type Cursor, type Handover, Terms } from "../src/formats.js";
@@ -576,6 +577,30 @@ test("B889: a hung node gets one turn, is named, and keeps no program alive", as
     assert.ok(named.includes(urls[1]!));
   }
   assert.ok(unrefs.mock.calls.some((call) => urls[1]!.endsWith(`:${(call.this as Socket).remotePort}`)));
+});
+
+test("B976: a node that fails slowly rests, and one that was silent long ago is waited for", async (t) => {
+  trustSignatures(t);
+  const [chain, realNow] = [new Chain(first.genesis), performance.now.bind(performance)];
+  const nodes = new Nodes(chain, ["http://one.test", "http://two.test"], 300_000, () => {});
+  let [skippedMs, fail] = [0, () => {}];
+  const answer = t.mock.fn((): Promise<unknown> => Promise.reject((skippedMs += 900)));
+  t.mock.method(performance, "now", () => realNow() + skippedMs);
+  t.mock.method(nodes, "withDeadline", async (node: number) => (node === 0 ? { handovers: [] } : answer()));
+  const agreeAfter = (ms: number) => ((skippedMs += ms), nodes.panel.agree(t.signal));
+  await agreeAfter(0);
+  const before = answer.mock.callCount();
+  await agreeAfter(2000);
+  assert.equal(answer.mock.callCount(), before);
+
+  answer.mock.mockImplementation(() => new Promise((_, reject) => (fail = reject)));
+  await agreeAfter(60_000);
+  await sleep(0, fail());
+  answer.mock.mockImplementation(() =>
+    sleep(100, { handovers: branch(chain, [1], 1).handovers.slice(nodes.epochs.latest.epoch.number) }),
+  );
+  await agreeAfter(61_000);
+  assert.equal(nodes.epochs.latest.epoch.number, 1);
 });
 
 test("B891: the nodes are asked about a page's old blocks together, and about none twice", async (t) => {

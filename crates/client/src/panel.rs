@@ -25,6 +25,10 @@ use crate::{Client, Error, Standing, Utc, Verifier};
 pub(crate) const TURN: Duration = Duration::from_secs(4);
 /// A node that has failed is asked no more often than this.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// One that proofs have waited for rests this many times as long, or one that fails slowly would delay them all.
+const REST_FACTOR: u32 = 8;
+/// A silent node that has not been asked for this long may be well again, and is waited for.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 /// How long after one node the next is asked for a page of headers too.
 const STAGGER: Duration = Duration::from_millis(250);
 /// For how long a node's answer stands on a chain with no epochs, which must change its rules before a key can leave.
@@ -57,9 +61,11 @@ struct Record {
     agreed: Option<(u32, Time)>,
     /// Its handover and the client's, for one epoch.
     conflict: Option<SeenFork>,
-    failed_at: Option<Instant>,
+    rests_until: Option<Instant>,
     /// It let its last turn pass. It is still asked, but not waited for, or it could stop any client.
     is_silent: bool,
+    /// When its last question ended.
+    ended_at: Option<Instant>,
     /// The open question, and what ends with its turn.
     question: Option<(JoinHandle<()>, CancellationToken)>,
 }
@@ -205,11 +211,12 @@ impl Member {
         };
         if epoch == latest.epoch().number && Utc::now().0 < since + lasts
             || record.conflict.is_some()
-            || record.failed_at.is_some_and(|at| at.elapsed() < RETRY_AFTER)
+            || record.rests_until.is_some_and(|at| Instant::now() < at)
         {
             return None;
         }
         if record.question.as_ref().is_none_or(|(task, _)| task.is_finished()) {
+            record.is_silent &= record.ended_at.is_none_or(|at| at.elapsed() < FORGIVEN_AFTER);
             let turn = CancellationToken::new();
             record.question = Some((tokio::spawn(Arc::clone(self).ask(turn.clone().drop_guard())), turn));
         }
@@ -239,7 +246,7 @@ impl Member {
                 answer => answer,
             }
         });
-        let mut turn = Some(turn);
+        let (mut turn, asked_at) = (Some(turn), Instant::now());
         let answer = loop {
             let before = known();
             match timeout(TURN, &mut answer).await {
@@ -253,7 +260,10 @@ impl Member {
         };
         let mut record = lock(&self.record);
         (record.is_silent, record.question) = (turn.is_none(), None);
-        record.failed_at = answer.is_err().then(Instant::now);
+        let (now, waited) =
+            (Instant::now(), if record.is_silent { Duration::ZERO } else { asked_at.elapsed() });
+        let rest = RETRY_AFTER.max(REST_FACTOR * waited.min(TURN));
+        (record.ended_at, record.rests_until) = (Some(now), answer.is_err().then(|| now + rest));
         if let Ok((epoch, conflict)) = answer {
             (record.agreed, record.conflict) = (Some((epoch, began)), conflict);
         }
@@ -262,4 +272,36 @@ impl Member {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture;
+
+    use super::*;
+
+    /// Its one node hangs up on each request after half a second.
+    fn panel() -> Panel {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || listener.incoming().for_each(|_open| std::thread::sleep(TURN / 8)));
+        Panel::new(&[Client::new(&url, Verifier::new(fixture::credulous_chain(4))).unwrap()])
+    }
+
+    #[tokio::test]
+    async fn b976_a_node_that_fails_slowly_rests_for_longer() {
+        let (panel, began) = (panel(), Instant::now());
+        panel.agree().await.unwrap();
+        let record = lock(&panel.members[0].record);
+        assert!(record.is_silent || record.rests_until > Some(began + 2 * TURN));
+    }
+
+    #[tokio::test]
+    async fn b976_a_node_that_was_silent_long_ago_is_waited_for() {
+        for (ago, is_waited_for) in [(Duration::ZERO, false), (FORGIVEN_AFTER, true)] {
+            let (panel, ended_at) = (panel(), Some(Instant::now() - ago));
+            *lock(&panel.members[0].record) = Record { is_silent: true, ended_at, ..Record::default() };
+            assert_eq!(panel.members[0].ask_if_due().is_some(), is_waited_for);
+        }
+    }
 }
