@@ -294,6 +294,10 @@ export class Feed {
       .finally(() => ends.forEach((end) => end?.removeEventListener("abort", abort)));
     const steps = await turn.catch((error) => {
       if (error !== silence?.reason) throw error;
+      this.#nodes.onTrouble(
+        this.#nodes.urls[this.#pacer.node]!,
+        new Error("it is silent, while another node answers"),
+      );
       // It rests as if it had been waited for.
       startMs -= this.#timeoutMs;
       return undefined;

@@ -22,6 +22,8 @@ interface Watch {
   askedMs: number;
   /** When the time that it has cost will be made up for. */
   repaidMs: number;
+  /** How long its last answer took. One that is only slow has twice that before it seems to hang. */
+  tookMs?: number;
   /** Whether it let its last turn pass. */
   isMute?: boolean;
   /** Why its last answer could not be read, and when that is to be told. */
@@ -113,7 +115,8 @@ export class Lookout {
     return (watch.hearing ??= new Promise((resolve) => {
       const silence = new AbortController();
       watch.silence = silence.signal;
-      const cancelGrace = afterInput(Math.max(this.#nodes.chain.genesis.slot_ms / 2, MIN_GRACE_MS), () => {
+      const graceMs = Math.max(this.#nodes.chain.genesis.slot_ms / 2, MIN_GRACE_MS, 2 * (watch.tookMs ?? 0));
+      const cancelGrace = afterInput(graceMs, () => {
         if (watch.silence && this.#watches.some(({ hearing }) => !hearing)) silence.abort();
       });
       const [askedMs, leftMs] = [
@@ -157,7 +160,12 @@ export class Lookout {
     }
     await comparing;
     const repaidMs = Math.max(watch.repaidMs, askedMs) + REST_FACTOR * (Date.now() - askedMs);
-    Object.assign(watch, { askedMs, repaidMs, isMute: isOver() });
+    Object.assign(watch, {
+      askedMs,
+      repaidMs,
+      isMute: isOver(),
+      tookMs: watch.failure ? 0 : Date.now() - askedMs,
+    });
   }
 
   /** The feed goes on without this node's word, which its user must know if that lasts. */

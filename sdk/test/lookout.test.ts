@@ -230,3 +230,16 @@ test("known_b721: a program that can write no note, and saves no cursor, forgets
   t.after(() => feed.return(undefined));
   assert.equal((await feed.next()).value.cursor.height, 1);
 });
+
+test("B977: a feed gets on with a slow node, though a stale one answers at once", async (t) => {
+  const slowly = (answer: unknown) => () => sleep(2300, answer);
+  const stale = await node(t, { "/v1/feed": () => sleep(4100, { blocks: [] }), "/": NOT_FOUND });
+  const slow = await node(t, { "/v1/feed": slowly(pinned("three blocks")), "/": slowly(NOT_FOUND) });
+  const told = new AbortController();
+  let misses = 0;
+  const onTrouble = (url: string) =>
+    url === stale && ++misses === 12 && told.abort(new Error("it never gets on"));
+  const feed = new Client(chain, [stale, slow], { onTrouble }).blocks(chain.firstCursor, told);
+  t.after(() => feed.return(undefined));
+  assert.equal((await feed.next()).value.cursor.height, 1);
+});
