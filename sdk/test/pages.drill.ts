@@ -7,7 +7,15 @@ import { type TestContext, after, test } from "node:test";
 
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
 
-import { type Receipt, Wallet, checkpointOf, parseJson, transferId, verifyReceipt } from "../src/index.js";
+import {
+  type Receipt,
+  Wallet,
+  checkpointOf,
+  parseJson,
+  transferId,
+  verifyAccount,
+  verifyReceipt,
+} from "../src/index.js";
 import { chain, devnet, nodes, signal } from "./devnet.js";
 import { readVectors } from "./pinned.js";
 import { client } from "./queues.js";
@@ -383,6 +391,20 @@ test("b767 a proof says which block it is of, and a replaced transfer where its 
   await shows(page, "#details", `the proof as of block ${height.toLocaleString("en")}`);
   await page.goto(`${nodes[0]}/transfer/${id}`);
   await shows(page, "#details", /under another id.*sender's account/);
+});
+
+test("B978: the proof on offer is the one that the page has fetched, whatever the node has come to since", async (t) => {
+  const page = await open(t, `account/${payment.to}`);
+  const link = await page.locator("text=Download the proof").getAttribute("href");
+  assert.match(link!, /^blob:/);
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.click("text=Download the proof"),
+  ]);
+  assert.equal(
+    verifyAccount(chain, parseJson(readFileSync(await download.path(), "utf8"))).account.address,
+    payment.to,
+  );
 });
 
 test("behind a proxy's path every request and link stays under it, and a pruned block says so", async (t) => {

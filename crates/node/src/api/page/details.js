@@ -164,22 +164,20 @@ async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
   const { balance, nonce } = answer.account;
-  const isUsed = balance !== "0" || nonce !== "0";
-  const route = `v1/accounts/${answer.account.address}/proof`;
-  if (isUsed && status.epoch > 0 && (proved?.balance !== balance || proved.nonce !== nonce)) {
-    const proof = await get(route);
+  const hasProof = answer.height > 0 && (balance !== "0" || nonce !== "0");
+  if (hasProof && (proved?.balance !== balance || proved.nonce !== nonce)) {
+    const proof = await get(`v1/accounts/${answer.account.address}/proof`);
     [proofFile, proved] = [await forSaving(proof), { ...proof.account, height: proof.finality.header.height }];
   }
-  const age = proved ? [" as of block ", blockLink(proved.height)] : [" as of the latest block"];
   return [
     title("Account"),
-    card(isUsed ? "" : "wide", null, facts({
+    card(hasProof ? "" : "wide", null, facts({
       Address: code(answer.account.address),
       Balance: element("b", "", units(balance)),
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
-    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
+    ...(hasProof ? [proofCard("proof", proofFile, `balance-${answer.account.address.slice(0, 12)}.json`, small(" as of block ", blockLink(proved.height)))] : []),
     await transfersCard(answer.account.address, status),
   ];
 }
