@@ -161,7 +161,7 @@ impl Build {
             let block = client.block(height).await.ok().flatten();
             proved = block.map(|it| client.verifier().latest().date_of(&it.finality.header).slot);
         }
-        recency.check(proved)?;
+        recency.check(Some(height))?;
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let (cost, least) = (check(&transfer, chain)?, chain.fees().least);

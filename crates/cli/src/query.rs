@@ -13,12 +13,12 @@ use tessel_client::{AccountStatus, Client, Error, Nodes, Outcome};
 use tessel_node::files;
 use tessel_protocol::{Address, TransferId, Wallet};
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::explain;
 use crate::journal::Journal;
 use crate::printout::Printout;
-use crate::remote::{Prover, Recency, Remote, diagnose};
+use crate::remote::{MOST_TRIES, Prover, RETRY_AFTER, Recency, Remote, diagnose};
 use crate::saving::{save, save_evidence};
 use crate::send::JOURNAL_VARIABLE;
 use crate::wallet::Named;
@@ -60,7 +60,7 @@ impl Balance {
             ));
         };
         let (verifier, epoch) = (client.verifier(), proof.finality.header.epoch());
-        recency.check(Some(verifier.chain_in(epoch)?.slot_of(proof.finality.header.beat)))?;
+        recency.check(Some(proof.finality.header.height))?;
         proof.handovers = verifier.handovers(epoch);
         save(self.proof.as_deref(), &proof)?;
         let mut json = json!(proof.account);
@@ -187,7 +187,16 @@ async fn canvass<T>(
     question: impl AsyncFn(&Client) -> Result<T, Error>,
     settles: impl Fn(&Result<T, Error>) -> bool,
 ) -> Vec<(&Client, Result<T, Error>)> {
-    let ask = async |node: usize| (node, question(&nodes.clients()[node]).await);
+    // One failure must not leave the last word to a node that is behind.
+    let ask = async |node: usize| {
+        for _ in 1..if nodes.clients().len() > 1 { MOST_TRIES } else { 1 } {
+            match question(&nodes.clients()[node]).await {
+                Err(error) if error.is_passing() => sleep(RETRY_AFTER).await,
+                answer => return (node, answer),
+            }
+        }
+        (node, question(&nodes.clients()[node]).await)
+    };
     let mut due = FuturesUnordered::from_iter((0..nodes.clients().len()).map(ask));
     let (mut answers, mut wait) = (BTreeMap::new(), Duration::MAX);
     while !answers.values().any(&settles)

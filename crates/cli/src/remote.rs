@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
 use tessel_node::founding::read_chain_by;
-use tessel_protocol::{Address, Chain, ChainId, Slot};
+use tessel_protocol::{Address, Chain, ChainId, Height};
 use tokio::time::{timeout, timeout_at};
 
 use crate::printout::Printout;
@@ -21,19 +21,19 @@ const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
 /// The genesis is waited for so long even with a `--timeout` of 0, which sends a transfer without waiting for its receipt.
 const LEAST_DISCOVERY_SECONDS: u32 = 4;
 /// How often, and for how long, one of several nodes is asked a question that fails.
-const MOST_TRIES: u32 = 3;
+pub const MOST_TRIES: u32 = 3;
 const RETRY_WITHIN: Duration = Duration::from_secs(10);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// The slot from which an answer about the present is up to date, by what the nodes have just proved.
+/// The greatest height at which a node has just proved the wallet. An answer about the present may be no earlier.
 #[derive(Clone, Copy)]
-pub struct Recency(Option<Slot>);
+pub struct Recency(Option<Height>);
 
 impl Recency {
-    /// For an answer that is proved in a block of this slot, or else in none.
-    pub fn check(self, slot: Option<Slot>) -> Result<(), Error> {
+    /// For an answer as of this height, or else of none.
+    pub fn check(self, height: Option<Height>) -> Result<(), Error> {
         let why = "the node is behind another, which has proved a later state of this wallet; ask again";
-        if slot < self.0 { Err(Error::Undecided(why.into())) } else { Ok(()) }
+        if height < self.0 { Err(Error::Undecided(why.into())) } else { Ok(()) }
     }
 }
 
@@ -75,19 +75,18 @@ impl Prover {
     ) -> Result<Printout> {
         let in_turn = async |nodes: &Nodes, deadline| {
             let (address, mut first_error) = (wallet.address_on(nodes.chain())?, None);
-            let (clients, up_to_date) = nodes.freshest_first(address, deadline).await;
+            let (clients, latest) = nodes.freshest_first(address, deadline).await;
             nodes.check_unforked().await?;
             for client in clients {
                 let began = Instant::now();
                 for tries in 1.. {
-                    let error =
-                        match diagnose(question(client, address, Recency(up_to_date)).await, client).await {
-                            Err(error) if error.is::<Error>() => error,
-                            answer => return answer,
-                        };
+                    let error = match diagnose(question(client, address, Recency(latest)).await, client).await
+                    {
+                        Err(error) if error.is::<Error>() => error,
+                        answer => return answer,
+                    };
                     // It may have just proved the wallet, and the others be behind.
-                    let is_passing =
-                        up_to_date.is_some() && error.downcast_ref().is_some_and(Error::is_passing);
+                    let is_passing = latest.is_some() && error.downcast_ref().is_some_and(Error::is_passing);
                     first_error = first_error.or(Some(error));
                     if !is_passing || tries == MOST_TRIES || began.elapsed() > RETRY_WITHIN {
                         break;

@@ -108,7 +108,7 @@ impl History {
                 )));
             }
             if is_open {
-                recency.check(Some(client.chain().slot_at(closing.time)))?;
+                recency.check(Some(height))?;
             }
             // Only now, so that no part of a list can be taken for the whole.
             write(&lines)?;

@@ -59,8 +59,8 @@ enum Worth {
 }
 
 type Word<T> = (Worth, Result<T, Error>);
-/// A wallet's nonce, and the slot of its proof. There is none if the node says that the wallet was never paid.
-type Proved = (u64, Option<Slot>);
+/// A wallet's nonce, and the slot and height of its proof. There is none if the node says that the wallet was never paid.
+type Proved = (u64, Option<Slot>, Option<Height>);
 
 impl Nodes {
     /// The first is called first.
@@ -144,18 +144,23 @@ impl Nodes {
     /// Ask for the fee after either. They leave a node that is behind, and bring the handovers that set the present fees.
     pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<(u64, Option<Slot>), Error> {
         let first = self.ask(deadline, |client| proved(client, wallet)).await?;
-        Ok(self.survey(wallet, second_opinion(deadline)).await.into_iter().flatten().fold(first, Ord::max))
+        let (nonce, slot, _) =
+            self.survey(wallet, second_opinion(deadline)).await.into_iter().flatten().fold(first, Ord::max);
+        Ok((nonce, slot))
     }
 
     /// The nodes in the order in which to ask them about a wallet: those that are up to date, those that are behind, and
     /// those that do not answer. One that denies a wallet which another proves is left out.
     ///
-    /// With them comes the slot from which an answer is up to date, if any has proved the wallet.
-    pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> (Vec<&Client>, Option<Slot>) {
+    /// With them comes the greatest height at which any has proved the wallet.
+    pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> (Vec<&Client>, Option<Height>) {
         // Every proof waits for this, so within the survey one silent node would make all look silent.
         _ = timeout(deadline.saturating_duration_since(Instant::now()), self.home().agree()).await;
         let answers = self.survey(wallet, second_opinion(deadline)).await;
-        (rank(&answers).into_iter().map(|node| &self.clients[node]).collect(), up_to_date(&answers))
+        (
+            rank(&answers).into_iter().map(|node| &self.clients[node]).collect(),
+            answers.iter().flatten().filter_map(|(.., height)| *height).max(),
+        )
     }
 
     /// What each of several nodes proves within `wait`. If the home is behind another, that takes its place.
@@ -173,8 +178,10 @@ impl Nodes {
                         if error.is_passing() && (pause == FIRST_PAUSE || !is_current.load(Relaxed)) => {}
                     answer => {
                         let now = self.chain().slot_at(Utc::now().0);
-                        is_current
-                            .fetch_or(answer.as_ref().is_ok_and(|(_, slot)| *slot >= Some(now - 1)), Relaxed);
+                        is_current.fetch_or(
+                            answer.as_ref().is_ok_and(|(_, slot, _)| *slot >= Some(now - 1)),
+                            Relaxed,
+                        );
                         return answer;
                     }
                 }
@@ -185,7 +192,7 @@ impl Nodes {
         let answers = join_all(self.clients.iter().map(|client| timeout(wait, insist(client)))).await;
         let answers = Vec::from_iter(answers.into_iter().map(|answer| answer.ok()?.ok()));
         let mut roster = self.roster();
-        if answers[roster.home()].is_some_and(|(_, slot)| slot < up_to_date(&answers)) {
+        if answers[roster.home()].is_some_and(|(_, slot, _)| slot < up_to_date(&answers)) {
             roster.move_to(rank(&answers)[0]);
         }
         answers
@@ -205,7 +212,7 @@ impl Nodes {
         };
         let first = timeout(left / 2, persist).await.ok().flatten();
         let all = self.survey(wallet, SECOND_OPINION.min(left / 8)).await;
-        all.into_iter().flatten().map(|(_, slot)| slot).fold(first, Option::max)
+        all.into_iter().flatten().map(|(_, slot, _)| slot).fold(first, Option::max)
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,
@@ -306,8 +313,12 @@ impl Nodes {
 }
 
 async fn proved(client: &Client, wallet: Address) -> Result<Proved, Error> {
-    let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None)) };
-    Ok((proof.account.nonce, Some(client.slot_of(&proof.finality.header)?)))
+    let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None, None)) };
+    Ok((
+        proof.account.nonce,
+        Some(client.slot_of(&proof.finality.header)?),
+        Some(proof.finality.header.height),
+    ))
 }
 
 /// A frozen node must leave time for what the opinion is wanted for.
@@ -317,14 +328,14 @@ fn second_opinion(deadline: Instant) -> Duration {
 
 /// The slot from which a proof counts as new. Nodes that are all well may answer on either side of a slot's start.
 fn up_to_date(answers: &[Option<Proved>]) -> Option<Slot> {
-    answers.iter().flatten().filter_map(|(_, slot)| *slot).max().map(|latest| latest - 1)
+    answers.iter().flatten().filter_map(|(_, slot, _)| *slot).max().map(|latest| latest - 1)
 }
 
 fn rank(answers: &[Option<Proved>]) -> Vec<usize> {
     let new = up_to_date(answers);
-    let denies = |node: usize| new.is_some() && answers[node].is_some_and(|(_, slot)| slot.is_none());
+    let denies = |node: usize| new.is_some() && answers[node].is_some_and(|(_, slot, _)| slot.is_none());
     let mut nodes = Vec::from_iter((0..answers.len()).filter(|&node| !denies(node)));
-    nodes.sort_by_key(|&node| Reverse(answers[node].map(|(_, slot)| slot.min(new))));
+    nodes.sort_by_key(|&node| Reverse(answers[node].map(|(_, slot, _)| slot.min(new))));
     nodes
 }
 

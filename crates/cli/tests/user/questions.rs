@@ -115,13 +115,17 @@ fn b970_no_question_is_answered_beside_a_node_that_has_proved_a_fork() {
 fn b971_one_lost_request_does_not_make_a_stale_node_the_answer() {
     let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
     let ((_follower, stale), current) = (stale_follower(scene), Gateway::to(node));
-    shell.ok(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
-    for (question, lost) in ["balance", "history"].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+    let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    let receipt = format!("receipt {}", paid["id"].as_str().unwrap());
+    for (question, lost) in ["balance dev:1", "history dev:1", &receipt]
+        .into_iter()
+        .flat_map(|it| (1..6).map(move |lost| (it, lost)))
+    {
         current.state().heads.clear();
         current.state().lost_request = lost;
-        let answer = shell
-            .json(&format!("{question} dev:1 --genesis net/genesis.json --node {},{stale}", current.url));
-        assert_eq!(answer["balance"], "1000000005", "{question} {lost}");
+        let answer =
+            shell.json(&format!("{question} --genesis net/genesis.json --node {},{stale}", current.url));
+        assert!(answer["balance"] == "1000000005" || answer["status"] == "finalized", "{question} {lost}");
     }
 }
 
