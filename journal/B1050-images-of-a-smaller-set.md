@@ -6,14 +6,17 @@
 
 **Cause.** [A starter that has heard everyone](330-waiting-for-witnesses.md) goes on, and it counts the validators of its own disk's epoch. The nine called the founders all along, but under keys that the images did not know, so the datagrams were dropped.
 
-**Fix.** The transport notes the highest number that speaks while nobody is known to have it. Once its epoch is due to have closed, a starter listens for one slot, and "everyone" ends no wait if such a number has spoken. The same holds for late founders. The status then tells the operator to name an upstream.
+**Fix.** The transport notes the highest number that speaks while nobody is known to have it. On a chain with seats, a starter listens for one slot, and "everyone" ends no wait if such a number has spoken. The same holds for late founders. The status then tells the operator to name an upstream.
 
 The hint cannot be authenticated, so it can only make a node wait. Noise does not count, since a number must bear the same run twice. Leavers do not either, since their numbers stay known.
 
+**What failed.** At first all this applied only once the epoch was due to have closed. A second independent test, by a model, forked the chain again with images that kept their old clocks, and with epochs that had been shortened since. No clock is read now.
+It also let the founders be unseated as absent before their images came back. Members called each leaver too seldom to be noticed, so about six now call it twice in each slot.
+
 **Rejected.** Going by the clock alone would also cover later validators that are cut off. But every power cut of all that outlasted a few epochs would then need the operators.
 
-**Cost.** A power cut of all that spans the end of an epoch takes up to one slot longer. After such a cut, anyone who can send the validators datagrams can keep them waiting until operators vouch. One lying validator already could ([B850](B850-a-wait-for-witnesses.md)).
+**Cost.** A power cut of all takes up to one slot longer on a chain with seats. After such a cut, anyone who can send the validators datagrams can keep them waiting until operators vouch. One lying validator already could ([B850](B850-a-wait-for-witnesses.md)).
 
-**Left, under [B1](B01-a-third-of-old-disks.md).** Images of a whole earlier set still fork the chain if no later validator reaches them within a slot, if all of those have numbers that were in use before, or if the images are from before the chain had epochs.
+**Left, under [B1](B01-a-third-of-old-disks.md).** Images of a whole earlier set still fork the chain if no later validator reaches them within a slot, if all of those have numbers that were in use before, or if the images are from before the chain had seats and finish before a stranger speaks.
 
 **Tests.** The story `outgrown_images` forked without the fix, and holds with it. `b1050_` in the replica's `cluster` and the network's `intake`, and `l12_witnesses.txt`.

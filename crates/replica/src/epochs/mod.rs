@@ -36,6 +36,9 @@ use crate::peers::Answer;
 use crate::tag::When;
 use crate::work::of_tip;
 
+/// About so many members call each key that has left, in each slot.
+const CALLERS_OF_A_LEAVER: usize = 6;
+
 #[derive(Default)]
 pub struct Epochs {
     pub closed: Closed,
@@ -65,12 +68,16 @@ fn is_of_old_bodies(message: &Message) -> bool {
 }
 
 /// Two branches may each have ejected the other's honest validators, who would then never meet and find the fork.
-fn look_in_on_a_leaver(cx: &mut Context) {
+/// A leaver that comes back from an old image must also hear of its successors (L12), and a stranger counts once it has spoken twice.
+fn look_in_on_leavers(cx: &mut Context) {
     let (peers, members) = (cx.chain.peers().numbers(), cx.chain.members());
     let leavers = Vec::from_iter(peers.iter().copied().filter(|&peer| !members.contains(peer)));
     if cx.peers.me().is_some() && !leavers.is_empty() {
-        let leaver = leavers[cx.random_below(leavers.len())];
-        cx.ask(leaver, Request::Status { nonce: 0 });
+        let count = (CALLERS_OF_A_LEAVER * leavers.len()).div_ceil(cx.chain.size()).min(leavers.len());
+        let first = cx.random_below(leavers.len());
+        for &leaver in leavers.iter().cycle().skip(first).take(count) {
+            (0..2).for_each(|_| cx.ask(leaver, Request::Status { nonce: 0 }));
+        }
     }
 }
 
@@ -172,7 +179,7 @@ impl Epochs {
         self.has_hurried = false;
         self.early.age();
         self.closed.enter(cx);
-        look_in_on_a_leaver(cx);
+        look_in_on_leavers(cx);
         self.inherited.ask(cx, blocks)
     }
 

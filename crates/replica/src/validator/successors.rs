@@ -1,10 +1,10 @@
 //! L12: the validators that an old disk knows of may no longer be everyone.
 //!
 //! Images of a small set's founders would all answer each other, though they are now under a third of the chain. Those who
-//! have sat down since still call them, with keys that they do not know. So once its epoch is due to have closed, a starter listens
-//! for a slot, and "everyone" ends no wait if such a stranger has spoken.
+//! have sat down since still call them, with keys that they do not know. So "everyone" ends no wait if such a stranger
+//! has spoken, and where seats can change a starter first listens for a slot. Neither goes by the clock, which may be the image's.
 
-use tessel_protocol::{Time, ValidatorId};
+use tessel_protocol::{Rules, Time, ValidatorId};
 
 use crate::context::Context;
 
@@ -21,10 +21,11 @@ impl Successors {
     }
 
     pub fn of(cx: &Context, listening_since: Time) -> Self {
+        let is_listening =
+            cx.chain.rules() >= Rules::V6 && cx.now < listening_since + cx.chain.slot_duration();
         match cx.highest_stranger.filter(|&number| cx.chain.peers().get(number).is_none()) {
-            _ if cx.chain.closing_slot().is_none_or(|slot| cx.now < cx.chain.start_of(slot)) => Self::None,
             Some(number) => Self::Heard(number),
-            None if cx.now < listening_since + cx.chain.slot_duration() => Self::ListenedFor,
+            None if is_listening => Self::ListenedFor,
             None => Self::None,
         }
     }

@@ -180,18 +180,17 @@ fn b676_a_store_that_is_behind_its_records_epoch_is_not_called_a_missing_record(
     assert_eq!(cluster.status(0).wait, Some(Wait::StoreBehind));
 }
 
-/// All four reboot, and are away until their epoch is due to have closed.
-fn after_a_long_power_cut() -> Cluster {
-    let mut cluster = Cluster::with_epochs(8);
+/// By their clocks the epoch is not over, but those may be the images' too.
+fn after_a_power_cut() -> Cluster {
+    let mut cluster = Cluster::with_seats(10_000);
     (0..4).for_each(|me| cluster.reboot(me));
-    cluster.run(10 * SLOT_MS);
     (0..4).for_each(|me| cluster.start(me));
     cluster
 }
 
 #[test]
 fn b1050_disks_that_a_later_validator_calls_do_not_go_on_by_themselves() {
-    let (mut cluster, stranger) = (after_a_long_power_cut(), ValidatorId(4));
+    let (mut cluster, stranger) = (after_a_power_cut(), ValidatorId(4));
     cluster.run(SLOT_MS - 100);
     (0..4).for_each(|me| cluster.take(me, Input::Stranger(stranger)));
     cluster.expect_a_wait(&[0, 1, 2, 3]);
@@ -200,12 +199,14 @@ fn b1050_disks_that_a_later_validator_calls_do_not_go_on_by_themselves() {
     assert!(status.explain_doubt().unwrap().contains("`upstreams`"));
     // Anyone can pass for a stranger, so the operators can overrule that.
     (0..2).for_each(|me| cluster.vouch(me));
-    assert!(cluster.run_until(5 * SLOT_MS, |it| epoch(it) == 1));
+    let height = status.height;
+    assert!(cluster.run_until(5 * SLOT_MS, |it| it.status(0).height > height + 1));
 }
 
 #[test]
 fn b1050_with_no_such_call_they_go_on_within_two_slots() {
-    let mut cluster = after_a_long_power_cut();
+    let mut cluster = after_a_power_cut();
     (0..4).for_each(|me| cluster.take(me, Input::Stranger(ValidatorId(3))));
-    assert!(cluster.run_until(2 * SLOT_MS, |it| epoch(it) == 1));
+    let height = cluster.status(0).height;
+    assert!(cluster.run_until(2 * SLOT_MS, |it| it.status(0).height > height + 1));
 }
