@@ -13,5 +13,6 @@ and spent all its time reading them. It sends its oldest transfers first, so it 
 **Played again with run 15's seed,** on full cores, it left 63,232 unsettled after 122 s, though all was well with the chain after 7.4 s. Batches repeated 1.85 GB of proofs, of up to 138 kB each.
 At the record's end 28,934 had no receipt. Of those 13,852 were final, and the client had heard nothing of most others for over two minutes, so their pools had been lost since.
 Leaving the descendants out of a large batch by default would mend it, but gives a client that cannot complete a proof a receipt that does not verify. We have not made that change.
+The API promises each receipt whole up to 2,048 descendants, and a stretch has no nearer certificate. So a batch's answer cannot be shorter unless its client asks, and the stream already sends each proof once.
 
-**Test.** The transcript `l03_resting`, and `blackbox/run unfinalized-878700`.
+**Test.** The transcript `l03_resting`, `known_b267_…` in `crates/node/tests/api/long_proofs.rs`, and `blackbox/run unfinalized-878700`.

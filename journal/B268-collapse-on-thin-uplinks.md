@@ -13,3 +13,4 @@ In the simulator, whose queue is in the link, the ration took the p99 of three s
 on links of 1.9 s it left 43,000 of a gateway's 150,000 unpaid, where all are paid without it. So a bottleneck beyond the host still has no congestion control. In the simulator that costs time, and all are paid.
 
 **Test.** `b268_a_backlog_of_transfers_neither_keeps_shards_back_nor_outlasts_its_round`, and `blackbox/run slow_uplinks-878700`, which needs root.
+`known_b268_…` in `crates/ledger/tests/ledger/forwarding.rs` shows what is left. [Early refusals](375-refusing-early.md) now bound the backlog that is sent.

@@ -30,7 +30,9 @@ Such a leader now takes 250 kB for a slot's worth, or twice its own largest bloc
 
 **Left.** Where a full block takes well over a slot, lasting overload breaks `inclusion` and `not_lost`, since such a block is either lost or not made,
 and only full blocks excuse a wait. That was seen at 32, 48 and 80 times slower, with three to six times the load that was paid: `known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full`.
-No size of block mends that, since the processors cannot pay what was accepted. Only refusing transfers in time could, and a node sees neither how many the others accept nor, until too late, how long its own will wait. That was reasoned, and not built.
+No size of block mends that, since the processors cannot pay what was accepted. Nodes now [refuse early](375-refusing-early.md), but only two slots into an overload, and never in a stall.
+What they take until then can be more than five short blocks hold. On the partition above, about one seed in five shows that, whatever the timers.
+Refusing a slot sooner, holding half as much, counting the limit in blocks, and keeping it on all the time were each tried on 15 seeds, and each still failed on at least two.
 
 **Attacked.** The first form came with a check that took a leader's word for when its block was full. An independent attack restored the older check, and found that the fix then broke promises which held without it.
 Seven validators were simulated on processors 12 times slower, at 5,000 transfers a second for 80 s, with seed 1:
@@ -48,6 +50,6 @@ The first 250 kB were attacked later, by reading only. Every validator that exec
 **With parts and lean timers,** `slow_leaders_cut_blocks_that_can_be_executed_in_time` and `leaders_fill_their_blocks_if_those_can_be_executed_in_time` broke `not_lost`. On seeds 1 to 8 of each, five runs of 16 did, and none at 1aeeb25c.
 One run lost 8 rounds of 27, and each loss shrank its leader's next blocks. Now a validator that needs over a second for 1 MB spreads no parts, and on quick links a lost block of up to 250 kB shrinks nothing.
 Both tests pass unchanged. **One of the 16 still fails:** the first test's scenario with seed 2. It is not traced.
-At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Since the fix of [B679](B679-a-starved-lane.md) only 2 does, which is `known_b59_slow_leaders_leave_accepted_transfers_unpaid`.
+At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Which seeds fail changes with any timing, so `known_b59_slow_leaders_leave_accepted_transfers_unpaid` uses a lasting overload.
 
 **Found by** the audit of overload, at 1f00fe2.

@@ -435,6 +435,21 @@ fn b1011_a_follower_sends_each_new_transfer_at_once_since_its_wait_begins_at_the
     assert_eq!(sent, [0, 1]);
 }
 
+/// A link beyond the host carries one datagram in ten, and the leader acknowledges only those.
+#[test]
+fn known_b268_forwarding_does_not_slow_down_for_a_link_that_drops_most_of_it() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    submit_all(&mut node, 1, 0..5_000, 1);
+    let bursts = Vec::from_iter((1..=8).map(|round| {
+        node.aim(round, &[FIRST]);
+        let burst = node.pool.forward(node.now);
+        burst.iter().step_by(10).for_each(|it| node.pool.acknowledge(node.now, FIRST, it.batch.unwrap()));
+        node.now = node.now + 1_000;
+        burst.len()
+    }));
+    assert_eq!(bursts, [32; 8], "B268 seems to be mended");
+}
+
 /// Another node has its first nonce, and every transfer is useless until those before it have gone.
 #[test]
 fn b679_a_payroll_with_two_fees_is_forwarded_in_order_though_it_cannot_run_here() {
