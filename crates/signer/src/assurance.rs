@@ -63,7 +63,8 @@ impl Signer {
 
     /// If a founder starts well after the genesis and has signed nothing, a copy of its home may have run in its place.
     pub fn doubt_a_late_founder(&mut self, now: Time) -> Result<(), SignerError> {
-        if self.is_late_founder(now) && self.assurance() == Assurance::Sure && self.mirrored().is_none() {
+        let is_late_founder = self.is_unused_after_the_start(now) && self.record_epoch() == 0;
+        if is_late_founder && self.assurance() == Assurance::Sure && self.mirrored().is_none() {
             self.record.mirror.doubt();
             self.assure(Assurance::Unsure)?;
         }
@@ -71,17 +72,16 @@ impl Signer {
     }
 
     /// The operator never restores a disk. That says nothing of a lost record, or of a copy that has run elsewhere.
+    /// The original of such a copy stays blank through any number of handovers.
     pub fn take_standing_word(&mut self, now: Time) -> Result<(), SignerError> {
-        if self.record_marks().is_none() || self.is_late_founder(now) {
+        if self.record_marks().is_none() || self.is_unused_after_the_start(now) {
             return Ok(());
         }
         self.vouch(Assurance::Sure)
     }
 
-    fn is_late_founder(&self, now: Time) -> bool {
-        now > self.chain.genesis().start + FOUNDERS_GRACE_MS
-            && self.record_marks() == Some(Marks::default())
-            && self.record_epoch() == 0
+    fn is_unused_after_the_start(&self, now: Time) -> bool {
+        now > self.chain.genesis().start + FOUNDERS_GRACE_MS && self.record_marks() == Some(Marks::default())
     }
 
     /// The store keeps a held block of this round, with which the epoch is still open. If no earlier life can have got

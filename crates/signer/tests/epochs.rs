@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessel_protocol::fixture::{self, Credulous, checkpoint};
 use tessel_protocol::{Chain, Marks, Parameters, Round, ValidatorId};
-use tessel_signer::{MemoryMedium, Signer, SignerError};
+use tessel_signer::{Assurance, MemoryMedium, Signer, SignerError};
 
 fn genesis() -> Arc<Chain> {
     let genesis = fixture::genesis_with(1, Parameters::DEFAULT.with_epoch_slots(5));
@@ -113,4 +113,16 @@ fn b675_a_second_export_has_the_witness_too_and_lends_it_to_no_other_history() {
     let mut back = start(&disk, &genesis(), false);
     back.import(&elsewhere.export().unwrap()).unwrap();
     assert_eq!(back.witness(), None);
+}
+
+#[test]
+fn b1055_a_standing_word_vouches_for_no_record_that_has_crossed_a_handover_unused() {
+    let (disk, next) = (founded(), after(&genesis(), 7));
+    let mut signer = start(&disk, &next, true);
+    let now = next.genesis().start + 3_600_000;
+    signer.take_standing_word(now).unwrap();
+    assert_eq!(signer.assurance(), Assurance::Unsure);
+    signer.sign_proposal(checkpoint(8, 0)).unwrap();
+    signer.take_standing_word(now).unwrap();
+    assert_eq!(signer.assurance(), Assurance::Sure);
 }
