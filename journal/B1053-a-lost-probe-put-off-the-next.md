@@ -6,8 +6,8 @@
 
 **Cause.** An unanswered probe lengthens the hop by its age. So the round's end moved away, the round never became late, and probes went out only once in a slot. Each of the first two lacked one answer.
 
-**Fix.** A probe that is overdue, and shows slow links by its age, counts as a late round does (L10). The next then follows within a hop.
+**Fix.** A probe that is overdue, and whose age would call for a hurry (L13), counts as a late round does (L10). The next then follows within a hop.
 
-**What failed.** Doing so for any overdue probe also sent more pings between overloaded hosts on quick links. `slow_leaders_pay_all_that_was_accepted_with_seed_15` then lost transfers.
+**What failed.** Doing so for any overdue probe also sent more pings between overloaded hosts on quick links. The tests of slow leaders then lost transfers, as they did with a threshold of 0.9 s. That is [B59](B59-blocks-too-large-for-their-leader.md), which any change of timing moves to other seeds.
 
 **Test.** `l10_unanswered.txt`.
