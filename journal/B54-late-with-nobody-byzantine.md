@@ -24,3 +24,6 @@ Or quick validators beside a slow third skip an honest round before their timers
 **At 863e05a,** 3 of 8,000 fresh recoveries from seed 1,720,000 were late, with 20.6 s at most. A further batch was stopped early, and had at least two more, with up to 22.9 s.
 
 **Found by** the audit of recoveries, at 1f00fe2.
+
+**After [entry 385](385-hops-that-were-wasted.md),** 9 of 8,000 fresh recoveries among 16 were late, from seed 3,860,000, and the longest took 30.2 s. All nine follow `chaos` on slow links. In those four rows c6322c46 had 7 of 1,000 on the same seeds, so **the rate is no better.**
+Three were traced, and were "both ways" or "bounce". The five seeds of the old expected failure are now in time, and `known_b54` has new ones.

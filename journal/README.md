@@ -36,6 +36,11 @@ So are these: [Tests that changed with the wait for witnesses](changed-tests/wit
 So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
 So are these: [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md).
 So are these: [A second reading of the changes from 3d151faf to bb79dd1a](changed-tests/third-reading.md).
+So are these: [Tests that changed when a cursor began to carry a doubt](changed-tests/doubts-in-cursors.md).
+So are these: [Tests that changed with the rule for ids that count up](changed-tests/ids-that-count-up.md).
+So are these: [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md).
+So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
+So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
 
 ## Runs
 
@@ -284,6 +289,13 @@ and [the last verdict on each promise](runs/promises.md).
 | [350](350-pruning-on-proof.md) | When may a node prune an era? | Once enough others have proved that they can read all of it | Yes |
 | [351](351-handing-old-blocks-back.md) | How does a last copy come back from a node that nobody knows? | That node asks its upstreams what they lack | Yes |
 | [345](345-spent-forks.md) | For how long does a fork halt the chain? | While its culprits are a third of the set, and for 31 epochs more | Yes |
+| [360](360-going-back-on-trial.md) | May a store go back to before a sector that it cannot read? | No: both ways that were tried lost blocks | Yes |
+| [365](365-a-fork-that-rests-on-a-cursor.md) | What does a client do with a fork that rests only on its cursor? | It keeps a doubt in that cursor, and notes no fork | Yes |
+| [370](370-one-rule-for-ids-that-are-alike.md) | When is a new id too like a paid one? | Whenever it may be a changed copy, even if the ids seem to count up | Yes |
+| [371](371-what-was-paid-and-what-was-ordered.md) | Does what is paid equal what was ordered, amid faults? | It did in twenty runs of twenty | Yes |
+| [375](375-refusing-early.md) | When does a node refuse transfers that it has room for? | Once its own have waited a whole slot, beyond what the chain lately paid for it | Yes |
+| [380](380-a-spec-of-seats.md) | How are the rules of seats held to a specification? | Traces of the registry are replayed against it | Yes |
+| [385](385-hops-that-were-wasted.md) | Which hops can a recovery on slow links do without? | A lost vote's, a starter's wait for the stall, and a lost probe's | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -518,7 +530,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B320](B320-past-leaders-were-kept.md) | Leaders that could not lead were never forgotten, and slowed every vote | Fixed |
 | [B321](B321-hubs-that-please-a-few.md) | Hubs that pleased one validator were never replaced | Fixed |
 | [B323](B323-a-roll-call-by-two-clocks.md) | A step back of the clock spoiled the choice of relays | Fixed |
-| [B324](B324-a-few-needed-askers.md) | A few slow validators that are needed are not sent the votes that they ask for | Open |
+| [B324](B324-a-few-needed-askers.md) | A few slow validators that are needed are not sent the votes that they ask for | In part |
 | [B325](B325-a-returning-leader-and-its-deputy.md) | A leader that has just come back and its deputy both propose, and the round is lost | Open |
 | [B330](B330-a-statement-that-ended-early.md) | A statement by date could be short, and said nothing | Fixed |
 | [B331](B331-a-stray-comma-in-a-payroll.md) | A stray comma made `tessel pay` pay the wrong amount | Fixed |
@@ -535,10 +547,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B501](B501-three-slots-for-peers-who-left.md) | A needed member waited three slots for peers who had all left | Fixed |
 | [B502](B502-a-newcomers-first-block.md) | A newcomer missed its epoch's first block | Fixed |
 | [B503](B503-many-epochs-behind.md) | A needed validator that is many epochs behind returns late | Open |
-| [B504](B504-an-announcement-out-of-turn.md) | A validator announces a certificate that it was not to count | Open |
-| [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Open |
+| [B504](B504-an-announcement-out-of-turn.md) | A validator announces a certificate that it was not to count | Fixed |
+| [B446](B446-a-slow-simulated-feed.md) | The simulator's feed is too slow to catch up after a long eclipse | Fixed |
 | [B475](B475-not-found-after-a-failed-read.md) | A look-up says `not_found` when its block cannot be read | Fixed |
-| [B520](B520-overload-that-is-not-crowded.md) | An overloaded chain does not count as crowded, so each leader is sent the whole backlog | Open |
+| [B520](B520-overload-that-is-not-crowded.md) | An overloaded chain does not count as crowded, so each leader is sent the whole backlog | In part |
 | [B510](B510-a-fork-that-the-cursor-forgot.md) | A feed that had seen a fork credited again after a restart | Fixed |
 | [B511](B511-reconciling-one-by-one.md) | `reconcile` looked up and saved each lost transfer by itself | In part |
 | [B512](B512-a-thread-for-each-read.md) | Each read of an old body started a thread | Fixed |
@@ -649,7 +661,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B775](B775-leaving-a-read-only-disk.md) | Moving the eras off a read-only disk left a node that did not start | Fixed |
 | [B776](B776-an-init-that-failed-halfway.md) | A founder's `init` that failed halfway could not be run again | Fixed |
 | [B800](B800-a-leaver-that-fetched-no-more.md) | A validator that became a follower could wait for one body for ever | Fixed |
-| [B801](B801-catching-up-on-one-core.md) | Catching up on one core | Open |
+| [B801](B801-catching-up-on-one-core.md) | Catching up on one core | In part |
 | [B655](B655-a-halt-on-a-chain-that-has-grown.md) | On a chain that has grown, under a third can halt everyone | Fixed |
 | [B656](B656-one-old-key-halts-the-chain.md) | One key that has left, with liars under a third, halts every node | In part |
 | [B665](B665-longer-epochs-free-a-deposit.md) | A change to longer epochs frees a deposit early | In part |
@@ -666,7 +678,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | In part |
 | [B811](B811-a-young-chain-begins-anew.md) | A young chain can begin anew under the same id | Open |
 | [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
-| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | Open |
+| [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | In part |
 | [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | In part |
 | [B815](B815-branches-that-never-meet.md) | After changes of seat, two branches may never meet | Open |
 | [B816](B816-a-fork-behind-a-checkpoint.md) | A node cannot prove a fork from before its checkpoint until it has those headers | Open |
@@ -678,18 +690,18 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B822](B822-secrets-in-the-wrong-place.md) | A secret that is typed in the wrong place can be printed or sent | In part |
 | [B823](B823-five-that-stayed-behind.md) | Five validators of 1,200 fell behind for good | Open |
 | [B825](B825-two-starts-after-a-power-cut.md) | A power cut as an epoch closes costs two starts | Fixed |
-| [B826](B826-late-recoveries-with-no-known-cause.md) | Some simulated recoveries with changes of seat are late | Open |
+| [B826](B826-late-recoveries-with-no-known-cause.md) | Some simulated recoveries with changes of seat are late | Fixed |
 | [B827](B827-a-dead-third-on-slow-links.md) | With a third dead on slow links, payers wait for over three slots | Open |
 | [B828](B828-starved-leaders-are-skipped.md) | On starved hosts, live leaders are skipped | Open |
 | [B829](B829-no-upgrade-one-by-one.md) | Builds with a wire before version 5 cannot be upgraded one by one | Open |
-| [B830](B830-the-pause-before-shorter-beats.md) | The pause before shorter beats has two gaps | Open |
+| [B830](B830-the-pause-before-shorter-beats.md) | The pause before shorter beats has two gaps | In part |
 | [B831](B831-a-transfer-over-the-limit.md) | Batches and streams take a transfer of over 2,000 bytes | Fixed |
 | [B832](B832-a-cut-that-leaves-no-trace.md) | A file of payments that is cut short can still be paid | In part |
 | [B833](B833-a-feed-that-paused.md) | At the peak load, a feed's stream brought nothing for 5 s | Open |
-| [B840](B840-replay-and-the-code-disagree.md) | The replayed spec and the code disagree in six places | Open |
-| [B841](B841-rules-with-no-spec.md) | Some rules are in no specification | Open |
-| [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | Open |
-| [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | Open |
+| [B840](B840-replay-and-the-code-disagree.md) | The replayed spec and the code disagree in six places | Fixed |
+| [B841](B841-rules-with-no-spec.md) | Some rules are in no specification | In part |
+| [B842](B842-fault-tests-that-were-weakened.md) | Some fault tests were made easier after they failed | In part |
+| [B843](B843-what-the-checkers-cannot-see.md) | The checkers and adversaries leave some rules untried | In part |
 | [B844](B844-runs-that-were-never-made.md) | The promises are not shown at full scale on the present rules | Open |
 | [B632](B632-blocks-that-only-leavers-hold.md) | Final blocks that only leavers held were never fetched again | Fixed |
 | [B633](B633-a-forgotten-loss.md) | An archive forgot part of a loss, and said that it was whole | Fixed |
@@ -739,7 +751,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B789](B789-a-feed-under-a-timeout.md) | A Rust feed under a timeout stopped in silence | Fixed |
 | [B790](B790-a-handover-that-could-convict.md) | The Rust feed did not use its own handover to name the culprits | Fixed |
 | [B791](B791-a-leaver-deaf-to-a-fork.md) | A validator that had left was deaf to the other branch of a fork | Fixed |
-| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | In part |
+| [B792](B792-a-cursor-of-another-chain.md) | One start against another chain wrote a false fork into a Rust cursor | Fixed |
 | [B793](B793-a-checkpoint-passed-by-retiring-keys.md) | A branch got past a checkpoint by retiring the keys that signed both | Fixed |
 | [B794](B794-handovers-only-in-the-file.md) | The handovers of a later epoch's fork are only in `data/evidence` | Fixed |
 | [B714](B714-a-lost-journal-and-other-terms.md) | An id that a lost journal paid is paid again with other terms | In part |
@@ -785,7 +797,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B903](B903-a-deposit-frozen-without-end.md) | Endless epochs froze a deposit without end | Fixed |
 | [B904](B904-a-genesis-that-the-sdk-refused.md) | The SDK and the black box refused every new chain | Fixed |
 | [B870](B870-a-hurry-that-took-the-earlier-order.md) | A hurry took the earlier of two equal orders, whose repeat then paid a third time | Fixed |
-| [B871](B871-a-rounded-id-that-seemed-to-count-up.md) | A rounded id was paid again if the id before it was known | In part |
+| [B871](B871-a-rounded-id-that-seemed-to-count-up.md) | A rounded id was paid again if the id before it was known | Fixed |
 | [B857](B857-a-wiped-starter-counted-itself.md) | A wiped starter counted itself towards everyone | Fixed |
 | [B858](B858-a-standing-word-for-a-late-founder.md) | `never_restored` vouched for a founder's home that had been copied away | Fixed |
 | [B859](B859-an-image-that-was-found-out.md) | One image that was found out kept everyone waiting after a power cut | Fixed |
@@ -793,16 +805,43 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B927](B927-a-wrong-digit-in-what-was-given-up.md) | One flipped bit in `forget-below` made an archive delete eras | Fixed |
 | [B928](B928-a-backup-that-named-the-original.md) | The check of a backup read the original store | Fixed |
 | [B929](B929-an-export-that-needed-the-last-state.md) | One damaged recent body kept `history export` from saving anything | Fixed |
-| [B930](B930-bodies-whose-places-are-lost.md) | A lost file of headers costs bodies that are sound on the disk | Open |
-| [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Open |
+| [B930](B930-bodies-whose-places-are-lost.md) | A lost file of headers costs bodies that are sound on the disk | Fixed |
+| [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Fixed |
 | [B932](B932-zeros-on-the-way-to-the-eras.md) | A read that failed for a moment put zeros on the disk of eras | Fixed |
-| [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Open |
+| [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Fixed |
 | [B872](B872-a-hurry-that-is-refused.md) | One of two equal orders cannot be hurried while its command runs | Open |
 | [B887](B887-a-hung-node-and-a-stale-answer.md) | One hung node made `balance` stale, and `receipt` deny a payment | Fixed |
 | [B888](B888-a-watch-that-waited-for-a-hung-node.md) | With a hung node and an unpaid address, a watch fell ever further behind | Fixed |
-| [B889](B889-a-hung-spare-node.md) | A hung spare node delays a new client's first proof by 8 s | Open |
-| [B941](B941-a-slow-reader-is-reset.md) | A steady reader of under 8 kB a second is cut off | Open |
-| [B942](B942-cheap-transfers-slow-a-payroll.md) | In full blocks, stuck cheap transfers slow a payroll that offers far more | Open |
-| [B890](B890-a-cursor-with-a-wrong-height.md) | A cursor with a wrong height makes the SDK note a false fork | Open |
-| [B891](B891-old-statements-from-several-nodes.md) | Statements of old epochs are slow with several nodes | Open |
-| [B892](B892-a-bridge-that-stayed-behind.md) | In one long soak the bridge stayed behind | Open |
+| [B889](B889-a-hung-spare-node.md) | A hung spare node delays a new client's first proof by 8 s | Fixed |
+| [B941](B941-a-slow-reader-is-reset.md) | A steady reader of under 8 kB a second is cut off | In part |
+| [B942](B942-cheap-transfers-slow-a-payroll.md) | In full blocks, stuck cheap transfers slow a payroll that offers far more | Fixed |
+| [B890](B890-a-cursor-with-a-wrong-height.md) | A cursor with a wrong height makes the SDK note a false fork | Fixed |
+| [B891](B891-old-statements-from-several-nodes.md) | Statements of old epochs are slow with several nodes | Fixed |
+| [B892](B892-a-bridge-that-stayed-behind.md) | In one long soak the bridge stayed behind | In part |
+| [B1010](B1010-scrapes-over-the-limit.md) | A client over its limits could have `/metrics` made without end | Fixed |
+| [B1011](B1011-a-followers-clients-lost-their-place.md) | In full blocks a follower's clients lost their place in the queue | Fixed |
+| [B1050](B1050-images-of-a-smaller-set.md) | Images of the founders forked a chain that had outgrown them | Fixed |
+| [B1051](B1051-no-change-without-epochs.md) | Under version 7, a chain with no timed epochs could change nothing else | Fixed |
+| [B1052](B1052-an-image-found-out-at-a-handover.md) | An image that was found out as an epoch closed kept everyone waiting | Fixed |
+| [B1053](B1053-a-lost-probe-put-off-the-next.md) | A lost probe put off the next one | Fixed |
+| [B1054](B1054-a-deputy-that-never-began.md) | Validators kept to a deputy that never began | Fixed |
+| [B1055](B1055-a-standing-word-after-a-handover.md) | `never_restored` vouched for a stale home once it had crossed a handover | Fixed |
+| [B950](B950-zeros-from-a-failed-read-in-a-fold.md) | A read that failed for a moment during a fold put zeros in the era | Fixed |
+| [B951](B951-an-export-with-no-state.md) | With no state, an export called sound bodies damaged | Fixed |
+| [B952](B952-backups-that-had-only-a-link.md) | `history list` passed backups that had only a link | Fixed |
+| [B953](B953-a-folder-in-use-called-unused.md) | The log called a folder unused that held all the eras | Fixed |
+| [B954](B954-an-approval-with-no-seat.md) | A key with no seat was told that it approves a change | Fixed |
+| [B955](B955-an-export-from-a-read-only-disk.md) | `signer export` on a read-only disk gave no way on | Fixed |
+| [B956](B956-a-move-that-left-two-files.md) | The runbook's move of a validator left two files behind | Fixed |
+| [B970](B970-an-answer-beside-a-halted-node.md) | Commands answered beside a node that had proved a fork | Fixed |
+| [B971](B971-one-lost-request.md) | One lost request made `balance` and `history` answer from a stale node | Fixed |
+| [B972](B972-the-wrong-one-of-two-equal-deposits.md) | After a fork, `bridge refunds` listed the refunded one of two equal deposits | Fixed |
+| [B973](B973-a-watch-and-a-far-node.md) | One healthy node far away kept a Rust watch behind | Fixed |
+| [B974](B974-true-proofs-of-retired-epochs.md) | Clients refused true proofs from retired epochs for good | Fixed |
+| [B975](B975-a-dearer-first-mint.md) | A bridge's first mint took more gas than the manual had promised | Fixed |
+| [B976](B976-a-node-that-fails-slowly.md) | A node that failed slowly delayed every proof, and one that had been silent was not waited for again | Fixed |
+| [B977](B977-a-stale-node-and-a-slow-one.md) | Beside a stale node, the SDK's feed never got a page from a slow one | Fixed |
+| [B978](B978-a-proof-link-from-before-a-handover.md) | An account's page could offer a proof that `tessel verify` refused | Fixed |
+| [B990](B990-an-error-that-named-the-paid-row.md) | An error told its user to rename the row that was paid | Fixed |
+| [B991](B991-a-fork-that-a-call-kept-to-itself.md) | The queue threw `Forked`, and told no other node | Fixed |
+| [B992](B992-payments-of-a-retired-epoch.md) | Once keys had changed, a journal could never learn of older payments | Fixed |

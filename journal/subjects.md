@@ -45,6 +45,7 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 - [Forty thousand fresh scenarios](167-forty-thousand-scenarios.md) (167), and [the blocks that no store held](250-the-blocks-that-no-store-held.md) (250)
 - [Three hundred on crowded hosts](283-three-hundred-on-crowded-hosts.md) (283)
 - [Runs of bad leaders](284-runs-of-bad-leaders.md) (284)
+- [Hops that were wasted, and two ideas against saboteurs](385-hops-that-were-wasted.md) (385)
 
 Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [B54](B54-late-with-nobody-byzantine.md),
 [B55](B55-one-restart-on-slow-links.md), [B56](B56-over-three-slots.md), [B61](B61-colluders-on-slow-links.md),
@@ -56,7 +57,8 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 [B420](B420-abandoned-parts-counted-as-slowness.md) and [B421](B421-the-last-collector-was-believed.md) from [the attack on lean timers](212-the-worst-attack-on-lean-timers.md) (212),
 [B320](B320-past-leaders-were-kept.md), [B321](B321-hubs-that-please-a-few.md), [B323](B323-a-roll-call-by-two-clocks.md),
 [B324](B324-a-few-needed-askers.md), [B325](B325-a-returning-leader-and-its-deputy.md),
-[B826](B826-late-recoveries-with-no-known-cause.md), [B827](B827-a-dead-third-on-slow-links.md), [B828](B828-starved-leaders-are-skipped.md).
+[B826](B826-late-recoveries-with-no-known-cause.md), [B827](B827-a-dead-third-on-slow-links.md), [B828](B828-starved-leaders-are-skipped.md),
+[B1053](B1053-a-lost-probe-put-off-the-next.md), [B1054](B1054-a-deputy-that-never-began.md).
 
 ## Signing, starting and old disks
 
@@ -83,7 +85,8 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B825](B825-two-starts-after-a-power-cut.md), [B850](B850-a-wait-for-witnesses.md), [B851](B851-an-old-block-before-the-closing-one.md),
 [B852](B852-a-second-question-on-the-slowest-links.md), [B853](B853-a-lost-disk-counted-for-everyone.md), [B854](B854-a-founders-home-that-was-copied-away.md),
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
-[B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md).
+[B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
+[B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md).
 
 ## Clocks
 
@@ -124,7 +127,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 [B817](B817-a-name-that-is-taken-first.md), [B829](B829-no-upgrade-one-by-one.md), [B830](B830-the-pause-before-shorter-beats.md),
 [B658](B658-a-number-with-its-last-holders-window.md), [B666](B666-beats-that-ran-out.md), [B673](B673-a-stranded-founder.md),
 [B900](B900-a-deposit-for-a-void-order.md), [B901](B901-two-leavers-that-never-spoke.md), [B902](B902-a-candidate-that-moved.md),
-[B903](B903-a-deposit-frozen-without-end.md), [B904](B904-a-genesis-that-the-sdk-refused.md).
+[B903](B903-a-deposit-frozen-without-end.md), [B904](B904-a-genesis-that-the-sdk-refused.md), [B1051](B1051-no-change-without-epochs.md).
 
 ## Spreading blocks, and the transport
 
@@ -169,13 +172,14 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 - [How much of a backlog is a leader sent?](176-how-much-of-a-backlog-a-leader-is-sent.md) (176)
 - [Whose transfers are the tail among 1,200?](215-whose-transfers-are-the-tail.md) (215)
 - [Why does a backlog make blocks short?](265-a-swamped-leader.md) (265), [B520](B520-overload-that-is-not-crowded.md) and [B550](B550-an-allowance-spent-on-peers.md)
+- [When does a node refuse a transfer that it has room for?](375-refusing-early.md) (375)
 
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
 [B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
 [B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md),
 [B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md),
-[B942](B942-cheap-transfers-slow-a-payroll.md).
+[B942](B942-cheap-transfers-slow-a-payroll.md), [B1011](B1011-a-followers-clients-lost-their-place.md).
 
 ## Execution and the state
 
@@ -253,6 +257,7 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [One record of what a node holds](310-one-record-of-what-is-held.md) (310)
 - [Pruning on proof](350-pruning-on-proof.md) (350)
 - [Handing old blocks back](351-handing-old-blocks-back.md) (351)
+- [Going back on trial](360-going-back-on-trial.md) (360)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
@@ -270,7 +275,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B922](B922-backups-that-passed.md), [B923](B923-a-move-off-a-failing-disk.md), [B924](B924-a-gap-that-peers-offered.md),
 [B925](B925-room-for-a-migration.md), [B926](B926-a-mended-pack-without-its-last-certificate.md), [B927](B927-a-wrong-digit-in-what-was-given-up.md),
 [B928](B928-a-backup-that-named-the-original.md), [B929](B929-an-export-that-needed-the-last-state.md), [B930](B930-bodies-whose-places-are-lost.md),
-[B931](B931-a-second-restart-after-going-back.md), [B932](B932-zeros-on-the-way-to-the-eras.md), [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md).
+[B931](B931-a-second-restart-after-going-back.md), [B932](B932-zeros-on-the-way-to-the-eras.md), [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md),
+[B950](B950-zeros-from-a-failed-read-in-a-fold.md), [B951](B951-an-export-with-no-state.md), [B952](B952-backups-that-had-only-a-link.md),
+[B953](B953-a-folder-in-use-called-unused.md).
 
 ## The API and proofs
 
@@ -290,7 +297,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 [B634](B634-short-statements.md), [B661](B661-endless-proofs.md), [B662](B662-proofs-over-a-handover.md),
 [B680](B680-work-that-costs-no-points.md), [B681](B681-stalled-readers.md), [B711](B711-pending-at-a-node-that-has-left.md),
 [B742](B742-caught-up-during-a-look-up.md), [B812](B812-an-account-that-is-denied.md), [B831](B831-a-transfer-over-the-limit.md),
-[B833](B833-a-feed-that-paused.md), [B941](B941-a-slow-reader-is-reset.md).
+[B833](B833-a-feed-that-paused.md), [B941](B941-a-slow-reader-is-reset.md), [B1010](B1010-scrapes-over-the-limit.md).
 
 ## The command line
 
@@ -302,6 +309,8 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [What if the journal lacks a payment?](300-the-journal-against-the-chain.md) (300)
 - [Which files must a journal have, to pay no id twice?](335-one-record-for-each-nonce.md) (335)
 - [Which payment does a `send` with no id mean?](336-which-payment-a-send-means.md) (336)
+- [Can ids that are alike have a simpler design?](370-one-rule-for-ids-that-are-alike.md) (370)
+- [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
 [B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),
@@ -332,7 +341,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B863](B863-a-receipt-that-nobody-read.md), [B864](B864-two-forms-of-an-id-together.md), [B865](B865-a-repeat-that-waited-its-turn.md),
 [B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
 [B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md),
-[B872](B872-a-hurry-that-is-refused.md).
+[B872](B872-a-hurry-that-is-refused.md), [B990](B990-an-error-that-named-the-paid-row.md), [B991](B991-a-fork-that-a-call-kept-to-itself.md),
+[B992](B992-payments-of-a-retired-epoch.md).
 
 ## The clients and the withdrawal queue
 
@@ -349,6 +359,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 - [The pages, at five blocks a second](203-the-pages.md) (203)
 - [How long the SDK's feed waits for a node](305-how-long-a-feed-waits-for-a-node.md) (305)
 - [How a client tells a second past from the true one](340-clients-and-a-second-past.md) (340)
+- [A fork that rests on a cursor](365-a-fork-that-rests-on-a-cursor.md) (365)
 
 Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
@@ -370,7 +381,9 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B881](B881-the-sdks-watch-and-two-branches.md), [B882](B882-the-next-node-was-not-compared.md), [B883](B883-a-denied-account-from-another-branch.md),
 [B884](B884-a-branch-far-ahead.md), [B885](B885-a-denied-account-and-a-restart.md), [B887](B887-a-hung-node-and-a-stale-answer.md),
 [B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md), [B890](B890-a-cursor-with-a-wrong-height.md),
-[B891](B891-old-statements-from-several-nodes.md).
+[B891](B891-old-statements-from-several-nodes.md), [B970](B970-an-answer-beside-a-halted-node.md), [B971](B971-one-lost-request.md),
+[B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
+[B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md).
 
 ## The bridge
 
@@ -388,7 +401,8 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 [B618](B618-a-holder-who-stopped-the-relayer.md), [B619](B619-a-relayer-that-gave-up.md), [B628](B628-a-watcher-without-an-alarm.md),
 [B722](B722-a-mint-that-was-dropped.md), [B729](B729-a-relayer-that-never-froze.md), [B731](B731-refunds-paid-again-after-a-fork.md),
 [B732](B732-refunds-of-the-old-vault.md), [B734](B734-deposits-unread-before-a-halt.md), [B735](B735-a-tag-from-a-frozen-bridge.md),
-[B736](B736-refunds-after-anothers-freeze.md), [B892](B892-a-bridge-that-stayed-behind.md).
+[B736](B736-refunds-after-anothers-freeze.md), [B892](B892-a-bridge-that-stayed-behind.md), [B972](B972-the-wrong-one-of-two-equal-deposits.md),
+[B975](B975-a-dearer-first-mint.md).
 
 ## Operating a node
 
@@ -403,7 +417,8 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 [B644](B644-two-scrapes.md), [B645](B645-a-stale-count-of-copies.md), [B678](B678-a-devnet-with-a-leaver.md),
 [B683](B683-a-page-that-advised-paying-twice.md), [B684](B684-final-rounds-shown-as-missed.md), [B685](B685-a-link-to-the-wrong-validator.md),
 [B686](B686-a-tag-that-was-cut.md), [B687](B687-a-pause-blamed-on-the-chain.md), [B767](B767-small-untruths-in-the-pages.md),
-[B940](B940-a-key-in-the-search-box.md).
+[B940](B940-a-key-in-the-search-box.md), [B954](B954-an-approval-with-no-seat.md), [B955](B955-an-export-from-a-read-only-disk.md),
+[B956](B956-a-move-that-left-two-files.md).
 
 ## Speed, as measured
 
@@ -426,6 +441,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [A thousand mutants in one build](76-a-thousand-mutants.md) (76)
 - [A model with a clock, and behaviours that drive the code](77-a-model-with-a-clock.md) (77)
 - [Twenty bugs from someone who had not read the spec](82-twenty-bugs.md) (82)
+- [A spec of seats](380-a-spec-of-seats.md) (380)
 
 Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
 [B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md).

@@ -279,3 +279,13 @@ fn b324_so_are_a_few_on_links_of_a_second() {
     let ms = finality_with_two_needed_and_slow(1_000);
     assert!(ms <= 5 * 1_000, "{ms} ms");
 }
+
+#[test]
+fn known_b324_eight_needed_validators_on_links_of_a_second_are_not_heeded() {
+    let scenario = json!({"validators": 28, "duration_s": 100, "network": "world",
+        "load": {"per_second": 2, "wallets": 1000, "traffic": "scattered"},
+        "faults": [{"at_s": 0, "do": "kill", "validators": ["0-8"]},
+            {"at_s": 0, "do": "delay", "one_way_ms": 1000, "exact": true, "validators": ["9-16"]}]});
+    let ms = run(&serde_json::from_value(scenario).unwrap()).figures.block_finality_ms.p50;
+    assert!(ms > 5 * 1_000, "B324 seems to be mended: {ms} ms");
+}
