@@ -12,6 +12,16 @@ It answers `busy` to any other that offers no more than the one left out, and `f
 - It still takes a replacement, and any nonce that an accepted transfer waits for. So it takes none far behind a gap, which would oblige it to take the whole gap.
 - The limit lasts three slots longer than its cause.
 
+**On real processes.** Sixteen validators on `world` and their clients shared five cores of a busy machine, and were overloaded for a minute. Each ran once, and the first had more competition for its cores.
+
+| | Offered a second | Paid a second | Sent | Never answered | Broken |
+|---|---|---|---|---|---|
+| c6322c46, until 70 s after the load | 16,000 | About 2,000 | 980,000 | 683,052 | `inclusion`, `not_lost` |
+| With refusals, until 100 s after it | 24,000 | About 9,000 | 1,445,000 | 0 | `acknowledgment` |
+
+In the second, no slot was without a final block, and none expired. That build also had [B245](B245-a-thin-link-after-a-stall.md)'s smaller blocks. Its fault is 23 refusals for want of funds that were heard over a slot after the funds were final. The answers were probably just late, but that was not traced.
+An earlier run, before the limit outlasted its cause, and on cores as crowded as the first, was offered nine times what it paid. It left 693,000 unanswered.
+
 **What failed.**
 
 | Tried | Result |
