@@ -8,7 +8,7 @@ use tessel_protocol::{Chain, Checkpoint, Hash, Header, Registry};
 
 use super::Blocks;
 use crate::event::Detail;
-use crate::seats::traced::{Enacted, Outcome};
+use crate::traced::{Enacted, Outcome};
 use crate::work::accounts;
 
 /// Beyond so many, those that no block of the tree names are left to the store.

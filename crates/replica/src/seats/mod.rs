@@ -4,13 +4,12 @@
 //! decided when that is cut. What this node must get in goes to the coming leaders in every slot, until it is final or void.
 //!
 //! `requests` holds what owners and candidates have signed, and `presence` adds the members' answers up. `fetching` gets a
-//! registry that a snapshot has passed over. `standby` says whether this node validates at all. `traced` is for the spec.
+//! registry that a snapshot has passed over. `standby` says whether this node validates at all.
 
 mod fetching;
 mod presence;
 mod requests;
 mod standby;
-pub mod traced;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
