@@ -21,4 +21,4 @@ We first read each such block by itself. For a busy wallet that is two round tri
 
 **Left.** A node finds a nonce only in the blocks that it keeps. If every node has pruned a lost transfer, the feed is read from the cursor as before. List an archive, or give a cursor from just before the backup.
 
-**Test.** Three named `B511` in the SDK's `restore` and `orders`, seen to fail without their fixes. `known_b511` shows the rest.
+**Test.** Four named `B511` in the SDK's `restore` and `orders`, of which three were seen to fail without their fixes. `known_b511` shows the rest.

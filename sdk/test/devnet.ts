@@ -37,7 +37,7 @@ export async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<vo
 process.env.XDG_CACHE_HOME = dir;
 export const devnet = spawn(
   tessel,
-  ["devnet", "--validators", "4", "--wallets", "54", "--slot-ms", "1000", "--dir", dir],
+  ["devnet", "--validators", "4", "--wallets", "55", "--slot-ms", "1000", "--dir", dir],
   { stdio: ["ignore", "ignore", "inherit"] },
 );
 after(async () => {
