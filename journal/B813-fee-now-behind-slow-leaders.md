@@ -8,7 +8,7 @@
 
 **Tried, and undone.** If a whole slot's blocks left out a client's transfer that could have been paid, and took hardly any cheaper one, that node outbid the slot's cheapest tenth. An independent test, by a model, showed that any transfer on links of 1 s then looks left out. Beside one stranger with a high fee, `tessel send` burned 110 where 1 would do.
 
-**Fix.** A node that [refuses a fee](375-refusing-early.md) for its backlog names one more. That is never a fee too high, since it would not take a lower one. A few transfers that were left out raise nothing.
+**Fix.** A node that [refuses a fee](375-refusing-early.md) for its backlog names one more. That is never a fee too high, since it would not take a lower one. A few transfers that were left out raise nothing, and a few high fees in a backlog do not set its price.
 
 **Left.** For a node that holds no backlog, the same blocks are made when leaders are quick and everybody chooses to pay more, so no rule that reads only today's headers can be right in both cases.
 Naming the lowest fee that was paid would never let the fee fall again, since payers follow it. A fix needs the leader's word in the header.

@@ -122,14 +122,20 @@ impl Pool {
         places.filter(|&(rank, _)| matches!(rank, Rank::Due(bid) if waits(bid))).count()
     }
 
-    /// The fee of the best transfer of a client that could run all through a slot, and is still unpaid.
+    /// The fee of the best transfer of a client that could run all through a slot, and is still unpaid. But a few high
+    /// fees that were unlucky must not set the price, so it is no more than the best that many others offer.
     fn overdue_fee(&self) -> Option<u64> {
         let slot = self.backlog.slots.get(OVERDUE_SLOTS)?;
+        let bids = || {
+            self.rooms.of_clients(Bound::Unbounded, true).filter_map(|(rank, key)| match rank {
+                Rank::Due(bid) => Some((bid, key)),
+                _ => None,
+            })
+        };
         let could_run = |key| self.entries.get(&key).is_some_and(|entry| entry.runs_from < slot.after);
-        self.rooms.of_clients(Bound::Unbounded, true).find_map(|(rank, key)| match rank {
-            Rank::Due(bid) if slot.began > { bid.since } && could_run(key) => Some(bid.fee.0),
-            _ => None,
-        })
+        let (overdue, _) = bids().find(|&(bid, key)| slot.began > { bid.since } && could_run(key))?;
+        let (common, _) = bids().take(self.backlog.least_held).last()?;
+        Some(overdue.fee.0.min(common.fee.0))
     }
 
     /// Takes a client's new transfer out of the ration, if one applies to it.

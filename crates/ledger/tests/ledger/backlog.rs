@@ -108,6 +108,19 @@ fn a_few_dear_transfers_that_are_left_out_do_not_raise_fee_now() {
     }
 }
 
+/// The node cannot reach the leaders, who pay others.
+#[test]
+fn one_dear_transfer_in_a_backlog_does_not_set_the_price() {
+    let ((mut node, mut fresh), (mut leader, _)) = (node(), node());
+    crowd(&mut node, &mut fresh, 1, 109);
+    crowd(&mut node, &mut fresh, 500, 1);
+    for _ in 0..4 {
+        crowd(&mut leader, &mut fresh, 1, 1);
+        node.settle(&leader.step().0);
+    }
+    assert_eq!(node.pool.fee_now(), 2);
+}
+
 /// They are old, but only now can they run, and one cheap rival could void them all.
 #[test]
 fn high_fees_that_were_parked_behind_a_gap_refuse_nobody_when_it_closes() {
