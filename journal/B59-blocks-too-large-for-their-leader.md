@@ -52,4 +52,8 @@ One run lost 8 rounds of 27, and each loss shrank its leader's next blocks. Now 
 Both tests pass unchanged. **One of the 16 still fails:** the first test's scenario with seed 2. It is not traced.
 At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Which seeds fail changes with any timing, so `known_b59_slow_leaders_leave_accepted_transfers_unpaid` uses a lasting overload.
 
+**Blocks of a whole slot are lost while they are being made.** Coding, hashing and rebuilding one takes a sixth of the time that executing does, and the timer does not stand still for that. On processors 80 times slower two rounds in three are lost.
+Blocks of three quarters of a slot were tried. Five runs there paid 34,500 on average, for 24,600, and none broke `inclusion`, where four do. Half a slot paid more still, but then no block is full on processors 12 times slower.
+That was built together with [B245](B245-a-thin-link-after-a-stall.md)'s smaller blocks, and left out with them. It did not make `not_lost` rarer on the partition above. Try it by itself.
+
 **Found by** the audit of overload, at 1f00fe2.
