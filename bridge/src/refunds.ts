@@ -49,7 +49,9 @@ export async function allRefunds(
   const sawFork = Boolean(cursor.forks ?? cursor.doubt);
   const mayHaveForked = sawFork || (!client && frozenIn !== undefined);
   if (!mayHaveForked) return { rows: owed.map(rowOf), lack: undefined };
-  const why = sawFork ? "for a fork." : "as the bridge is frozen. If the chain has not forked, give a URL.";
+  const why = sawFork
+    ? "for a fork."
+    : "as the bridge is frozen. If the chain has not forked, give a URL.";
   return {
     rows: lessRefunded(owed, dealings, vault, warn).map(rowOf),
     lack: `this list may not be whole: the relayer stopped at height ${cursor.height} ${why} After a fork, do not pay it: give --transfers FILE, from \`tessel state --of ${vault} --transfers FILE\``,
@@ -79,18 +81,20 @@ export async function refundsAfterFork(bridge: Bridge, json: unknown, warn: Warn
     transfers.filter(({ from }) => from !== vault),
     frozenIn,
   );
-  return {
-    rows: lessRefunded(owed, dealingsIn({ transfers }, vault), vault, warn).map(rowOf),
-    lack: undefined,
-  };
+  const open = new Set(lessRefunded(owed, dealingsIn({ transfers }, vault), vault, warn));
+  // The chain does not show which of equal deposits was paid back, and `tessel pay` would refuse that one's id.
+  const inDoubt = new Set(owed.filter((each) => !open.has(each)).map(termsOf));
+  const rows = [...open].map((each) => (inDoubt.has(termsOf(each)) ? rowAs("owed", each) : rowOf(each)));
+  return { rows, lack: undefined };
 }
 
-export const rowOf = (deposit: Transfer): string =>
-  `refund-${transferId(deposit)},${deposit.from},${deposit.amount}`;
+const termsOf = ({ from, amount }: Transfer): string => `${from},${amount}`;
+const rowAs = (prefix: string, deposit: Transfer): string => `${prefix}-${transferId(deposit)},${termsOf(deposit)}`;
+export const rowOf = (deposit: Transfer): string => rowAs("refund", deposit);
 
 /**
  * Each deposit once. One with a tag is owed only once the bridge is frozen for good, since until then its tag may yet be
- * registered, and it would be paid on both chains. Those come last, so refunds are always made in this order.
+ * registered, and it would be paid on both chains.
  */
 export async function owedAmong(
   bridge: Bridge,
@@ -102,21 +106,16 @@ export async function owedAmong(
     const isOwed = !deposit.tag || (frozenIn !== undefined && !(await bridge.isPaid(deposit, frozenIn)));
     if (isOwed && deposit.amount !== "0") owed.set(transferId(deposit), deposit);
   }
-  return [...owed.values()].sort((one, other) => Number(Boolean(one.tag)) - Number(Boolean(other.tag)));
+  return [...owed.values()];
 }
 
-/**
- * A payer's journal is of one chain, so on a successor it would not stop a second refund. Among equal deposits, a payment
- * is taken for the one that is first in `owed`, as `tessel pay` knows that one's id and would refuse it.
- */
+/** A payer's journal is of one chain, so on a successor it would not stop a second refund. */
 function lessRefunded(owed: Transfer[], dealings: Transfer[], vault: string, warn: Warn): Transfer[] {
   const open = new Map(owed.map((deposit) => [transferId(deposit), deposit]));
   const earlier = new Map<string, string[]>();
-  for (const [id, { from, to, amount, tag }] of new Map(dealings.map((each) => [transferId(each), each]))) {
-    const kind = `${from} ${amount} ${Boolean(tag)}`;
-    if (open.has(id)) earlier.set(kind, [...(earlier.get(kind) ?? []), id]);
-    const oldest = (isTagged: boolean) => earlier.get(`${to} ${amount} ${isTagged}`)?.shift();
-    const refunded = from === vault && (oldest(false) ?? oldest(true));
+  for (const [id, { from, to, amount }] of new Map(dealings.map((each) => [transferId(each), each]))) {
+    if (open.has(id)) earlier.set(`${from} ${amount}`, [...(earlier.get(`${from} ${amount}`) ?? []), id]);
+    const refunded = from === vault && earlier.get(`${to} ${amount}`)?.shift();
     if (!refunded) continue;
     warn(
       `Left out, as transfer ${id} paid it back. Add it if the successor lacks that: ${rowOf(open.get(refunded)!)}`,

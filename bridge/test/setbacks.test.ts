@@ -234,15 +234,14 @@ test("B731, B734: a store gives the deposits and refunds that no relayer has not
   await assert.rejects(refundsFrom(scene, transfers, 3), { stdout: "", stderr: /lacks blocks 1 to 3/ });
 });
 
-test("B972: a refund is taken for the untagged one of two equal deposits", async () => {
-  const mistyped = forge.deposit(12345n, { amount: "7" });
-  const [untagged, other] = ["1", "2"].map((nonce) => ({ ...mistyped, tag: null, nonce })) as [
-    Transfer,
-    Transfer,
-  ];
+test("B972: what is still owed of equal deposits has no id under which one of them may have been paid", async () => {
+  const tagged = forge.deposit(12345n, { amount: "7" });
+  const [untagged, other] = [{ ...tagged, tag: null, nonce: "1" }, { ...tagged, nonce: "2", amount: "9" }];
   const refund = { ...untagged, from: VAULT, to: untagged.from };
-  const { stdout } = await refundsFrom(await stage(), [mistyped, untagged, other, refund]);
-  assert.equal(stdout, `id,to,amount\n${rowOf(other)}\n${rowOf(mistyped)}\n`);
+  for (const equal of [[tagged, untagged], [untagged, tagged]]) {
+    const { stdout } = await refundsFrom(await stage(), [...equal, other, refund]);
+    assert.equal(stdout.replace(/owed-\w+/, "owed"), `id,to,amount\nowed,${tagged.from},7\n${rowOf(other)}\n`);
+  }
 });
 
 test("B892: deposits that must wait cost the relayer no request for each block", async (t) => {
