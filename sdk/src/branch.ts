@@ -18,7 +18,8 @@ export async function headerAt(height: number, ask: Ask): Promise<any> {
   return (await ask(`/v1/blocks/${height}/summary?from=${PAST_ALL_TRANSFERS}`)).header;
 }
 
-/** A whole page of the headers above the height `after` that end with `last`, oldest first, believed for their hashes. */
+/** A whole page of the headers above the height `after` that end with `last`, oldest first, believed for their hashes.
+ * Unless `after` is in the epoch of `last` or at its origin, a node may answer with a trailing block of that round. */
 export async function ancestors(
   last: Checkpoint,
   after: number,
@@ -68,7 +69,10 @@ export class Branch {
     let above = height;
     while (above < this.tip.height && !this.#blocks.has(above)) above++;
     while (above > height) {
-      const page = await ancestors(this.#blocks.get(above)!, height, ask);
+      // Across a handover, a round may name a trailing block too.
+      let chain = ask.epochs.latest;
+      while (chain.epoch.height >= above) chain = chain.previous!;
+      const page = await ancestors(this.#blocks.get(above)!, Math.max(height, chain.epoch.height), ask);
       for (const header of page) this.#blocks.set(header.height - 1, header.parent);
       above = page[0]!.height - 1;
     }

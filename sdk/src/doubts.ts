@@ -23,13 +23,12 @@ export async function isTrue(
   signal: AbortSignal | undefined,
 ): Promise<boolean | undefined> {
   const isOfThisChain = !epoch || nodes.epochs.has(epoch);
-  if (isOfThisChain && epoch?.origin === checkpoint.hash) {
-    const begun = nodes.epochs.chainIn(epoch.number).epoch;
+  const begun = isOfThisChain ? nodes.epochs.chainIn(epoch?.number ?? 0).epoch : undefined;
+  if (begun?.origin.hash === checkpoint.hash)
     return begun.height === height && begun.origin.round === checkpoint.round;
-  }
   const over = new AbortController();
   const ended = AbortSignal.any([over.signal, ...(signal ? [signal] : [])]);
-  const read = async (ask: Ask) => (await ancestors(checkpoint, 0, ask)).at(-1);
+  const read = async (ask: Ask) => (await ancestors(checkpoint, begun?.height ?? 0, ask)).at(-1);
   const header = await Promise.any(nodes.urls.map((_, node) => nodes.withDeadline(node, ended, waitMs, read)))
     .catch(() => signal?.throwIfAborted())
     .finally(() => over.abort());

@@ -200,12 +200,16 @@ export class Feed {
   /** As `Lookout.clear`. A server that does not show its own past then gets no further, or it could hide its branch. */
   async #clear(finalMs: number, served: number | undefined): Promise<void> {
     await this.#lookout.clear(finalMs, served);
-    for (const [node, sample] of [...this.#unreached]) {
-      const retrace = (ask: Ask) => (this.#lookout.check(), this.#branch!.retrace(sample.height, ask));
-      for (let at = this.#server; !this.#inquest && !(await this.#nodes.once(at, this.#signal, retrace));)
-        at = (at + 1) % this.#nodes.urls.length;
-      if (this.#unreached.get(node) === sample) this.#unreached.delete(node);
-      await this.#compare(node, this.#signal, sample).catch(() => this.#signal?.throwIfAborted());
+    for (const node of [...this.#unreached.keys()]) {
+      for (let at = this.#server, sample; !this.#inquest && (sample = this.#unreached.get(node)); at++) {
+        this.#lookout.check();
+        const [{ height }, server] = [sample, at % this.#nodes.urls.length];
+        if (!(await this.#nodes.once(server, this.#signal, (ask) => this.#branch!.retrace(height, ask))))
+          continue;
+        await this.#compare(node, this.#signal, sample).catch(() => this.#signal?.throwIfAborted());
+        if (this.#unreached.get(node) === sample) this.#unreached.delete(node);
+        break;
+      }
     }
   }
 
@@ -218,6 +222,7 @@ export class Feed {
     await at(node, async (ask) => {
       const { height, hash } = sample ?? (await branch.sample(ask));
       let [cursor, ours] = [branch.tip, branch.hashAt(height)];
+      if (!sample) this.#unreached.delete(node);
       if (height === 0 || (hash && hash === (ours ?? this.#shared.get(node)))) return;
       if (!ours && branch.isWithinReach(height)) return void this.#unreached.set(node, { height, hash });
       if (!ours) {

@@ -655,6 +655,29 @@ test("B974: keys that have left prove a rival only in a block that hashes lead t
   }
 });
 
+test("B979: a feed follows its branch back over a handover whose trailing blocks share rounds with later ones", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const real = closedByTrailing(chain);
+  const { descendants } = real.handovers[0]!.finality;
+  // As a node does, for a page that begins in the epoch that they trail.
+  const headers = (request: IncomingMessage) => {
+    const trailing = descendants.filter(({ round }) => request.url!.startsWith(`/v1/headers/${round}?`));
+    const isTrailing = trailing.length > 0 && query(request, "after") < 20;
+    return isTrailing ? { headers: trailing } : withHeaders(real.blocks)["/v1/headers/"](request);
+  };
+  const current = await nodeWith(t, real.handovers, { ...holding(real.blocks), "/v1/headers/": headers });
+  const behind = await nodeWith(t, [], {
+    "/v1/status": { height: 5 },
+    "/v1/blocks/": { header: real.blocks[4]!.finality.header },
+  });
+  const told = new AbortController();
+  const onTrouble = (_: string, why: any) => why.name === "Invalid" && told.abort(why);
+  const feed = new Client(chain, [current, behind], { onTrouble }).blocks(cursorsOf(chain, real)[20]!, told);
+  t.after(() => feed.return(undefined));
+  assert.equal((await feed.next()).value.cursor.height, 22);
+});
+
 test("forks are spent just when the vectors say", () => {
   for (const { about, founders, epoch_slots, culprits, handovers, spent_from } of readVectors(
     "vectors-halting.json",

@@ -53,7 +53,8 @@ pub(crate) async fn is_true(nodes: &[Client], Place { height, checkpoint, epoch 
     if let Some(home) = home.as_ref().filter(|it| it.origin().hash == checkpoint.hash) {
         return Some((home.epoch().height, home.origin()) == (height, checkpoint));
     }
-    let pages = nodes.iter().map(|node| node.endpoint().ancestors(checkpoint, Height(0)).boxed());
+    let begun = home.as_ref().map_or(Height(0), |it| it.epoch().height);
+    let pages = nodes.iter().map(|node| node.endpoint().ancestors(checkpoint, begun).boxed());
     let (page, _) = timeout(EVIDENCE_TIME, select_ok(Vec::from_iter(pages))).await.ok()?.ok()?;
     let header = page.last()?;
     let next = header.epoch().saturating_add(matches!(header.role(), Role::Closing { .. }).into());

@@ -7,6 +7,7 @@ use crate::{Endpoint, Error, HeaderPage};
 
 impl Endpoint {
     /// A whole page of the headers above the height `after` that end with `last`, oldest first. Each is the parent of the next.
+    /// Unless `after` is in the epoch of `last` or at its origin, a node may answer with a trailing block of that round.
     pub(crate) async fn ancestors(&self, last: Checkpoint, after: Height) -> Result<Vec<Header>, Error> {
         let path = format!("/v1/headers/{}?after={after}", last.round);
         let HeaderPage { headers } = persist(|| self.get(&path)).await?;

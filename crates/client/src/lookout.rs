@@ -112,9 +112,18 @@ impl Lookout {
                     self.trail.extend(ours.ok().flatten().map(|it| (height, it)));
                     break;
                 }
-                let page = timeout(turn, node.endpoint().ancestors(above.checkpoint, height - 1)).await;
+                // Across a handover, a round may name a trailing block too.
+                let begun = node.verifier().chain_in(above.epoch)?.epoch().height;
+                let page =
+                    timeout(turn, node.endpoint().ancestors(above.checkpoint, begun.max(height - 1))).await;
                 let page = page.map_err(|_| Error::Unreachable("it is slow to send headers".into()))??;
                 self.trail.extend(page.iter().map(|it| (it.height, Mark::of(it))));
+                if begun >= height && page[0].height == begun + 1 {
+                    self.trail.insert(
+                        begun,
+                        Mark { height: begun, checkpoint: page[0].parent, epoch: above.epoch - 1 },
+                    );
+                }
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 mod serving;
 
-use std::io;
+use std::io::{self, Write};
 use std::net::Shutdown;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Verifier};
+use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Problem, Verifier};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Height, Offence, ProofError, fixture};
 use tessel_protocol::{FailureProof, FailureReason, Header, Receipt, Slot, Transfer, Wallet, merkle};
 
@@ -438,4 +438,46 @@ async fn b974_keys_that_have_left_settle_a_lasting_transfer_only_in_a_block_that
             assert_eq!(client.failure(lost, None).await.is_ok(), is_true, "{urls:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn b979_a_feed_follows_its_branch_back_over_a_handover_whose_trailing_blocks_share_rounds_with_later_ones()
+ {
+    let (chain, terms) = (chain(), fixture::terms(&chain(), *chain().parameters(), &[], &[]));
+    let old = fixture::branch(&chain, [1, 2]);
+    let handover = fixture::handover(&chain, fixture::header(&chain, old.last(), 3), terms, 2);
+    let (next, closing) = (chain.after(&handover).unwrap(), handover.finality.header.clone());
+    let first = fixture::header(&next, None, 4);
+    let block = fixture::feed_block(&next, std::slice::from_ref(&first));
+    let (cursor, last) = (Cursor::before(&next, &first), old[0].checkpoint());
+    let current = serve(move |path, stream| {
+        let after: usize = path.rsplit('=').next().unwrap().parse().unwrap_or(0);
+        let body = match path.split('?').next().unwrap() {
+            "/v1/handovers" => json!({ "handovers": Vec::from_iter((after == 0).then_some(&handover)) }),
+            "/v1/feed/stream" => json!(FeedUpdate::Block { block: block.clone().into() }),
+            "/v1/headers/3" => json!({ "headers": &[&old[0], &old[1], &closing][after..] }),
+            // As a node does, for a page that begins in the epoch that they trail.
+            "/v1/headers/4" if after < 3 => json!({ "headers": [&handover.finality.descendants[0]] }),
+            "/v1/headers/4" => json!({ "headers": [&first] }),
+            _ => json!(null),
+        };
+        say(&stream, &format!("{body}\n"));
+    });
+    let mut status = json!({
+        "chain": chain.id(), "name": "", "version": "", "phase": "running", "fees": chain.fees(), "fee_now": "1",
+        "justified": last, "finalized": last,
+    });
+    let ones = "validators quorum start slot_ms blocks_per_slot time slot round final_slot height known_height \
+                known_round history_start headers_start pending culprits";
+    ones.split(' ').for_each(|name| status[name] = 1.into());
+    let behind = serve(move |path, mut stream| match path {
+        "/v1/status" => say(&stream, &status.to_string()),
+        "/v1/evidence" => {
+            _ = write!(stream, "HTTP/1.1 404 No\r\n\r\n{}", json!(Problem::new("not_found", "", false)))
+        }
+        _ => say(&stream, r#"{"handovers":[]}"#),
+    });
+    let mut feed = Nodes::new(&[current, behind], &forgetful(chain)).unwrap().feed(cursor);
+    assert_eq!(feed.next().await.map(|it| it.finality.header.height), Ok(Height(4)));
+    assert_eq!(feed.unheard(), []);
 }
