@@ -49,9 +49,7 @@ export async function allRefunds(
   const sawFork = Boolean(cursor.forks ?? cursor.doubt);
   const mayHaveForked = sawFork || (!client && frozenIn !== undefined);
   if (!mayHaveForked) return { rows: owed.map(rowOf), lack: undefined };
-  const why = sawFork
-    ? "for a fork."
-    : "as the bridge is frozen. If the chain has not forked, give a URL.";
+  const why = sawFork ? "for a fork." : "as the bridge is frozen. If the chain has not forked, give a URL.";
   return {
     rows: lessRefunded(owed, dealings, vault, warn).map(rowOf),
     lack: `this list may not be whole: the relayer stopped at height ${cursor.height} ${why} After a fork, do not pay it: give --transfers FILE, from \`tessel state --of ${vault} --transfers FILE\``,
@@ -89,7 +87,8 @@ export async function refundsAfterFork(bridge: Bridge, json: unknown, warn: Warn
 }
 
 const termsOf = ({ from, amount }: Transfer): string => `${from},${amount}`;
-const rowAs = (prefix: string, deposit: Transfer): string => `${prefix}-${transferId(deposit)},${termsOf(deposit)}`;
+const rowAs = (prefix: string, deposit: Transfer): string =>
+  `${prefix}-${transferId(deposit)},${termsOf(deposit)}`;
 export const rowOf = (deposit: Transfer): string => rowAs("refund", deposit);
 
 /**

@@ -236,11 +236,20 @@ test("B731, B734: a store gives the deposits and refunds that no relayer has not
 
 test("B972: what is still owed of equal deposits has no id under which one of them may have been paid", async () => {
   const tagged = forge.deposit(12345n, { amount: "7" });
-  const [untagged, other] = [{ ...tagged, tag: null, nonce: "1" }, { ...tagged, nonce: "2", amount: "9" }];
+  const [untagged, other] = [
+    { ...tagged, tag: null, nonce: "1" },
+    { ...tagged, nonce: "2", amount: "9" },
+  ];
   const refund = { ...untagged, from: VAULT, to: untagged.from };
-  for (const equal of [[tagged, untagged], [untagged, tagged]]) {
+  for (const equal of [
+    [tagged, untagged],
+    [untagged, tagged],
+  ]) {
     const { stdout } = await refundsFrom(await stage(), [...equal, other, refund]);
-    assert.equal(stdout.replace(/owed-\w+/, "owed"), `id,to,amount\nowed,${tagged.from},7\n${rowOf(other)}\n`);
+    assert.equal(
+      stdout.replace(/owed-\w+/, "owed"),
+      `id,to,amount\nowed,${tagged.from},7\n${rowOf(other)}\n`,
+    );
   }
 });
 
