@@ -4,6 +4,6 @@
 
 **How it showed.** In epoch 0 the page linked to the node's route. If it was clicked after the first handover and before the page had refreshed, the file lacked that handover.
 
-**Fix.** The page fetches the proof, and adds its handovers, in every epoch.
+**Fix.** A click on that link fetches the proof, and adds the handovers that it needs by then.
 
 **Test.** B978 in `sdk/test/pages.drill.ts`.

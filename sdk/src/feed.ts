@@ -200,7 +200,7 @@ export class Feed {
   /** As `Lookout.clear`. A server that does not show its own past then gets no further, or it could hide its branch. */
   async #clear(finalMs: number, served: number | undefined): Promise<void> {
     await this.#lookout.clear(finalMs, served);
-    for (const node of [...this.#unreached.keys()]) {
+    for (const node of this.#nodes.urls.keys()) {
       for (let at = this.#server, sample; !this.#inquest && (sample = this.#unreached.get(node)); at++) {
         this.#lookout.check();
         const [{ height }, server] = [sample, at % this.#nodes.urls.length];

@@ -7,15 +7,7 @@ import { type TestContext, after, test } from "node:test";
 
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
 
-import {
-  type Receipt,
-  Wallet,
-  checkpointOf,
-  parseJson,
-  transferId,
-  verifyAccount,
-  verifyReceipt,
-} from "../src/index.js";
+import { type Receipt, Wallet, checkpointOf, parseJson, transferId, verifyReceipt } from "../src/index.js";
 import { chain, devnet, nodes, signal } from "./devnet.js";
 import { readVectors } from "./pinned.js";
 import { client } from "./queues.js";
@@ -393,18 +385,20 @@ test("b767 a proof says which block it is of, and a replaced transfer where its 
   await shows(page, "#details", /under another id.*sender's account/);
 });
 
-test("B978: the proof on offer is the one that the page has fetched, whatever the node has come to since", async (t) => {
-  const page = await open(t, `account/${payment.to}`);
-  const link = await page.locator("text=Download the proof").getAttribute("href");
-  assert.match(link!, /^blob:/);
+test("B978: a proof that is downloaded just after the first handover has that handover", async (t) => {
+  const handovers = [{ finality: { header }, terms: { left: [], seated: [] } }];
+  const page = await staged(t, `account/${payment.to}`, {
+    handovers: () => ({ handovers }),
+    [`accounts/${payment.to}/proof`]: (real) => ({
+      ...real,
+      finality: { header: { extension: { epoch: 1 } } },
+    }),
+  });
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     page.click("text=Download the proof"),
   ]);
-  assert.equal(
-    verifyAccount(chain, parseJson(readFileSync(await download.path(), "utf8"))).account.address,
-    payment.to,
-  );
+  assert.deepEqual(JSON.parse(readFileSync(await download.path(), "utf8")).handovers, handovers);
 });
 
 test("behind a proxy's path every request and link stays under it, and a pruned block says so", async (t) => {

@@ -158,26 +158,37 @@ async function transfersCard(address, status) {
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
 }
 
+// By the time that a link of epoch 0 is followed, the node's proof may need a handover.
+addEventListener("click", async (event) => {
+  const { href = "", download } = event.target.closest?.("a[download]") ?? {};
+  const route = /v1\/accounts\/\w+\/proof$/.exec(href)?.[0];
+  if (!route) return;
+  event.preventDefault();
+  Object.assign(element("a"), { href: await forSaving(await get(route)), download }).click();
+});
+
 /** The account that `proofFile` is for, and its block. */
 let proved = null;
 async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
   const { balance, nonce } = answer.account;
-  const hasProof = answer.height > 0 && (balance !== "0" || nonce !== "0");
-  if (hasProof && (proved?.balance !== balance || proved.nonce !== nonce)) {
-    const proof = await get(`v1/accounts/${answer.account.address}/proof`);
+  const isUsed = balance !== "0" || nonce !== "0";
+  const route = `v1/accounts/${answer.account.address}/proof`;
+  if (isUsed && status.epoch > 0 && (proved?.balance !== balance || proved.nonce !== nonce)) {
+    const proof = await get(route);
     [proofFile, proved] = [await forSaving(proof), { ...proof.account, height: proof.finality.header.height }];
   }
+  const age = proved ? [" as of block ", blockLink(proved.height)] : [" as of the latest block"];
   return [
     title("Account"),
-    card(hasProof ? "" : "wide", null, facts({
+    card(isUsed ? "" : "wide", null, facts({
       Address: code(answer.account.address),
       Balance: element("b", "", units(balance)),
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
-    ...(hasProof ? [proofCard("proof", proofFile, `balance-${answer.account.address.slice(0, 12)}.json`, small(" as of block ", blockLink(proved.height)))] : []),
+    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
     await transfersCard(answer.account.address, status),
   ];
 }
