@@ -1,15 +1,16 @@
 # 360. Going back on trial
 
-2027-01-09
+2027-01-09. Tried, and undone.
 
 **Problem.** No test tells a bad sector from reads that fail for a while, and the second may meet every holder of a block at once ([B768](B768-a-bad-sector-in-the-log.md)).
 
-**Choice.** The store goes back at once, and keeps what it was. Its log, packs, snapshots and manifest are never changed in place, so hard links in `store/unread` preserve them at no cost. No era is removed meanwhile.
-The links go once the store has its confirmed height again, and a justified block that was made after the start. That block descends from any that can be final.
-Passing the confirmed height was tried first, and is both too early and too late. A block that a vote promised may lie higher still, and a restart could take back a block that the node had just voted to finalize.
+**What was tried.** After eight seconds of failed reads the store kept its log, packs, snapshots and manifest as hard links, and went back. Each start put those files back, until the store had its confirmed height
+and a justified block that was made after the start. A node came back by itself from a lasting bad sector, and four validators came through a passing fault together.
 
-A node that gets no further, and whose disk reads again, exits so that its next start takes the old files back. That is what a failed read cost before.
+**What failed.** An independent test, by a model, lost blocks in three ways.
 
-**Rejected.** Asking peers first needs the transport with no store, and gives the data up on a word. Running on an empty store leaves an archive's last copies in the old one.
+- The release looked only at the tip. A log also holds old bodies that were fetched or imported, and a node that took a snapshot passed over them. An archive lost its last copies to eleven seconds of failed reads.
+- "After the start" went by the clock. With long slots, or a clock that was ahead, the node gave receipts while still on trial, and its next start deleted those blocks.
+- The old files were put back however old they were. An earlier release ignored them, so a rollback and a new upgrade deleted every block in between.
 
-**Cost.** A start that meets a bad sector takes eight seconds more. A restart before the node has caught up undoes what it had fetched. A file system with no hard links still fails the start.
+**Lesson.** Two versions of a store can each hold something that the other lacks, so choosing one loses data. A fix must merge them: it must go on reading the segments that were set aside, and never delete what it wrote since.

@@ -126,7 +126,7 @@ impl Store {
             Err(error @ StoreError::Damaged(_)) if self.shared.options.heals => {
                 self.drop_damaged(block).and(Err(error))
             }
-            read => read.map(Some).map_err(|error| self.suspect(error)),
+            read => read.map(Some),
         }
     }
 

@@ -13,8 +13,7 @@ use tessel_protocol::encode;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StoreError;
-use crate::fs::{File, Fs, is_bad_read};
-use crate::unread::Unread;
+use crate::fs::{File, Fs, naming};
 
 pub(crate) const MANIFEST: &str = "manifest";
 /// The manifest's evidence of earlier epochs, which few folds change.
@@ -29,8 +28,6 @@ pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const REGISTRIES: &str = "registries";
 /// Segments that a node has set aside.
 pub(crate) const DAMAGED: &str = "damaged";
-/// The store as it was before it went back to before a [bad sector](crate::unread).
-pub(crate) const UNREAD: &str = "unread";
 pub(crate) const INDEX: &str = "index";
 pub(crate) const STATEMENTS: &str = "statements";
 /// It is there while a migration fills the store.
@@ -57,16 +54,11 @@ pub(crate) fn timed<T>(read: impl FnOnce() -> T) -> T {
 pub(crate) struct Folder {
     pub fs: Arc<dyn Fs>,
     pub path: PathBuf,
-    pub unread: Arc<Unread>,
 }
 
 impl Folder {
-    pub fn new(fs: Arc<dyn Fs>, path: PathBuf) -> Self {
-        Self { fs, path, unread: Arc::default() }
-    }
-
     pub fn inner(&self, name: impl AsRef<Path>) -> Self {
-        Self { path: self.path.join(name), ..self.clone() }
+        Self { fs: Arc::clone(&self.fs), path: self.path.join(name) }
     }
 
     pub fn has(&self, name: &str) -> io::Result<bool> {
@@ -88,11 +80,11 @@ impl Folder {
 
     /// A file that must be there.
     pub fn open(&self, path: PathBuf) -> Result<Reader, StoreError> {
-        Reader::new(timed(|| self.fs.open(&path)), path, self)
+        Reader::new(timed(|| self.fs.open(&path)), path)
     }
 
     pub fn open_to_write(&self, path: PathBuf) -> Result<Reader, StoreError> {
-        Reader::new(timed(|| self.fs.open_to_write(&path)), path, self)
+        Reader::new(timed(|| self.fs.open_to_write(&path)), path)
     }
 }
 
@@ -100,7 +92,6 @@ impl Folder {
 pub(crate) struct Reader {
     pub file: Arc<dyn File>,
     path: PathBuf,
-    unread: Arc<Unread>,
 }
 
 /// A piece of a file, with its checksum.
@@ -118,12 +109,12 @@ impl Extent {
 }
 
 impl Reader {
-    fn new(opened: io::Result<Arc<dyn File>>, path: PathBuf, folder: &Folder) -> Result<Self, StoreError> {
+    fn new(opened: io::Result<Arc<dyn File>>, path: PathBuf) -> Result<Self, StoreError> {
         match opened {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Err(StoreError::damaged(format!("{} is missing", path.display())))
             }
-            file => Ok(Reader { file: file?, path, unread: Arc::clone(&folder.unread) }),
+            file => Ok(Reader { file: file?, path }),
         }
     }
 
@@ -137,13 +128,7 @@ impl Reader {
         }
         match timed(|| self.file.read(offset, length)) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.broken(offset)),
-            Err(error) if is_bad_read(&error) && self.unread.note(&self.file, offset, length) => {
-                Err(StoreError::damaged(format!(
-                    "{} cannot be read at byte {offset}: {error}",
-                    self.path.display()
-                )))
-            }
-            bytes => Ok(bytes?),
+            bytes => Ok(bytes.map_err(|error| naming(&self.path, error))?),
         }
     }
 

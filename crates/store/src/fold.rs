@@ -170,7 +170,7 @@ impl Store {
                 chain: chain.clone(),
                 thins_all: newly_thin.contains(&number),
             };
-            self.shared.packs.write(number, change).map_err(|error| self.suspect_pack(number, error))?;
+            self.shared.packs.write(number, change).map_err(|error| self.suspect_packs(error))?;
             manifest.packs.insert(number..number + 1);
         }
         manifest.thinned = newly_thin.end;

@@ -1,8 +1,8 @@
 //! Going back to the last point at which a store is sound, where damage would otherwise keep a node from starting.
 //!
 //! The store is then like an old copy, which is safe: `confirmed` still says how far it had come, and the evidence has its
-//! own file. The node catches up from peers. Packs and eras stay as they are. A read that fails is a reason to
-//! go back only where that [can be undone](crate::unread), since the next may work.
+//! own file. The node catches up from peers. Packs and eras stay as they are. A read that fails is never a reason to
+//! go back, since the next may work.
 
 use bytes::Bytes;
 use tessel_protocol::{Chain, Checkpoint, Header, Height, Round};
@@ -134,8 +134,7 @@ impl Store {
 
     /// Finds the damage that would stop a node just after its start.
     pub(crate) fn drop_damaged_newest(&self) -> Result<(), StoreError> {
-        let count = if self.recent().is_suspect { usize::MAX } else { CHECKED_BLOCKS };
-        let newest = Vec::from_iter(self.recent().manifest.stored.keys().rev().take(count).copied());
+        let newest = Vec::from_iter(self.recent().manifest.stored.keys().rev().take(CHECKED_BLOCKS).copied());
         newest
             .iter()
             .try_for_each(|block| if self.is_sound(block)? { Ok(()) } else { self.drop_damaged(block) })

@@ -39,7 +39,7 @@ impl Store {
     ) -> Result<Option<T>, StoreError> {
         match read {
             Err(StoreError::Damaged(_)) if self.can_do_without(pack) => Ok(None),
-            read => read.map(Some).map_err(|error| self.suspect_pack(pack, error)),
+            read => read.map(Some).map_err(|error| self.suspect_packs(error)),
         }
     }
 
@@ -47,7 +47,7 @@ impl Store {
     pub(crate) fn note_hole(&self, height: Height) -> Result<(), StoreError> {
         let tips = self.tips();
         if !self.shared.options.heals || height >= tips.applied.height {
-            return Err(self.suspect(missing_header(height)));
+            return Err(self.suspect_packs(missing_header(height)));
         }
         if self.recent().holes.contains(&height) {
             return Ok(());

@@ -49,7 +49,7 @@ impl Import {
         if Self::is_done(folder, chain)? {
             return Err(StoreError::OutOfOrder("import into a store that has data".into()));
         }
-        let Folder { fs, path, .. } = folder;
+        let Folder { fs, path } = folder;
         let was_begun = folder.has(UNFINISHED)?;
         fs.create(&path.join(UNFINISHED))?.sync()?;
         fs.sync_folder(path)?;
@@ -99,7 +99,7 @@ impl Import {
         records.extend(rest.skipped.map(|skipped| Record::Skipped(skipped.into())));
         records.extend(rest.evidence.map(|evidence| Record::Evidence(evidence.into())));
         self.write(records, Vec::new())?;
-        let Folder { fs, path, .. } = &self.store.shared.folder;
+        let Folder { fs, path } = &self.store.shared.folder;
         fs.remove(&path.join(UNFINISHED))?;
         Ok(fs.sync_folder(path)?)
     }

@@ -92,7 +92,7 @@ enum Flaw {
 
 impl Log {
     pub fn begin(&self, number: u64) -> Result<Segment, StoreError> {
-        let Folder { fs, path, .. } = &self.folder;
+        let Folder { fs, path } = &self.folder;
         let file = fs.create(&self.folder.numbered(number))?;
         fs.sync_folder(path)?;
         Ok(Segment { number, file, bytes: 0, record_bytes: 0 })

@@ -20,7 +20,7 @@ impl Store {
     /// Locks a node's store, whose guards are in the folder `beside`, and changes nothing in either. One of the old
     /// layout is read through a migrated copy in the temporary folder.
     pub fn open_to_look(path: &Path, beside: &Path, chain: ChainId) -> Result<Self, StoreError> {
-        let mut folder = Folder::new(Arc::new(Unchanging), std::path::absolute(path)?);
+        let mut folder = Folder { fs: Arc::new(Unchanging), path: std::path::absolute(path)? };
         let lock = store::lock(&folder)?;
         let noted = Confirmed::read(&Unchanging, beside, chain)?.unwrap_or_default();
         let copy = migration::copy(&folder, chain, noted.frame)?;

@@ -11,14 +11,14 @@ use crate::packs::{Change, PACK_ROUNDS, THINNED_ROUNDS};
 use crate::record::{Item, Key, Kind, Record, Tip, Tips};
 use crate::{Store, StoreError};
 
-/// While this file is there, a start reads the recent packs whole, and every block that is not final.
+/// While this file is there, a start reads the recent packs whole.
 const MARK: &str = "check-headers";
 
 impl Store {
     /// The node cannot go on, and the next start must look for the cause.
-    pub(crate) fn suspect(&self, error: StoreError) -> StoreError {
+    pub(crate) fn suspect_packs(&self, error: StoreError) -> StoreError {
         let folder = &self.shared.folder;
-        if self.shared.options.heals && error.is_damage() {
+        if self.shared.options.heals && matches!(error, StoreError::Damaged(_)) {
             folder.fs.create(&folder.path.join(MARK)).ok();
         }
         error
@@ -27,9 +27,9 @@ impl Store {
     pub(crate) fn go_back_before_lost_packs(&self, chain: &Chain) -> Result<(), StoreError> {
         let (folder, listed) = (&self.shared.folder, self.recent().manifest.packs.clone());
         let found = folder.inner(PACKS).numbers()?;
-        let is_marked = folder.has(MARK)?;
-        self.shared.recent.write().is_suspect = is_marked;
-        if !is_marked && listed.into_iter().flatten().all(|number| found.binary_search(&number).is_ok()) {
+        if !folder.has(MARK)?
+            && listed.into_iter().flatten().all(|number| found.binary_search(&number).is_ok())
+        {
             return Ok(());
         }
         if let Some(first) = self.lost_packs_from(self.snapshot_heights()?.pop().unwrap_or_default())?.pop()

@@ -116,7 +116,7 @@ impl Store {
     /// Copies the new files to their eras, and removes the eras that are pruned. Nothing else may write there meanwhile.
     pub(crate) fn move_out(&self) -> Result<(), StoreError> {
         let (outgoing, folded) = (&self.shared.outgoing, self.recent().manifest.segment);
-        if !outgoing.is_allowed.load(Relaxed) || self.shared.folder.unread.is_kept() {
+        if !outgoing.is_allowed.load(Relaxed) {
             return Ok(());
         }
         // First, since the copies may need the room.

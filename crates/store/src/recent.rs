@@ -25,8 +25,6 @@ pub(crate) struct Recent {
     pub searched: Option<Heights>,
     /// While it is [going back](crate::lost_packs), any pack that is lost reads as empty.
     pub is_going_back: bool,
-    /// Whether the last run stopped for damage.
-    pub is_suspect: bool,
     /// Whether the applied tip has been lowered since the start.
     pub has_gone_back: bool,
 }
@@ -47,7 +45,6 @@ impl Recent {
             holes,
             searched: None,
             is_going_back: false,
-            is_suspect: false,
             has_gone_back: false,
         }
     }

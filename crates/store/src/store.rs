@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tessel_protocol::{Chain, ChainId, Handover, Height, Round, Slot};
+use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
 use crate::evidence::EvidenceFile;
@@ -25,7 +25,7 @@ use crate::record::Tips;
 use crate::snapshot::Snapshots;
 use crate::statements::Statements;
 use crate::write::Writer;
-use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration, unread};
+use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration};
 
 /// All nodes end a segment with an era, and that fold may check thousands of certificates.
 const LONGEST_FOLD_PAUSE: Duration = Duration::from_secs(16);
@@ -42,8 +42,6 @@ pub struct Options {
     /// Whether the store [goes back](crate::heal) to before damage that it cannot mend. Only a running node asks for that,
     /// since only it can fetch the rest again. A tool must not answer from less than the store had: see journal/89.
     pub heals: bool,
-    /// Whether it also goes back to before [what it cannot read](crate::unread) at its start, which is in this slot.
-    pub passes_bad_sectors: Option<Slot>,
     /// Whether it is open only [to be looked at](crate::looking).
     pub is_read_only: bool,
     /// How many heights share a folder of bodies. A store keeps the number that it was created with.
@@ -68,7 +66,6 @@ impl Default for Options {
         Self {
             is_threaded: true,
             heals: false,
-            passes_bad_sectors: None,
             is_read_only: false,
             salt: RandomState::new().hash_one(0),
             era_blocks: ERA_BLOCKS,
@@ -142,10 +139,16 @@ impl Store {
         path: &Path,
         beside: &Path,
         chain: &Chain,
-        options: Options,
+        eras_disk: ErasDisk,
+        has_upstreams: bool,
     ) -> Result<Self, StoreError> {
         let (stagger, longest_read) = (Stagger::random(), Some(LONGEST_READ));
-        Self::open_beside(path, beside, chain, Options { heals: true, stagger, longest_read, ..options })
+        Self::open_beside(
+            path,
+            beside,
+            chain,
+            Options { heals: true, stagger, longest_read, eras_disk, has_upstreams, ..Options::default() },
+        )
     }
 
     fn open_beside(path: &Path, beside: &Path, chain: &Chain, options: Options) -> Result<Self, StoreError> {
@@ -166,18 +169,14 @@ impl Store {
         guards: Option<(&Path, &Chain)>,
         options: Options,
     ) -> Result<Self, StoreError> {
-        let folder = Folder::new(fs, path.into());
+        let folder = Folder { fs, path: path.into() };
         let lock = lock(&folder)?;
-        unread::put_back(&folder)?;
         let fs = Arc::clone(&folder.fs);
         let noted = guards.map(|(beside, _)| Confirmed::read(&*fs, beside, chain)).transpose()?;
         let noted = noted.flatten().unwrap_or_default();
         migration::run(&folder, chain, noted.frame)?;
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
-        if options.passes_bad_sectors.is_some() {
-            unread::keep(&folder, chain, options)?;
-        }
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());
@@ -186,9 +185,6 @@ impl Store {
         *store.shared.guarded_handovers.lock() = handovers.into();
         if options.heals {
             store.go_back_before_lost_packs(chain)?;
-            store.mend_unread_packs(chain)?;
-            // A node reads this as it starts.
-            store.first_final_after(Round(0))?;
         }
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
@@ -319,7 +315,7 @@ impl Store {
     }
 }
 
-fn prepare(Folder { fs, path, .. }: &Folder) -> Result<(), StoreError> {
+fn prepare(Folder { fs, path }: &Folder) -> Result<(), StoreError> {
     fs.create_folder(path)?;
     if_found(fs.sync_folder(path))?.ok_or_else(|| StoreError::Unmounted(path.clone()))
 }
@@ -341,7 +337,6 @@ impl Options {
     pub const SMALL: Self = Self {
         is_threaded: false,
         heals: false,
-        passes_bad_sectors: None,
         is_read_only: false,
         salt: 0,
         era_blocks: 4,

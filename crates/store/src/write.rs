@@ -102,7 +102,6 @@ impl Store {
                 }
             }
         })?;
-        self.discard_unread_if_passed()?;
         for heights in &pruned {
             let gaps = Vec::from_iter(self.recent().manifest.held.gaps(heights));
             workers.indexes().for_each(|index| gaps.iter().for_each(|gap| index.forget(gap.clone())));

@@ -4,31 +4,26 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tessel_ledger::State;
-use tessel_protocol::{Chain, Height, Slot, Time};
+use tessel_protocol::{Chain, Height};
 use tessel_store::fs::{Fs, OsFs};
-use tessel_store::{Batch, ErasDisk, Options, SPAN_TRANSFERS, Store, StoreError};
+use tessel_store::{Batch, ErasDisk, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::{Config, files};
 
-/// A read must fail after each of these pauses too, to pass for a bad sector.
+/// A read that fails is tried again after each of these pauses.
 const PAUSE_SECONDS: [u64; 4] = [1, 2, 2, 3];
+const BAD_SECTOR: &str = "reads keep failing, and nothing was given up. If only this file fails, it has a bad sector: keep \
+                          the store, and follow \"A lost or damaged disk\" in docs/operate/runbook.md";
 
 impl Config {
     /// Locks the store, and creates it if there is none.
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
-        self.open_healing(chain, None)
-    }
-
-    fn open_healing(&self, chain: &Chain, passes_bad_sectors: Option<Slot>) -> Result<Store> {
         let path = self.store_path();
         let disk = self.prepare_eras()?;
         let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
         let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
         let open = || {
-            let has_upstreams = self.follower.is_some();
-            let options =
-                Options { eras_disk: disk, has_upstreams, passes_bad_sectors, ..Options::default() };
-            let store = Store::open_healing(&path, &self.data, chain, options)?;
+            let store = Store::open_healing(&path, &self.data, chain, disk, self.follower.is_some())?;
             if let Some(end) = forgotten {
                 let mut batch = Batch::default();
                 batch.prune(Height(1)..end);
@@ -48,9 +43,9 @@ impl Config {
     }
 
     /// The store and its state.
-    pub(crate) fn open_and_load(&self, chain: &Chain, now: Time) -> Result<(Store, State)> {
+    pub(crate) fn open_and_load(&self, chain: &Chain) -> Result<(Store, State)> {
         for seconds in PAUSE_SECONDS {
-            match self.try_to_load(chain, None) {
+            match self.try_to_load(chain) {
                 Err(error) if is_bad_read(&error) => {
                     tracing::warn!("a read of the store failed, so it tries again in {seconds} s")
                 }
@@ -58,16 +53,14 @@ impl Config {
             }
             std::thread::sleep(Duration::from_secs(seconds));
         }
-        self.try_to_load(chain, None).or_else(|error| match is_bad_read(&error) {
-            true => self.try_to_load(chain, Some(chain.slot_at(now))).map_err(|_| error),
-            false => Err(error),
-        })
+        self.try_to_load(chain)
+            .map_err(|error| if is_bad_read(&error) { error.context(BAD_SECTOR) } else { error })
     }
 
     /// Some damage is mended only by the opening after the one that met it.
-    fn try_to_load(&self, chain: &Chain, passes_bad_sectors: Option<Slot>) -> Result<(Store, State)> {
+    fn try_to_load(&self, chain: &Chain) -> Result<(Store, State)> {
         let open = || {
-            let store = self.open_healing(chain, passes_bad_sectors)?;
+            let store = self.open_store_to_run(chain)?;
             anyhow::Ok((store.clone(), self.load_state(chain, &store)?))
         };
         match open() {

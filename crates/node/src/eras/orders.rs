@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use tessel_protocol::{Chain, Hash, Height, bls::PublicKey};
 use tessel_replica::Era;
-use tessel_store::fs::{Fs, OsFs, if_found};
+use tessel_store::fs::{Fs, OsFs, if_found, is_bad_read};
 use tessel_store::{Heights, Inventory, Store};
 
 use crate::{Config, files};
@@ -104,7 +104,9 @@ impl Config {
     /// If the list is damaged, any body may have been on it.
     pub(crate) fn mend_imported(&self, store: &Store) -> Result<()> {
         match self.imported() {
-            Err(error) if error.is::<serde_json::Error>() => {
+            Err(error)
+                if error.is::<serde_json::Error>() || error.downcast_ref().is_some_and(is_bad_read) =>
+            {
                 tracing::warn!(
                     "{} is damaged, so all that the store holds is kept",
                     self.imported_path().display()
@@ -130,7 +132,11 @@ impl Config {
         chain: &Chain,
     ) -> Result<()> {
         let (path, note) = (self.store_path().join("key"), serde_json::to_vec(&key)?);
-        let has_kept = match if_found(std::fs::read(&path))? {
+        let last = match if_found(std::fs::read(&path)) {
+            Err(error) if is_bad_read(&error) => Some(Vec::new()),
+            read => read?,
+        };
+        let has_kept = match last {
             Some(last) if last == note => return Ok(()),
             Some(last) => match serde_json::from_slice::<Option<PublicKey>>(&last) {
                 Ok(Some(last)) => {

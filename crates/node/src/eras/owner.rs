@@ -68,7 +68,11 @@ pub(super) fn is_made_by_a_store(folder: &Path) -> bool {
 
 /// The owner of the folder that a link in a store leads to.
 pub(super) fn of(link: &Path) -> io::Result<Owner> {
-    let (ours, written) = (Claim::through(link)?, if_found(fs::read(link.join(FILE)))?);
+    let (ours, file) = (Claim::through(link)?, link.join(FILE));
+    let written = if_found(fs::read(&file)).map_err(|error| {
+        let advice = "if no other store uses that folder, put an empty file in its place";
+        io::Error::new(error.kind(), format!("cannot read {} ({error}): {advice}", file.display()))
+    })?;
     let judge = |is_ours| if is_ours { Owner::This } else { Owner::Another };
     if written.as_ref().is_some_and(|bytes| bytes.trim_ascii().is_empty()) {
         return Ok(Owner::Nobody);

@@ -241,3 +241,13 @@ fn b953_a_folder_that_holds_the_stores_new_one_is_not_called_unused() {
     assert!(place(&config, None).unwrap().starts_with(&disk));
     assert!(unused(&disk, &store).contains("only the rest of") && !unused(&other, &store).contains("rest"));
 }
+
+/// The first page of a process's memory cannot be read, as a bad sector cannot.
+#[test]
+fn b768_an_owner_that_cannot_be_read_is_named() {
+    let (_folder, config, [disk, _]) = home();
+    place(&config, Some(&disk)).unwrap();
+    let file = config.store_path().join(ERAS).join(owner::FILE);
+    fs::remove_file(&file).and_then(|()| symlink("/proc/self/mem", &file)).unwrap();
+    assert!(format!("{:#}", place(&config, Some(&disk)).unwrap_err()).contains("eras/owner (Input/output"));
+}

@@ -15,7 +15,6 @@ use tessel_protocol::{Header, Height};
 use tessel_replica::OldBlock;
 use tessel_store::{ERA_BLOCKS, Search, Searcher, Store, StoreError, Survey};
 
-use super::alarm::Alarm;
 use crate::handle::Handle;
 
 /// It rests so many times as long as it has worked, which leaves the disk and the cores to the node.
@@ -25,8 +24,6 @@ const SHORTEST_REST: Duration = Duration::from_millis(50);
 /// One read may have waited long for a disk to spin up, or for a paused process.
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
-const READS_AGAIN: &str = "the disk now gives what it could not when the node started, and no peer has given that: start \
-                           the node again, which takes its store back";
 
 /// A read of a disk that hangs never ends, and must not keep the node from stopping.
 const LONGEST_STOP: Duration = Duration::from_secs(5);
@@ -38,15 +35,12 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn start(node: Handle, search: Search, alarm: Alarm) -> io::Result<Self> {
+    pub fn start(node: Handle, search: Search) -> io::Result<Self> {
         let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("audit".into()).spawn(move || {
             let (owed, survey) = Default::default();
             let work = Work { node: &node, closing };
-            go_over(
-                node.store(),
-                Pace { work, owed, survey, search, alarm, reached: None, surveyed_at: Instant::now() },
-            );
+            go_over(node.store(), Pace { work, owed, survey, search, surveyed_at: Instant::now() });
             // In this order, since the caller may go on to open the store again.
             drop((node, is_working));
         })?;
@@ -95,9 +89,6 @@ struct Pace<'a> {
     owed: Duration,
     survey: Survey,
     search: Search,
-    alarm: Alarm,
-    /// The anchored and the applied height at the last survey.
-    reached: Option<[Height; 2]>,
     surveyed_at: Instant,
 }
 
@@ -115,11 +106,6 @@ impl Pace<'_> {
             let node = self.work.node;
             self.survey.step(node.store()).ok();
             self.search.step(node.store(), node.tip().height, &self.work);
-            let status = node.status();
-            let reached = [status.anchored, status.height];
-            if self.reached.replace(reached) == Some(reached) && node.store().can_read_again() {
-                self.alarm.raise(READS_AGAIN.into());
-            }
             self.surveyed_at = Instant::now();
         }
         (self.work.closing.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(())

@@ -8,7 +8,7 @@ mod memory;
 mod os;
 
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -82,7 +82,16 @@ pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 /// EIO, and what file systems with checksums return: EBADMSG and EUCLEAN.
 pub fn is_bad_read(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(5 | 74 | 117))
+    matches!(error.raw_os_error(), Some(5 | 74 | 117)) || error.get_ref().is_some_and(|it| it.is::<BadRead>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}: {1}")]
+struct BadRead(PathBuf, io::Error);
+
+/// Adds the file's name to the error of a bad read.
+pub fn naming(path: &Path, error: io::Error) -> io::Error {
+    if is_bad_read(&error) { io::Error::new(error.kind(), BadRead(path.into(), error)) } else { error }
 }
 
 /// Reads page by page, with zeros for each that cannot be read.

@@ -39,7 +39,7 @@ impl Store {
 
 /// Does nothing if there is no old store. `confirmed` is the number in the file of that name, or 0. The caller has the lock.
 pub(crate) fn run(folder: &Folder, chain: ChainId, confirmed: u64) -> Result<(), StoreError> {
-    let (Folder { fs, path, .. }, scratch) = (folder, folder.path.join(SCRATCH));
+    let (Folder { fs, path }, scratch) = (folder, folder.path.join(SCRATCH));
     if folder.has(OLD)? {
         if !Import::is_done(folder, chain)? {
             fs.remove_folder(&scratch)?;
@@ -71,7 +71,7 @@ pub(crate) fn copy(folder: &Folder, chain: ChainId, confirmed: u64) -> Result<Op
     let no_room = |cause| StoreError::NoCopy(std::env::temp_dir(), cause);
     let copy = TempDir::with_prefix("tessel-store-").map_err(|error| no_room(error.to_string()))?;
     let old = Engine::open(&folder.path.join(OLD), &copy.path().join("view"), confirmed)?;
-    match import(&old, &Folder::new(Arc::new(OsFs), copy.path().into()), chain) {
+    match import(&old, &Folder { fs: Arc::new(OsFs), path: copy.path().into() }, chain) {
         Err(StoreError::NoRoom { needed_mb, .. }) => Err(no_room(format!("it needs {needed_mb} MB"))),
         imported => imported.map(|()| Some(copy)),
     }

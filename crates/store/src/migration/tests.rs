@@ -287,7 +287,7 @@ fn a_rotten_body_is_left_to_the_peers_unless_the_state_needs_it() {
 fn a_power_cut_at_any_call_leaves_a_whole_store_or_one_that_is_begun_again() {
     let home = Home::new("bc055182", "running/returned");
     let (old, expected, chain) = (home.engine(), home.old_contents(), home.chain.id());
-    let folder = |fs: &Arc<MemoryFs>| Folder::new(fs.clone(), "store".into());
+    let folder = |fs: &Arc<MemoryFs>| Folder { fs: fs.clone(), path: "store".into() };
     for last in 0.. {
         let (fs, calls) = (Arc::new(MemoryFs::default()), AtomicU64::new(0));
         fs.set_hook(

@@ -16,7 +16,7 @@ use crate::files::{Extent, Folder, Reader, compress};
 use crate::fs::{CHECKSUM_BYTES, Draft, seal, unseal};
 use crate::record::{Item, Key};
 
-pub(crate) const PAGES: usize = 128;
+pub(super) const PAGES: usize = 128;
 const PARITIES: usize = 2;
 const EXTENT_BYTES: usize = 20;
 const TABLE_BYTES: usize = 8 + PAGES * (EXTENT_BYTES + 8) + PARITIES * EXTENT_BYTES + CHECKSUM_BYTES;

@@ -13,11 +13,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tessel_protocol::{Certificate, Chain, Height};
 
-use self::file::Row;
+use self::file::{PAGES, Row};
 use crate::StoreError;
 use crate::files::{Extent, Folder};
 use crate::record::{Item, Key, Kind};
-pub(crate) use file::{PAGES, Pack, Page};
+pub(crate) use file::{Pack, Page};
 
 pub(crate) const PACK_ROUNDS: u64 = PAGES as u64 * PAGE_ROUNDS;
 const PAGE_ROUNDS: u64 = 32;

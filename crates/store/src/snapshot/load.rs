@@ -26,10 +26,9 @@ impl Store {
             _ => self.load_in_steps(chain, has_gone_forward, genesis)?,
         };
         if self.shared.options.heals {
-            self.drop_damaged_newest().map_err(|error| self.suspect(error))?;
+            self.drop_damaged_newest()?;
             self.mend_registry(chain, &state)?;
         }
-        self.shared.folder.unread.stop_counting();
         match self.look_for_lost(Height(1)..Height(u32::MAX)) {
             Err(StoreError::Hung(_)) => {}
             looked => looked?,
