@@ -7,6 +7,7 @@ use std::path::Path;
 use rayon::prelude::*;
 use serde_json::json;
 use tessel_consensus::Signal;
+use tessel_lab::check::{Promise, Violation};
 use tessel_lab::record::Fact;
 use tessel_lab::recovery::{Before, Faulty, Links, Row, Setting, WALLETS, WATCHED_MS, trial};
 use tessel_lab::scenario::{Behaviour, Scenario};
@@ -82,10 +83,13 @@ fn gaps_ms(faulty: Faulty) -> Vec<u64> {
         Setting { validators: 16, per_second: 10.0, slow_ms: 1900.0, adversary, tactics: None, rules };
     let (row, funds) =
         (Row { before: Before::Split, faulty, network: Links::Fixed }, Funds::new(WALLETS).unwrap());
-    (0..6)
-        .into_par_iter()
-        .map(|seed| trial(row, setting, seed, WATCHED_MS, &funds).unwrap().longest_gap_ms)
-        .collect()
+    let gap_ms = |seed| {
+        let trial = trial(row, setting, seed, WATCHED_MS, &funds).unwrap();
+        let is_excused = |it: &Violation| faulty == Faulty::Byzantine && it.promise == Promise::Inclusion;
+        assert!(trial.violations.iter().all(is_excused), "seed {seed}: {:?}", trial.violations);
+        trial.longest_gap_ms
+    };
+    (0..6).into_par_iter().map(gap_ms).collect()
 }
 
 #[test]
