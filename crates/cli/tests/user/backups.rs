@@ -314,3 +314,15 @@ fn b952_a_copy_that_has_only_a_link_which_was_made_by_hand_is_not_called_sound()
     assert!(fs::write(linked.join("owner"), "").is_ok() && is_refused());
     assert!(fs::remove_file(linked.join("owner")).is_ok() && is_refused());
 }
+
+/// The first page of a process's memory cannot be read, as a bad sector cannot.
+#[test]
+fn b768_a_note_in_the_store_that_cannot_be_read_holds_up_no_start() {
+    let paid = Paid::new(0);
+    for name in ["key", "imported"] {
+        let file = paid.shell.path("v0/data/store").join(name);
+        fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", &file)).unwrap();
+        paid.run_until(|_| true).stop(Signal::SIGTERM);
+        assert!(paid.is_among(&serde_json::from_str(&paid.shell.read("v0/data/store/imported")).unwrap()));
+    }
+}
