@@ -151,11 +151,13 @@ async def any_bit(s, flips=200):
         return has_said_so and is_mended
 
     async def catches_up() -> bool:
-        """Once it has somebody to ask, it has its height again and every receipt that it is asked for."""
+        """Once it has somebody to ask, it has its height again, and the receipts of the blocks that it keeps."""
 
         async def is_whole() -> bool:
-            has_height = (await s.get("follower", "/v1/status")).get("height", 0) >= status["height"]
-            return has_height and {await look_up(id) for id in ids[-ASKED_BLOCKS:]} == {200}
+            now = await s.get("follower", "/v1/status")
+            if now.get("phase") != "running" or now["height"] < status["height"]:
+                return False
+            return {await look_up(id) for id in ids[-ASKED_BLOCKS:] if height_of[id] >= now["history_start"]} <= {200}
 
         s.net.start(*s.all)
         has_caught_up = await until(is_whole, RETURN_S)
