@@ -117,7 +117,25 @@ impl Driver {
             }
         }
         self.rejoin();
+        self.doubt_the_lock();
         self.lines.concat()
+    }
+
+    /// Then it starts among witnesses who bound the rounds and name no head, which chance seldom brings about.
+    fn doubt_the_lock(&mut self) {
+        (self.view.is_sure, self.view.takes_risk, self.view.is_executing) = (false, false, false);
+        self.give(Input::StartOver);
+        self.sync();
+        let me = self.me;
+        for standing in [Standing::Moving, Standing::Unsure(self.view.head.checkpoint.round)] {
+            for from in self.chain.validators().filter(|&from| from != me) {
+                self.give(Input::Answer { from, standing, took_ms: 0, run: 0, turn: 0 });
+            }
+        }
+        for _ in 0..4 {
+            self.poll();
+            self.wait();
+        }
     }
 
     /// Most starts end by resuming. So each trace ends with one on a chain that moves, a round at a time.
