@@ -33,8 +33,8 @@ pub(super) const NEAR_ROUNDS: u32 = 76;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Check {
     from: ValidatorId,
-    /// It has the worker that is kept for urgent jobs. A node that is far behind has no other use for that, and the peer
-    /// that answered first may have sent nearly all that waits.
+    /// It has the worker that is kept for urgent jobs. A node that is far behind has no other use for that until it
+    /// presumes a block and votes, and the peer that answered first may have sent nearly all that waits.
     is_urgent: bool,
 }
 
@@ -211,7 +211,8 @@ impl Headers {
                 let needed = self.waiting.range(recent..).rev().chain(self.waiting.range(old..recent));
                 needed.chain(self.waiting.range(..old).rev())
             };
-            let is_urgent = self.checking.keys().all(|it| !it.is_urgent) && is_far(cx, blocks);
+            let is_spare = is_far(cx, blocks) && blocks.presumed().is_none();
+            let is_urgent = is_spare && self.checking.keys().all(|it| !it.is_urgent);
             let mut checks = in_turn().map(|(_, &(from, _))| Check { from, is_urgent });
             let Some(check @ Check { from, .. }) = checks.find(|it| !self.checking.contains_key(it)) else {
                 break;
