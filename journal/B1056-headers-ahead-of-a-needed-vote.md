@@ -6,8 +6,8 @@
 
 **Cause.** A node that is far behind also checks headers on the worker that is kept for urgent jobs, since it has no other use for it. One that presumes does have one. Each proposal waited there behind batches of old headers, for longer than its round lasted.
 
-**Fix.** While a block is presumed, headers keep off that worker.
+**Fix.** While a block is presumed, that worker takes two headers at a time, and not sixteen.
 
-**Cost.** Such a validator checks its headers with one worker fewer, so its own reports come later ([B275](B275-thousands-of-blocks-behind.md)).
+**What failed.** Keeping headers off that worker altogether. The validator's own reports then came too late for two other tests.
 
 **Test.** That test, unchanged.

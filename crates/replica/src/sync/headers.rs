@@ -21,6 +21,8 @@ use crate::work::{CheckedSegment, Segment, Task};
 /// They are small, and all else waits for the last of them, so the last few stripes are asked of several peers at once.
 const COPIES: usize = 3;
 const CHECKS_AT_ONCE: usize = 4;
+/// A validator that presumes a block votes, so each proposal waits for the batch that has the urgent worker.
+const HEADERS_BESIDE_VOTES: usize = 2;
 /// A finalize certificate without its signers.
 const FINALIZE_BYTES: u64 = 135;
 /// Only this many of the hole's newest stripes are asked for: half of what a follower's link takes. A skipped
@@ -33,8 +35,8 @@ pub(super) const NEAR_ROUNDS: u32 = 76;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Check {
     from: ValidatorId,
-    /// It has the worker that is kept for urgent jobs. A node that is far behind has no other use for that until it
-    /// presumes a block and votes, and the peer that answered first may have sent nearly all that waits.
+    /// It has the worker that is kept for urgent jobs. A node that is far behind has no other use for that, and the peer
+    /// that answered first may have sent nearly all that waits.
     is_urgent: bool,
 }
 
@@ -211,17 +213,17 @@ impl Headers {
                 let needed = self.waiting.range(recent..).rev().chain(self.waiting.range(old..recent));
                 needed.chain(self.waiting.range(..old).rev())
             };
-            let is_spare = is_far(cx, blocks) && blocks.presumed().is_none();
-            let is_urgent = is_spare && self.checking.keys().all(|it| !it.is_urgent);
+            let is_urgent = self.checking.keys().all(|it| !it.is_urgent) && is_far(cx, blocks);
             let mut checks = in_turn().map(|(_, &(from, _))| Check { from, is_urgent });
             let Some(check @ Check { from, .. }) = checks.find(|it| !self.checking.contains_key(it)) else {
                 break;
             };
             let mut headers = in_turn().filter(|(_, it)| it.0 == from).map(|(_, it)| &it.1.header).peekable();
             let epoch = headers.peek().map(|header| header.epoch());
-            let rounds = Vec::from_iter(
-                headers.filter(|it| Some(it.epoch()) == epoch).map(|it| it.round).take(MAX_PIECES),
-            );
+            let most =
+                if is_urgent && blocks.presumed().is_some() { HEADERS_BESIDE_VOTES } else { MAX_PIECES };
+            let rounds =
+                Vec::from_iter(headers.filter(|it| Some(it.epoch()) == epoch).map(|it| it.round).take(most));
             let mut batch: Vec<_> = rounds
                 .iter()
                 .filter_map(|round| self.waiting.remove(round))
