@@ -222,6 +222,16 @@ fn b923_a_move_that_cannot_read_everything_goes_through_and_leaves_the_old_folde
     assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
 }
 
+/// The first page of a process's memory cannot be read, as nothing on a disk that has dropped out can.
+#[test]
+fn b1058_a_file_that_cannot_be_read_at_all_fails_the_move_and_leaves_the_eras_where_they_were() {
+    let (_folder, config, [first, second]) = home();
+    let old = place(&config, Some(&first)).unwrap();
+    symlink("/proc/self/mem", old.join("000009")).unwrap();
+    assert!(format!("{:#}", place(&config, Some(&second)).unwrap_err()).contains("000009 cannot be read"));
+    assert_eq!(place(&config, Some(&first)).unwrap(), old);
+}
+
 #[test]
 fn b933_a_node_stops_if_the_disk_that_hung_at_its_start_proves_to_be_unmounted() {
     let (folder, config, [disk, _]) = home();
