@@ -15,7 +15,8 @@
 | Stories have more cores, and four of them four beats. `any_bit` accepts a 503, and a node that goes back need not recover. Streams are not judged on full cores | `blackbox/run --strict` takes all of that back | See below |
 
 **The strict stories** were played with seed 264481 on c6322c46. `disks` was late three times, at 31 to 43 s, which is [B801](B801-catching-up-on-one-core.md), and [strict.toml](../blackbox/strict.toml) expects that.
-`plain`, `backups`, `crashes`, `lost_stores`, `partitions`, `nemesis`, `nemesis_slow`, `rotten_halt` and `any_bit` passed. The others have not been played in that form.
+So it does of `returns`, which found [B1030](B1030-a-long-hold-on-a-full-core.md).
+`plain`, `fork`, `relapse`, `halt`, `private`, `handed`, `backups`, `crashes`, `lost_stores`, `partitions`, `nemesis`, `nemesis_slow`, `rotten_halt` and `any_bit` passed. The others have not been played in that form.
 `any_bit` met no 503 in its 200 flips. It meets one in about 130, and the strict form then fails, since no node can give a rotten block's receipt with nobody to ask.
 
 **What is left.**
