@@ -1,6 +1,6 @@
 # B1058. A disk that dropped out during a move of the eras was copied as zeros
 
-**Fixed.** Found by an independent test of [B923](B923-a-move-off-a-failing-disk.md)'s fix, by a model.
+**Fixed in part.** Found by an independent test of [B923](B923-a-move-off-a-failing-disk.md)'s fix, by a model.
 
 **How it showed.** Reads failed for one second during the start that moves the eras. A whole file was copied as zeros, and a lone validator went back and never returned. The log advised deleting the sound folder once no block was lacking, which the node at first claimed.
 

@@ -86,7 +86,7 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B852](B852-a-second-question-on-the-slowest-links.md), [B853](B853-a-lost-disk-counted-for-everyone.md), [B854](B854-a-founders-home-that-was-copied-away.md),
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
-[B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md).
+[B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md).
 
 ## Clocks
 
@@ -220,7 +220,7 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md),
 [B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
 [B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md),
-[B672](B672-a-closing-block-left-undecided.md).
+[B672](B672-a-closing-block-left-undecided.md), [B1056](B1056-headers-ahead-of-a-needed-vote.md).
 
 ## The store
 
@@ -277,7 +277,7 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B928](B928-a-backup-that-named-the-original.md), [B929](B929-an-export-that-needed-the-last-state.md), [B930](B930-bodies-whose-places-are-lost.md),
 [B931](B931-a-second-restart-after-going-back.md), [B932](B932-zeros-on-the-way-to-the-eras.md), [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md),
 [B950](B950-zeros-from-a-failed-read-in-a-fold.md), [B951](B951-an-export-with-no-state.md), [B952](B952-backups-that-had-only-a-link.md),
-[B953](B953-a-folder-in-use-called-unused.md).
+[B953](B953-a-folder-in-use-called-unused.md), [B1058](B1058-zeros-from-a-disk-that-dropped-out.md), [B957](B957-old-bodies-behind-rot-in-the-log.md).
 
 ## The API and proofs
 
@@ -383,7 +383,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md), [B890](B890-a-cursor-with-a-wrong-height.md),
 [B891](B891-old-statements-from-several-nodes.md), [B970](B970-an-answer-beside-a-halted-node.md), [B971](B971-one-lost-request.md),
 [B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
-[B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md).
+[B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md).
 
 ## The bridge
 

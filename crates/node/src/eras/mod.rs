@@ -276,7 +276,10 @@ fn switch(store: &Path) -> io::Result<()> {
     let kept =
         fs::read_link(&previous).unwrap_or(store.with_extension(format!("eras-{:x}", rand::random::<u32>())));
     if previous.is_symlink() { fs::remove_file(&previous) } else { fs::rename(&previous, &kept) }?;
-    tracing::warn!("{}: delete that once the node lacks no block", unused(&kept, store));
+    tracing::warn!(
+        "{}: delete that once `tessel history list` finds no block damaged or missing",
+        unused(&kept, store)
+    );
     OsFs.sync_folder(store).and_then(|()| OsFs.remove(&mark))
 }
 

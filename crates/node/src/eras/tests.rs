@@ -227,7 +227,7 @@ fn b923_a_move_that_cannot_read_everything_goes_through_and_leaves_the_old_folde
 fn b1058_a_file_that_cannot_be_read_at_all_fails_the_move_and_leaves_the_eras_where_they_were() {
     let (_folder, config, [first, second]) = home();
     let old = place(&config, Some(&first)).unwrap();
-    symlink("/proc/self/mem", old.join("000009")).unwrap();
+    symlink("/proc/self/mem", old.with_file_name("000009")).unwrap();
     assert!(format!("{:#}", place(&config, Some(&second)).unwrap_err()).contains("000009 cannot be read"));
     assert_eq!(place(&config, Some(&first)).unwrap(), old);
 }
