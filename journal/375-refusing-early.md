@@ -12,15 +12,17 @@ It answers `busy` to any other that offers no more than the one left out, and `f
 - It still takes a replacement, and any nonce that an accepted transfer waits for. So it takes none far behind a gap, which would oblige it to take the whole gap.
 - The limit lasts three slots longer than its cause.
 
-**On real processes.** Sixteen validators on `world` and their clients shared five cores of a busy machine, and were overloaded for a minute. Each ran once, and the first had more competition for its cores.
+**On real processes.** Sixteen validators on `world` and their clients shared five cores of a busy machine, where they paid about 7,000 a second. They were offered 18,000 for a minute, with 100 s more to pay. Each build ran once.
 
-| | Offered a second | Paid a second | Sent | Never answered | Broken |
-|---|---|---|---|---|---|
-| c6322c46, until 70 s after the load | 16,000 | About 2,000 | 980,000 | 683,052 | `inclusion`, `not_lost` |
-| With refusals, until 100 s after it | 24,000 | About 9,000 | 1,445,000 | 0 | `acknowledgment` |
+| | Paid, of 1,085,000 | Expired | Slots with nothing final | Broken |
+|---|---|---|---|---|
+| c6322c46 | 831,082 | 251,334 | 0 | `inclusion`, `not_lost` |
+| With refusals | 1,082,412 | 0 | 0 | `acknowledgment` |
 
-In the second, no slot was without a final block, and none expired. That build also had [B245](B245-a-thin-link-after-a-stall.md)'s smaller blocks. Its fault is 23 refusals for want of funds that were heard over a slot after the funds were final. The answers were probably just late, but that was not traced.
-An earlier run, before the limit outlasted its cause, and on cores as crowded as the first, was offered nine times what it paid. It left 693,000 unanswered.
+The rest were refused for good, about 2,600 in each. Clients sent refused transfers again 2.4 million times, and receipts then reached them up to 38 s after the node had reported the block, with a p99 of 28 s for 1.8 before.
+The broken check is 115 refusals for want of funds that were heard over a slot after those funds were final. That fits such late answers. Whether the node or the lab's one client process held them up was not traced.
+
+An earlier run, before the limit outlasted its cause, was offered nine times what it paid, and left 693,000 unanswered.
 
 **What failed.**
 
@@ -32,4 +34,4 @@ An earlier run, before the limit outlasted its cause, and on cores as crowded as
 
 Giving accepted transfers back was rejected without a trial. A client that sends once and does not ask again would lose a payment that would only have been late.
 
-**Cost.** A walk over the clients' waiting transfers for each final block, and up to three more while they are overdue. A payer at the going fee is told to try again where it used to queue.
+**Cost.** A walk over the clients' waiting transfers for each final block, and up to three more while they are overdue. A payer at the going fee is told to try again where it used to queue, and each try costs the node a check of its signature.
