@@ -38,3 +38,7 @@ The same method, but that each run paid two payrolls from one wallet.
 | Twenty of `tessel send --id`, in turn | 3.95 to 3.97 s | 3.92 to 3.96 s |
 
 The waits and the cores overlap. A validator takes 9 to 14 MB more, for a reason that was not traced, and a payroll takes 0.2 s longer.
+
+## After early refusals
+
+The same drills, three times each, at 9cb01daf. The script's `pay` and `send` failed on a wrong option in both builds, and their errors crowded the waits out of the output. So only the whole run is known: it took 74.5 to 75.0 s at bf61214a and 74.4 to 75.3 s now, and 417 to 433 s of processor time for 420 to 441.

@@ -12,6 +12,7 @@ The hint cannot be authenticated, so it can only make a node wait. Noise does no
 
 **What failed.** At first all this applied only once the epoch was due to have closed. A second independent test, by a model, forked the chain again with images that kept their old clocks, and with epochs that had been shortened since. No clock is read now.
 It also let the founders be unseated as absent before their images came back. Members called each leaver too seldom to be noticed, so about six now call it twice in each slot.
+A third try forked it with a start so slow that the slot had passed before the socket was open. The slot now begins then. That tester also won the race with images of version 5, which do not listen.
 
 **Rejected.** Going by the clock alone would also cover later validators that are cut off. But every power cut of all that outlasted a few epochs would then need the operators.
 

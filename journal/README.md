@@ -851,3 +851,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Open |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
+| [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
+| [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Open |

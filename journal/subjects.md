@@ -179,7 +179,7 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 [B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
 [B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md),
 [B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md),
-[B942](B942-cheap-transfers-slow-a-payroll.md), [B1011](B1011-a-followers-clients-lost-their-place.md).
+[B942](B942-cheap-transfers-slow-a-payroll.md), [B1011](B1011-a-followers-clients-lost-their-place.md), [B1060](B1060-a-payroll-shuts-others-out.md).
 
 ## Execution and the state
 
@@ -342,7 +342,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
 [B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md),
 [B872](B872-a-hurry-that-is-refused.md), [B990](B990-an-error-that-named-the-paid-row.md), [B991](B991-a-fork-that-a-call-kept-to-itself.md),
-[B992](B992-payments-of-a-retired-epoch.md).
+[B992](B992-payments-of-a-retired-epoch.md), [B1059](B1059-a-payroll-that-outbid-itself.md).
 
 ## The clients and the withdrawal queue
 

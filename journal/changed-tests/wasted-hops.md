@@ -13,3 +13,6 @@ An independent reader, a model, found that no passing fault test became weaker.
 
 After that reading, `strict_those_seeds_keep_every_promise_at_a_new_chains_pace` failed on seed 15355, which it had passed by the draw of its delays. All four lose power while one's link takes up to 9 s, and the last starter had that one's second answer after 20.8 s.
 That is the wait of [B850](../B850-a-wait-for-witnesses.md). So the seed is played twice, as the other such stories are: with operators who vouch, and as an expected failure for that recovery alone.
+A second independent reader, a model, calls that **weaker for this seed,** since its recovery without vouching is no longer required to be in time.
+
+The random inputs of `compare` give `may_have_successors` at one start in eleven, where they first gave it at one in five. That was a try at reaching a planted bug again, which a scripted episode then did.
