@@ -72,6 +72,11 @@ impl Init {
         let udp = self
             .udp
             .map_or_else(|| self.usual_udp(&peers, me.map_or(0, |me| peers[me.index()].port())), Ok)?;
+        // A lone founder has nobody to ask, so any sign that the chain may have gone on without it must be enough.
+        let may_have_gone_on = chain.size() == 1
+            && (!self.follow.is_empty()
+                || self.address.is_some()
+                || chain.closing_slot().is_some_and(|slot| chain.start_of(slot) <= now()));
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
         config.follower = (!self.follow.is_empty()).then_some(FollowerConfig { upstreams: self.follow });
@@ -91,7 +96,7 @@ impl Init {
         let founded = match late_ms {
             _ if config.store_path().exists() => Ok(()),
             0 => signer.found(),
-            1..=LATEST_FOUNDING_MS => signer.found_late(),
+            1..=LATEST_FOUNDING_MS if !may_have_gone_on => signer.found_late(),
             _ => Ok(()),
         };
         // The next run would take half a record for a lost one.
