@@ -42,3 +42,16 @@ The waits and the cores overlap. A validator takes 9 to 14 MB more, for a reason
 ## After early refusals
 
 The same drills, three times each, at 9cb01daf. The script's `pay` and `send` failed on a wrong option in both builds, and their errors crowded the waits out of the output. So only the whole run is known: it took 74.5 to 75.0 s at bf61214a and 74.4 to 75.3 s now, and 417 to 433 s of processor time for 420 to 441.
+
+The drills were then run again, at 65afbc39. They took 3% more processor time in all.
+
+| | bf61214a | 65afbc39 |
+|---|---|---|
+| Median wait at 3,000 a second | 557 to 580 ms | 570 to 580 ms |
+| p99 | 812 to 851 ms | 810 to 828 ms |
+| Cores for each validator | 0.31 to 0.32 | 0.32 to 0.33 |
+| Most memory | 89 to 90 MB | 99 to 100 MB |
+| Median wait at 10,000 a second | 610 to 615 ms | 609 to 615 ms |
+| p99 | 859 to 893 ms | 867 to 879 ms |
+| Cores for each validator | 0.60 to 0.64 | 0.63 to 0.66 |
+| Most memory | 113 to 116 MB | 128 to 130 MB |

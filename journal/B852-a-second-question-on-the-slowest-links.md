@@ -4,9 +4,11 @@
 
 **Cause.** Unsure validators [must answer twice](330-waiting-for-witnesses.md), which costs two more hops. That makes ten: four to ask, two to skip the nine rounds that nobody may lead, and four for a block. Promise 5 has room for just ten.
 
+Starters also [listen for a slot](B1050-images-of-a-smaller-set.md). If the links turn slow and a third die just after that, two simulated runs of eight are late, by up to 1.4 s.
+
 **Fix.** None yet. Skipping those rounds in one run would save a hop.
 
-**Test.** `cargo xtask spec B852`.
+**Test.** `cargo xtask spec B852`, and `known_b852_` in the lab's `lateness`.
 
 **Found by** a model check that was written with the rule.
 

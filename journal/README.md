@@ -41,6 +41,7 @@ So are these: [Tests that changed with the rule for ids that count up](changed-t
 So are these: [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md).
 So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
 So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
+So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
 
 ## Runs
 
@@ -846,10 +847,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B991](B991-a-fork-that-a-call-kept-to-itself.md) | The queue threw `Forked`, and told no other node | Fixed |
 | [B992](B992-payments-of-a-retired-epoch.md) | Once keys had changed, a journal could never learn of older payments | Fixed |
 | [B1056](B1056-headers-ahead-of-a-needed-vote.md) | A validator that presumed a block still put old headers ahead of its votes | Fixed |
-| [B1057](B1057-another-chain-at-the-same-addresses.md) | Another chain that calls the same addresses keeps a power cut from ending | Open |
+| [B1057](B1057-another-chain-at-the-same-addresses.md) | Another chain that calls the same addresses keeps a power cut from ending | Fixed |
 | [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | In part |
 | [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Open |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
 | [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
 | [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Open |
+| [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |

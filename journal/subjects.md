@@ -86,7 +86,8 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B852](B852-a-second-question-on-the-slowest-links.md), [B853](B853-a-lost-disk-counted-for-everyone.md), [B854](B854-a-founders-home-that-was-copied-away.md),
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
-[B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md).
+[B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
+[B1061](B1061-a-lone-founder-began-anew.md).
 
 ## Clocks
 

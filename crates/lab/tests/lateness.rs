@@ -182,16 +182,36 @@ fn the_next_leader_that_restarts_just_after_its_vote_costs_under_four_slots() {
 }
 
 /// After a power cut two come back a little after the others, and so once sat out further. Then they are needed (B80).
-#[test]
-fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
-    let scenario = parse(
-        json!({"validators": 7, "duration_s": 70, "network": "lan", "wallets": 2, "faults": [
+fn needed_just_after_a_reboot() -> Scenario {
+    parse(json!({"validators": 7, "duration_s": 70, "network": "lan", "wallets": 2, "faults": [
         {"at_s": 0, "do": "power_loss", "validators": ["0-6"]}, {"at_s": 0, "do": "delay", "one_way_ms": 300, "exact": true},
         {"at_s": 1, "do": "restart", "validators": [0, "3-6"]}, {"at_s": 1.8, "do": "restart", "validators": [1, 2]},
-        {"at_s": 6, "do": "kill", "validators": [5, 6]}, {"at_s": 6, "do": "delay", "one_way_ms": 1900, "exact": true}]}),
-    );
-    let late: Vec<_> = (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
-    assert_eq!(late, []);
+        {"at_s": 6, "do": "kill", "validators": [5, 6]}, {"at_s": 6, "do": "delay", "one_way_ms": 1900, "exact": true}]}))
+}
+
+#[test]
+fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
+    for scenario in with_operators(needed_just_after_a_reboot()) {
+        let late: Vec<_> =
+            (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
+        assert_eq!(late, []);
+    }
+}
+
+/// With no operator they first listen for a slot, and may be late by no more than that.
+#[test]
+fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
+    let scenario = needed_just_after_a_reboot();
+    let reports: Vec<_> = (0..8).into_par_iter().map(|seed| simulate(&scenario, seed)).collect();
+    for report in &reports {
+        assert!(
+            report.violations.iter().all(|it| it.promise == Promise::Recovery),
+            "{:?}",
+            report.violations
+        );
+        assert!(report.recoveries_ms.iter().all(|&ms| ms <= 24_000), "{:?}", report.recoveries_ms);
+    }
+    assert!(reports.iter().any(|report| !report.violations.is_empty()), "B852 seems to be mended here");
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.

@@ -323,3 +323,32 @@ fn b667_the_address_that_a_validator_joined_with_is_soon_left_alone_unless_it_an
         newcomer.deliveries.recv_timeout(PATIENCE).unwrap();
     }
 }
+
+#[test]
+fn b01_a_later_holder_of_a_leavers_number_is_a_stranger_until_its_key_is_known() {
+    let epochs = reseating();
+    let end = End::start(&epochs[1], 0, 0);
+    let member = Seals::new(&epochs[1], ValidatorId(1), &secret(1), 1);
+    let send = |seals: &Seals, damage: u8| {
+        let mut datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"call")[0]).unwrap();
+        *datagram.last_mut().unwrap() ^= damage;
+        end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
+    };
+    // Datagrams are read in order, so all before the member's have been seen once it is delivered.
+    let stranger = || {
+        send(&member, 0);
+        while end.deliveries.recv_timeout(PATIENCE).unwrap().from != ValidatorId(1) {}
+        end.transport.highest_stranger()
+    };
+    let leaver = Seals::new(&epochs[1], ValidatorId(2), &secret(2), 1);
+    [1, 1, 0].into_iter().for_each(|damage| send(&leaver, damage));
+    assert_eq!(stranger(), None);
+
+    let successor = Seals::new(&epochs[2], ValidatorId(2), &secret(9), 1);
+    [&successor, &leaver, &successor, &leaver].into_iter().for_each(|seals| send(seals, 0));
+    assert_eq!(stranger(), Some(ValidatorId(2)));
+
+    end.transport.follow(&epochs[2]);
+    [1, 1].into_iter().for_each(|damage| send(&leaver, damage));
+    assert_eq!(stranger(), None);
+}

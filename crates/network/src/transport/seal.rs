@@ -8,8 +8,8 @@
 //! it one key for each direction, bound to the chain and to both ends, so a datagram opens nowhere
 //! but where it was sent. The cipher is XChaCha20-Poly1305, and the nonce is the header.
 //!
-//! `run` is drawn at random at each start. `sequence` starts at the clock's microseconds and counts
-//! up, more slowly than the clock. For a nonce to repeat, the clock must go back and 64 random bits
+//! `run` is five bytes that are drawn at each start, a `T`, and the first two of the chain's id. `sequence` starts at the clock's
+//! microseconds and counts up, more slowly than the clock. For a nonce to repeat, the clock must go back and 40 random bits
 //! must come up again. Nothing is kept on disk, which could come back old.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,7 +18,7 @@ use hkdf::Hkdf;
 use parking_lot::RwLock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
-use tessel_protocol::{Chain, NetworkKey, ValidatorId, bls, encode, variants};
+use tessel_protocol::{Chain, Members, NetworkKey, ValidatorId, bls, encode, variants};
 
 use crate::{NetworkSecret, Versions};
 
@@ -27,6 +27,8 @@ const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// No sequence is moved past this, so none can be made to wrap around.
 const MAX_SKIP: u64 = 1 << 55;
+/// Stands in a run before the bytes that name its chain.
+const NAMES_CHAIN: u8 = b'T';
 
 type Key = [u8; 32];
 
@@ -47,6 +49,7 @@ pub struct Seals {
     variant: Option<(bls::PublicKey, usize)>,
     first_sequence: u64,
     links: RwLock<Vec<Option<Link>>>,
+    seated: RwLock<Members>,
 }
 
 /// What a datagram says of itself, in the clear.
@@ -92,7 +95,8 @@ impl Seals {
         clock_us: u64,
         is_peer: impl Fn(ValidatorId) -> bool,
     ) -> Self {
-        let (run, version, secret) = (rand::random(), Versions::OWN.writes, secret.clone());
+        let (mut run, version, secret) = (rand::random::<[u8; 8]>(), Versions::OWN.writes, secret.clone());
+        run[5..].copy_from_slice(&[NAMES_CHAIN, chain.id().0[0], chain.id().0[1]]);
         let variant =
             chain.peers().get(me).and_then(|own| Some((own.vote_key, own.variant_of(secret.public())?)));
         let seals = Self {
@@ -103,6 +107,7 @@ impl Seals {
             variant,
             first_sequence: clock_us.min(MAX_SKIP),
             links: RwLock::default(),
+            seated: chain.members().clone().into(),
         };
         seals.admit(chain, is_peer);
         seals
@@ -112,11 +117,12 @@ impl Seals {
     pub(super) fn admit(&self, chain: &Chain, is_peer: impl Fn(ValidatorId) -> bool) {
         self.links.write().resize_with(chain.peers().width(), || None);
         for (peer, entry) in chain.peers().iter().filter(|&(peer, _)| peer != self.me && is_peer(peer)) {
-            if self.link(peer, |it| it.peers_key) != Some(entry.network_key) {
+            if self.holder(peer) != Some(entry.network_key) {
                 let link = self.agree(chain, peer, entry.network_key);
                 self.links.write()[peer.index()] = link;
             }
         }
+        *self.seated.write() = chain.members().clone();
     }
 
     /// The numbers that stand for other keys in this epoch than they do here.
@@ -152,6 +158,20 @@ impl Seals {
 
     pub(super) fn validators(&self) -> usize {
         self.links.read().len()
+    }
+
+    pub(super) fn holder(&self, peer: ValidatorId) -> Option<NetworkKey> {
+        self.link(peer, |it| it.peers_key)
+    }
+
+    pub(super) fn is_seated(&self, peer: ValidatorId) -> bool {
+        self.seated.read().contains(peer)
+    }
+
+    /// A run that names no chain may be of any.
+    pub(super) fn is_of_another_chain(&self, run: u64) -> bool {
+        let run = run.to_le_bytes();
+        run[5] == NAMES_CHAIN && run[6..] != self.run[6..]
     }
 
     fn link<T>(&self, peer: ValidatorId, read: impl FnOnce(&Link) -> T) -> Option<T> {

@@ -1,29 +1,51 @@
-//! Senders whose numbers lie beyond every validator's that this node knows of.
+//! Senders that may have sat down after the latest epoch that this node knows of.
 //!
 //! Their datagrams cannot be opened, so this is a hint that anyone could forge. It may only ever make a node more careful.
 
 use std::collections::BTreeMap;
 
-use tessel_protocol::{MAX_VALIDATORS, ValidatorId};
+use tessel_protocol::{MAX_VALIDATORS, NetworkKey, ValidatorId};
 
-use super::seal::Header;
+use super::seal::{Header, Seals};
 use crate::Versions;
+
+/// A datagram that did not open, under a number with no seat.
+#[derive(Clone, Copy, PartialEq)]
+struct Call {
+    run: u64,
+    /// The leaver whose key was tried on it.
+    holder: Option<NetworkKey>,
+}
 
 #[derive(Default)]
 pub(super) struct Strangers {
-    /// The run that each number bore last. Noise does not bear the same one twice.
-    runs: BTreeMap<ValidatorId, u64>,
-    pub highest: Option<ValidatorId>,
+    last: BTreeMap<ValidatorId, Call>,
+    /// Those that bore one run twice, which noise does not.
+    repeated: BTreeMap<ValidatorId, Call>,
 }
 
 impl Strangers {
-    /// This datagram did not open, at a node that knows so many numbers.
-    pub fn note(&mut self, Header { from, run, version, .. }: Header, known: usize) {
-        if (known..MAX_VALIDATORS).contains(&from.index())
-            && Versions::OWN.reads(version)
-            && self.runs.insert(from, run) == Some(run)
-        {
-            self.highest = self.highest.max(Some(from));
+    /// This datagram did not open.
+    pub fn note(&mut self, seals: &Seals, Header { from, run, version, .. }: Header) {
+        let could_be_ours = Versions::OWN.reads(version) && !seals.is_of_another_chain(run);
+        if could_be_ours && from.index() < MAX_VALIDATORS && !seals.is_seated(from) {
+            let call = Call { run, holder: seals.holder(from) };
+            if self.last.insert(from, call) == Some(call) {
+                self.repeated.insert(from, call);
+            }
         }
+    }
+
+    /// A datagram of this run did open, so the others were damaged on their way.
+    pub fn recognize(&mut self, from: ValidatorId, run: u64) {
+        if self.repeated.get(&from).is_some_and(|call| call.run == run) {
+            self.repeated.remove(&from);
+        }
+    }
+
+    /// A caller is no stranger once its number has gone to a new key here.
+    pub fn highest(&self, seals: &Seals) -> Option<ValidatorId> {
+        let mut strange = self.repeated.iter().filter(|&(&from, call)| seals.holder(from) == call.holder);
+        strange.next_back().map(|(&from, _)| from)
     }
 }

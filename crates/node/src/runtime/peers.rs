@@ -14,7 +14,7 @@ use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
 use tessel_protocol::{Chain, MAX_VALIDATORS, Registry, ValidatorId, encode};
-use tessel_replica::{Message, Recipients};
+use tessel_replica::{Input, Message, Recipients};
 
 use super::CoreInbox;
 use super::greeter::{Greeter, Running};
@@ -171,10 +171,10 @@ impl Peers {
         (self.chain, self.registry) = (chain, None);
     }
 
-    /// A number that has spoken though no validator was known to have it, if it is higher than the last such.
-    pub fn new_stranger(&mut self) -> Option<ValidatorId> {
+    /// What the transport has heard of strangers, if that has changed.
+    pub fn news_of_strangers(&mut self) -> Option<Input> {
         let highest = self.transport.highest_stranger();
-        highest.filter(|_| std::mem::replace(&mut self.stranger, highest) != highest)
+        (std::mem::replace(&mut self.stranger, highest) != highest).then_some(Input::Stranger(highest))
     }
 
     /// Takes the addresses that members have joined with.

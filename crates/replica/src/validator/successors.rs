@@ -2,9 +2,9 @@
 //!
 //! Images of a small set's founders would all answer each other, though they are now under a third of the chain. Those who
 //! have sat down since still call them, with keys that they do not know. So "everyone" ends no wait if such a stranger
-//! has spoken, and where seats can change a starter first listens for a slot. Neither goes by the clock, which may be the image's.
+//! has spoken, and a starter first listens for a slot. Neither goes by the disk's clock or rules, which may be an image's.
 
-use tessel_protocol::{Rules, Time, ValidatorId};
+use tessel_protocol::{Time, ValidatorId};
 
 use crate::context::Context;
 
@@ -21,9 +21,8 @@ impl Successors {
     }
 
     pub fn of(cx: &Context, listening_since: Time) -> Self {
-        let is_listening =
-            cx.chain.rules() >= Rules::V6 && cx.now < listening_since + cx.chain.slot_duration();
-        match cx.highest_stranger.filter(|&number| cx.chain.peers().get(number).is_none()) {
+        let is_listening = cx.now < listening_since + cx.chain.slot_duration();
+        match cx.highest_stranger.filter(|&number| !cx.chain.members().contains(number)) {
             Some(number) => Self::Heard(number),
             None if is_listening => Self::ListenedFor,
             None => Self::None,

@@ -192,7 +192,7 @@ fn after_a_power_cut() -> Cluster {
 fn b1050_disks_that_a_later_validator_calls_do_not_go_on_by_themselves() {
     let (mut cluster, stranger) = (after_a_power_cut(), ValidatorId(4));
     cluster.run(SLOT_MS - 100);
-    (0..4).for_each(|me| cluster.take(me, Input::Stranger(stranger)));
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(stranger))));
     cluster.expect_a_wait(&[0, 1, 2, 3]);
     let status = cluster.status(0);
     assert_eq!(status.few_witnesses.as_ref().unwrap().unheard, [stranger]);
@@ -204,19 +204,29 @@ fn b1050_disks_that_a_later_validator_calls_do_not_go_on_by_themselves() {
 }
 
 #[test]
+fn b01_disks_from_before_the_chain_had_seats_listen_too() {
+    let mut cluster = Cluster::with_epochs(10_000);
+    (0..4).for_each(|me| cluster.reboot(me));
+    (0..4).for_each(|me| cluster.start(me));
+    cluster.run(SLOT_MS - 100);
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(ValidatorId(4)))));
+    cluster.expect_a_wait(&[0, 1, 2, 3]);
+}
+
+#[test]
 fn b1050_the_slot_of_listening_begins_only_once_the_socket_is_open() {
     let mut cluster = after_a_power_cut();
     cluster.now = cluster.now + 2 * SLOT_MS;
     (0..4).for_each(|me| cluster.take(me, Input::Listening));
     cluster.run(SLOT_MS - 100);
-    (0..4).for_each(|me| cluster.take(me, Input::Stranger(ValidatorId(4))));
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(ValidatorId(4)))));
     cluster.expect_a_wait(&[0, 1, 2, 3]);
 }
 
 #[test]
 fn b1050_with_no_such_call_they_go_on_within_two_slots() {
     let mut cluster = after_a_power_cut();
-    (0..4).for_each(|me| cluster.take(me, Input::Stranger(ValidatorId(3))));
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(ValidatorId(3)))));
     let height = cluster.status(0).height;
     assert!(cluster.run_until(2 * SLOT_MS, |it| it.status(0).height > height + 1));
 }
