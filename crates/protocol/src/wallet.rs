@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_zebra::VerificationKeyBytes;
 use tessel_ed25519::Claim;
 
@@ -112,6 +113,15 @@ impl Wallet {
     /// Signs the transfer's id, which covers all of its content.
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
         SignedTransfer { signature: WalletSignature(self.0.sign(&transfer.id().0).to_bytes()), transfer }
+    }
+
+    /// The same, but each salt gives another signature. The signature's nonce still depends on the secret key and on the
+    /// transfer, so a salt that is known or repeated reveals nothing of the key.
+    pub fn sign_with_salt(&self, transfer: Transfer, salt: [u8; 32]) -> SignedTransfer {
+        let mut key = ExpandedSecretKey::from(self.0.as_bytes());
+        key.hash_prefix = Hash::of("tessel/salted-signature", &(key.hash_prefix, salt)).0;
+        let signature = raw_sign::<sha2::Sha512>(&key, &transfer.id().0, &(&key).into());
+        SignedTransfer { signature: WalletSignature(signature.to_bytes()), transfer }
     }
 
     pub fn sign_order(&self, order: SeatOrder) -> SeatRequest {

@@ -90,6 +90,16 @@ fn a_batch_tells_good_transfers_from_bad_ones() {
 }
 
 #[test]
+fn b706_each_salt_gives_a_valid_signature_whose_nonce_no_other_transfer_has() {
+    let chain = chain(1);
+    let sign = |nonce, salt| Wallet::dev(0).sign_with_salt(transfer(&chain, nonce), [salt; 32]);
+    let all = [sign(0, 0), sign(0, 1), sign(1, 0), Wallet::dev(0).sign(transfer(&chain, 0))];
+    assert!(all.iter().all(|it| it.verify(&chain).is_ok()));
+    let commitments = std::collections::BTreeSet::from_iter(all.iter().map(|it| &it.signature.0[..32]));
+    assert_eq!((commitments.len(), sign(0, 1)), (all.len(), all[1]));
+}
+
+#[test]
 fn a_forgery_among_many_is_refused_however_often_it_and_the_genuine_transfer_are_seen() {
     let chain = chain(1);
     let good: Vec<_> =

@@ -62,7 +62,9 @@ impl Journal {
             for (nonce, spender) in Spenders::from_iter(found.into_iter().chain(best)) {
                 match spender.purpose {
                     Purpose::Id(id) if keys.contains(&id) => _ = findings.paid.insert(nonce, id),
-                    Purpose::Unknown(transfer) if nonce >= reconciled => findings.outside.push(*transfer),
+                    Purpose::Unknown(transfer) | Purpose::Twin(transfer) if nonce >= reconciled => {
+                        findings.outside.push(*transfer)
+                    }
                     _ => {}
                 }
             }

@@ -304,8 +304,10 @@ impl BatchSigner<'_> {
             .map(Slot)
             .find(is_free)
             .context("no slot is left to sign for")?;
-        let tries: Tries =
-            drafts.par_iter().map(|(id, draft)| (*id, payer.sign(dated(draft, slot)))).collect();
+        let tries: Tries = drafts
+            .par_iter()
+            .map(|(id, draft)| (*id, payer.sign_with_salt(dated(draft, slot), id.0)))
+            .collect();
         let number = self.labels.iter().map(|label| label.number + 1).max().unwrap_or(0);
         let name = Path::new(BATCHES).join(format!("{number:012}-{slot}-{}-{}", first.nonce, last.nonce));
         let is_new = self.journal.write_records(&name, tries.iter().map(|(id, _)| id), &tries)?;

@@ -27,8 +27,10 @@ impl Spender {
             Purpose::Id(id) => (*owner != Owner::Id(*id)).then_some(Fate::Outrun),
             Purpose::NoId => None,
             Purpose::Unknown(paid) if **paid == *tried => None,
-            Purpose::Unknown(paid) if self.terms == Terms::of(tried) => Some(Fate::Matched(**paid)),
-            Purpose::Unknown(_) => Some(Fate::Failed),
+            Purpose::Unknown(paid) | Purpose::Twin(paid) if self.terms == Terms::of(tried) => {
+                Some(Fate::Matched(**paid))
+            }
+            Purpose::Unknown(_) | Purpose::Twin(_) => Some(Fate::Failed),
         }
     }
 }

@@ -26,6 +26,7 @@ mod places;
 mod running;
 mod spent;
 mod tries;
+mod twins;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -69,6 +70,7 @@ pub struct Journal {
     /// With `--nonce` alone the caller keeps payments apart, so folders that cannot be used are passed over.
     is_optional: bool,
     locks: Locks,
+    bodies: tokio::sync::Mutex<twins::Bodies>,
 }
 
 impl Terms {
@@ -128,8 +130,8 @@ impl Journal {
     }
 
     fn in_folders(places: Places, folders: Vec<PathBuf>) -> Self {
-        let (other_locks, locks) = Default::default();
-        Self { places, folders, is_chosen: false, is_optional: false, other_locks, locks }
+        let (other_locks, locks, bodies) = Default::default();
+        Self { places, folders, is_chosen: false, is_optional: false, other_locks, locks, bodies }
     }
 
     /// Waits until no other command is choosing a nonce, whether it has this key file or this journal.

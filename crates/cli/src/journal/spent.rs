@@ -44,6 +44,8 @@ pub enum Purpose {
     NoId,
     /// This transfer may have been for any id with its terms.
     Unknown(Box<Transfer>),
+    /// The same, though this journal has signed it too: see [`twins`](super::twins).
+    Twin(Box<Transfer>),
 }
 
 impl Spender {
@@ -51,8 +53,14 @@ impl Spender {
         (transfer.nonce, Self { terms: Terms::of(transfer), purpose })
     }
 
-    pub(super) fn is_unknown(&self) -> bool {
-        matches!(self.purpose, Purpose::Unknown(_))
+    /// Whether this record of a nonce was made with more knowledge than the other.
+    fn overrules(&self, other: &Self) -> bool {
+        let rank = |it: &Self| match it.purpose {
+            Purpose::Unknown(_) => 0,
+            Purpose::Id(_) | Purpose::NoId => 1,
+            Purpose::Twin(_) => 2,
+        };
+        rank(self) > rank(other)
     }
 
     /// What a search finds it by.
@@ -60,7 +68,7 @@ impl Spender {
         match self.purpose {
             Purpose::Id(id) => id,
             Purpose::NoId => Hash([0; 32]),
-            Purpose::Unknown(_) => self.terms.key(),
+            Purpose::Unknown(_) | Purpose::Twin(_) => self.terms.key(),
         }
     }
 }
@@ -89,9 +97,8 @@ impl Journal {
         for folder in &self.folders {
             let place = Self::in_folders(self.places, vec![folder.clone()]);
             let known = place.spenders_of(&nonces(spenders.keys().copied()))?;
-            let new = spenders.iter().filter(|(nonce, new)| {
-                known.get(nonce).is_none_or(|old| old.is_unknown() && !new.is_unknown())
-            });
+            let new =
+                spenders.iter().filter(|(nonce, new)| known.get(nonce).is_none_or(|old| new.overrules(old)));
             let new = Vec::from_iter(new);
             for run in new.chunk_by(|a, b| a.0 + 1 == *b.0).flat_map(|run| run.chunks(MOST_RECORDS)) {
                 place.add_run(*run[0].0, run.iter().map(|&(_, it)| it.clone()).collect())?;
@@ -145,11 +152,11 @@ impl Journal {
         self.spenders_of(&nonces)
     }
 
-    /// Of several records of one nonce, this takes one that knows its purpose.
+    /// Of several records of one nonce, this takes the one that knows most.
     pub(super) fn spenders_of(&self, nonces: &Nonces) -> Result<Spenders> {
         let mut found = Spenders::new();
         let take = |nonce, spender: Spender| {
-            if nonces.contains(&nonce) && found.get(&nonce).is_none_or(Spender::is_unknown) {
+            if nonces.contains(&nonce) && found.get(&nonce).is_none_or(|old| spender.overrules(old)) {
                 found.insert(nonce, spender);
             }
         };

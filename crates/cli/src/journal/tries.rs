@@ -199,8 +199,8 @@ impl Journal {
     /// Signs and notes `transfer`, with the first last valid slot that makes it one that nobody has signed. Later slots
     /// come first, and earlier ones if there are none.
     ///
-    /// A node that lags or lies can give two equal commands one nonce. If their slots agreed too, the transfer would be
-    /// paid once, and both would print its receipt.
+    /// A node that lags or lies can give two equal commands one nonce. If their slots agreed too, the transfers would be
+    /// [twins](super::twins).
     pub fn sign(
         &self,
         payer: &Wallet,
@@ -216,7 +216,8 @@ impl Journal {
                 continue;
             }
             let new = Try {
-                signed: payer.sign(transfer),
+                signed: payer
+                    .sign_with_salt(transfer, if let Owner::Id(id) = owner { id.0 } else { rand::random() }),
                 owner: owner.clone(),
                 first: earlier.map(|it| it.first().into()),
                 again: again || earlier.is_some_and(|it| it.again),

@@ -29,7 +29,9 @@ pub async fn heed(
             let agreed = Terms::of(&receipt.transfer).check_same(orders[row].terms, "id");
             agreed.with_context(|| format!("line {}", orders[row].line))?;
             let transfer = receipt.transfer;
-            payroll.apply(row, &transfer, Fate::Paid(receipt.into()))?;
+            let answer =
+                Settlement { outcome: Outcome::Finalized { receipt: receipt.into() }, failure: None };
+            payroll.learn(row, &transfer, &answer, nodes, patience).await?;
         }
     }
     check_outside(payroll, &outside)

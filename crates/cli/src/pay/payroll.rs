@@ -3,9 +3,10 @@
 //! An order has no new transfer signed while any of its tries could still be paid. That alone keeps it from being paid twice.
 
 use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tessel_client::Settlement;
+use tessel_client::{Nodes, Settlement};
 use tessel_protocol::{Hash, Receipt, SignedTransfer, Transfer};
 
 use super::orders::Order;
@@ -124,14 +125,23 @@ impl<'a> Payroll<'a> {
     }
 
     /// Takes the verified answer about a try. False if it decides nothing.
-    pub fn learn(&mut self, row: usize, transfer: &Transfer, answer: &Settlement) -> Result<bool> {
+    pub async fn learn(
+        &mut self,
+        row: usize,
+        transfer: &Transfer,
+        answer: &Settlement,
+        nodes: &Nodes,
+        patience: Duration,
+    ) -> Result<bool> {
         let (Order { id, terms, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
             return Ok(true);
         };
-        self.apply(row, transfer, self.journal.fate(answer, *terms, tries, &Owner::Id(*id))?)
+        let fate = self.journal.fate(answer, *terms, tries, &Owner::Id(*id))?;
+        let fate = self.journal.unless_twin(fate, tries, nodes, Instant::now() + patience).await?;
+        self.apply(row, transfer, fate)
     }
 
-    pub fn apply(&mut self, row: usize, transfer: &Transfer, fate: Fate) -> Result<bool> {
+    fn apply(&mut self, row: usize, transfer: &Transfer, fate: Fate) -> Result<bool> {
         let (Order { id, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
             return Ok(true);
         };

@@ -108,7 +108,7 @@ impl Sender<'_> {
         for (row, signed) in unused.iter().filter(|(_, it)| it.transfer.last_valid_slot <= payer.closed) {
             self.payroll.fail(*row, &signed.transfer)?;
         }
-        let undecided = self.settle(node, &used, patience).await?;
+        let undecided = self.settle(node, all, &used, patience).await?;
         self.payroll.note_receipts()?;
         let deadline = |sender: &Self| began.max(sender.progress.last_change()) + patience;
         let Payroll { orders, journal, .. } = self.payroll;
@@ -132,7 +132,7 @@ impl Sender<'_> {
             return Ok(rest);
         }
         if !self.only_checks && !steps.is_empty() {
-            return self.send(node, &payer, steps, patience).await.map(|()| rest);
+            return self.send(node, all, &payer, steps, patience).await.map(|()| rest);
         }
         Err(undecided
             .unwrap_or_else(|| not_yet("the transfers that an earlier run signed must expire first"))
@@ -143,6 +143,7 @@ impl Sender<'_> {
     async fn settle(
         &mut self,
         node: &Client,
+        all: &Nodes,
         used: &[(usize, SignedTransfer)],
         patience: Duration,
     ) -> Result<Option<Error>> {
@@ -154,7 +155,7 @@ impl Sender<'_> {
             let ask = async |(row, transfer, ticket)| (row, transfer, answer(node, transfer, ticket).await);
             let mut answers = stream::iter(asked).map(ask).buffered(PROOFS_AT_ONCE);
             while let Some((row, transfer, answer)) = within(patience, answers.next()).await? {
-                undecided = undecided.or(self.learn(row, &transfer, answer?)?);
+                undecided = undecided.or(self.learn(row, &transfer, answer?, all, patience).await?);
             }
         }
         Ok(undecided)
@@ -163,6 +164,7 @@ impl Sender<'_> {
     async fn send(
         &mut self,
         node: &Client,
+        all: &Nodes,
         payer: &Proved,
         mut steps: VecDeque<(usize, Step)>,
         patience: Duration,
@@ -187,7 +189,7 @@ impl Sender<'_> {
             let Some((row, transfer, ticket)) = sent.pop_front() else { return Ok(()) };
             let answer = within(patience, answer(node, transfer, ticket)).await??;
             let is_paid = matches!(answer.outcome, Outcome::Finalized { .. });
-            match self.learn(row, &transfer, answer)? {
+            match self.learn(row, &transfer, answer, all, patience).await? {
                 Some(undecided) => return Err(undecided.into()),
                 None if is_paid => {}
                 None => {
@@ -233,8 +235,15 @@ impl Sender<'_> {
     }
 
     /// Returns the node's word, if that is all there is.
-    fn learn(&mut self, row: usize, transfer: &Transfer, answer: Settlement) -> Result<Option<Error>> {
-        let is_decided = self.payroll.learn(row, transfer, &answer)?;
+    async fn learn(
+        &mut self,
+        row: usize,
+        transfer: &Transfer,
+        answer: Settlement,
+        all: &Nodes,
+        patience: Duration,
+    ) -> Result<Option<Error>> {
+        let is_decided = self.payroll.learn(row, transfer, &answer, all, patience).await?;
         self.progress.show(self.payroll.paid());
         Ok((!is_decided).then(|| match answer.outcome {
             // Whatever is wrong with this transfer, it will expire, and the next may do.

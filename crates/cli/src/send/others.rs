@@ -50,7 +50,8 @@ impl Payment<'_> {
                     true => Sent::watch(&self.nodes, transfer, deadline).await,
                     false => Sent::to(&self.nodes, &other.signed, deadline, self.format).await,
                 };
-                self.fate(&sent, &Vec::from_iter(all.iter().filter(|it| it.owner == other.owner).cloned()))?
+                let tries = Vec::from_iter(all.iter().filter(|it| it.owner == other.owner).cloned());
+                self.fate(&sent, &tries).await?
             }
         };
         let earlier = "nothing new was sent: an earlier command never learnt what became of an equal payment";

@@ -127,7 +127,7 @@ impl Payment<'_> {
                 Some(fate) => (fate, None),
                 None => {
                     let sent = self.resend(earlier).await?;
-                    (self.fate(&sent, &own)?, Some(sent))
+                    (self.fate(&sent, &own).await?, Some(sent))
                 }
             };
             match fate {
@@ -242,7 +242,7 @@ impl Payment<'_> {
             }
             let sent = Sent::to(&self.nodes, &new.signed, self.deadline, self.format).await;
             own.push(new);
-            match self.fate(&sent, &own)? {
+            match self.fate(&sent, &own).await? {
                 Fate::Paid(receipt) if receipt.transfer != sent.transfer => return self.paid(*receipt, None),
                 Fate::Paid(receipt) => return self.paid(*receipt, Some(sent)),
                 Fate::Outrun if nonce.is_none() => {
@@ -250,21 +250,35 @@ impl Payment<'_> {
                     least_nonce = sent.transfer.nonce.saturating_add(1);
                     continue;
                 }
-                Fate::Matched(rival) if self.owner == Owner::Nonce => {
-                    // Its user is now told that the earlier try was paid.
-                    self.journal.learn_paid(&rival)?;
+                Fate::Matched(rival) => {
+                    if self.owner == Owner::Nonce {
+                        // Its user is now told that the earlier try was paid.
+                        self.journal.learn_paid(&rival)?;
+                    }
+                    ensure!(
+                        rival != sent.transfer,
+                        "this command has paid nothing: one with another journal signed the same transfer, {}, and \
+                         has PAID this payee this amount. If that was for another order, {}",
+                        rival.id(),
+                        if self.arguments.nonce.is_some() {
+                            "give this one another --nonce"
+                        } else {
+                            "give --again"
+                        }
+                    );
                 }
                 Fate::Failed | Fate::Outrun => self.journal.settle(&sent.transfer)?,
-                Fate::Matched(_) | Fate::Refused | Fate::Unknown => {}
+                Fate::Refused | Fate::Unknown => {}
             }
             return self.report(sent);
         }
     }
 
     /// `tries` are all of the payment's.
-    pub fn fate(&self, sent: &Sent, tries: &[Try]) -> Result<Fate> {
+    pub async fn fate(&self, sent: &Sent, tries: &[Try]) -> Result<Fate> {
         let Ok(answer) = &sent.answer else { return Ok(Fate::Unknown) };
-        self.journal.fate(answer, self.terms, tries, &self.owner)
+        let fate = self.journal.fate(answer, self.terms, tries, &self.owner)?;
+        self.journal.unless_twin(fate, tries, &self.nodes, self.deadline).await
     }
 
     /// A transfer with this nonce, or else with the payer's next.

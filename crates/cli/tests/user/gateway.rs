@@ -29,6 +29,8 @@ pub struct State {
     pub transfers: Transfers,
     /// Whether the node is to seem to have lost the blocks that show what took a nonce.
     pub is_pruned: bool,
+    /// Whether it is to refuse the followers' route.
+    pub hides_bodies: bool,
     /// Whether it is to refuse `prefix`, as the nodes of bf61214a do.
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
@@ -129,6 +131,9 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     if path == "/v1/failures" && state.lock().unwrap().is_pruned {
         let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));
         return write!(client, "HTTP/1.1 410 Gone\r\nconnection: close\r\n\r\n{problem}");
+    }
+    if path == "/v1/sync" && state.lock().unwrap().hides_bodies {
+        return write!(client, "HTTP/1.1 403 Forbidden\r\nconnection: close\r\n\r\n");
     }
     if let Some((_, answer)) = state.lock().unwrap().old_answer.as_ref().filter(|(at, _)| at == path) {
         return write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}");

@@ -479,11 +479,88 @@ fn sign_alike_with_nothing_in_common(scene: &Scene, options: &str) -> bool {
 }
 
 #[test]
-fn known_b706_commands_that_share_no_file_can_sign_one_transfer_though_seldom_by_default() {
+fn b706_commands_that_share_no_file_seldom_sign_one_transfer() {
     let scene = Scene::on_devnet("--wallets 2 --slot-ms 4000");
     assert!((0..10).filter(|_| sign_alike_with_nothing_in_common(&scene, "")).count() < 5);
-    assert!(
-        sign_alike_with_nothing_in_common(&scene, &format!("--valid-for {}", u32::MAX)),
+    assert!(sign_alike_with_nothing_in_common(&scene, &format!("--valid-for {}", u32::MAX)));
+}
+
+impl Scene {
+    /// Pays, as another machine would, the very transfer that the `send` which this returns will sign.
+    fn pay_a_twin_first(&self, other: &str, own: &str) -> String {
+        let send = |options: &str| self.send(&format!("{options} --valid-for {}", u32::MAX));
+        self.freeze_the_payers_proof();
+        let elsewhere = send(&format!("{other} --journal elsewhere"));
+        fs::remove_file(crate::once::claim_of(&self.shell.json(&elsewhere)["transfer"])).unwrap();
+        send(own)
+    }
+}
+
+#[test]
+fn b706_send_shows_no_receipt_of_the_same_transfer_from_another_journal() {
+    for (other, options) in [("", ""), ("--id b", "--id a"), ("", "--nonce 0")] {
+        let scene = Scene::with_payer();
+        let send = scene.pay_a_twin_first(other, options);
+        scene.shell.fails(&send, "signed the same transfer");
+        scene.gateway.state().old_answer = None;
+        if !options.contains("--nonce") {
+            scene.shell.fails(&send, "give --again");
+            assert_eq!(scene.payments(), 1);
+            scene.shell.ok(&format!("{send} --again"));
+            assert_eq!(scene.payments(), 2);
+        }
+    }
+}
+
+#[test]
+fn b706_two_machines_that_sign_one_transfer_for_one_id_both_show_its_receipt() {
+    let scene = Scene::with_payer();
+    scene.shell.ok(&scene.pay_a_twin_first("--id a", "--id a"));
+    assert_eq!(scene.payments(), 1);
+}
+
+#[test]
+fn known_b706_an_id_is_paid_twice_if_another_machines_try_is_on_its_way() {
+    let scene = Scene::with_payer();
+    let elsewhere = scene.send("--id a --nonce 1 --journal elsewhere");
+    scene.interrupt(Transfers::Lost, &elsewhere);
+    scene.shell.ok(&scene.send("--id a"));
+    let open = scene.place("elsewhere").join("open").read_dir().unwrap().next().unwrap().unwrap().path();
+    scene.shell.write("late.json", &scene.shell.read_json(open.to_str().unwrap())["signed"]);
+    scene.shell.ok(&format!("transfer submit late.json --node {}", scene.node));
+    assert_eq!(scene.payments(), 2, "B706 is mended: take it out of docs/known-issues.md");
+}
+
+#[test]
+fn b706_a_payroll_holds_back_a_row_whose_transfer_another_machine_signed_too() {
+    let scene @ Scene { shell, node, .. } = &Scene::with_payer();
+    let pay = scene.pay("a", "");
+    scene.interrupt_payroll(Transfers::Lost, &pay);
+    // This copies the row's try to a file of its own.
+    scene.interrupt(Transfers::Lost, &scene.send("--id a"));
+    let open = scene.place(HOME).join("open").read_dir().unwrap().next().unwrap().unwrap().path();
+    shell.write("twin.json", &shell.read_json(open.to_str().unwrap())["signed"]["transfer"]);
+    shell.ok("transfer sign twin.json --genesis net/genesis.json --key payer.key --yes --out signed.json");
+    shell.ok(&format!("transfer submit signed.json --node {node}"));
+    // Its audit takes that transfer for the row's.
+    shell.ok(&scene.send("--id b --tag 1"));
+    for _ in 0..2 {
+        assert!(shell.exits(1, &pay).contains("Line 1 was held back"));
+    }
+    shell.ok(&scene.send("--id a --again"));
+    shell.ok(&pay);
+    assert_eq!(scene.payments(), 3);
+}
+
+#[test]
+fn known_b706_a_twin_passes_for_the_commands_own_transfer_if_no_node_gives_the_body() {
+    let scene = Scene::with_payer();
+    let send = scene.pay_a_twin_first("--id b", "--id a");
+    scene.gateway.state().hides_bodies = true;
+    scene.shell.ok(&send);
+    assert_eq!(
+        scene.payments(),
+        1,
         "B706 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
