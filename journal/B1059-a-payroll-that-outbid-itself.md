@@ -6,6 +6,10 @@
 
 **Cause.** Its own backlog made the node say `busy`, and raised `fee_now`. The command then planned again, and priced all its remaining rows at that fee.
 
-**Fix.** A run keeps its fee while rows are paid at it, and takes a higher one only after five slots with none.
+**Fix.** A payroll keeps its fee until one of its tries has failed, and then takes what the node advises. A new run starts from the fee of the file's tries that are still valid.
 
-**Tests.** `b1059_` in `cli/src/pay/plan.rs`, and the tester's script on real nodes.
+**What failed.** The first fix kept the fee while any row was paid at it, and only in memory. That caused [B1090](B1090-a-payroll-that-trickled.md), and a run after a kill still outbid its own backlog: it burned 183,000 for 100,000.
+
+**Cost.** A payroll that others begin to outbid waits for its tries to expire, which takes a minute, as it did at bf61214a. Another file that starts within two slots of a full payroll takes the raised fee, and its `--check` says so.
+
+**Tests.** `b1059_…` in the command line's `journals`, and the testers' scripts on real nodes.

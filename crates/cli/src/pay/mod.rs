@@ -88,8 +88,9 @@ impl Arguments {
             anyhow::Ok((orders::identify(entries, &self.file, &journal, &self.books.apart_from)?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
-        let (payroll, planner) =
-            (Payroll::load(&orders, &journal).context(UNSENT)?, Planner::new(self.max_fee));
+        let payroll =
+            Payroll::load(&orders, &journal, crate::send::present_slot(chain, None)).context(UNSENT)?;
+        let planner = Planner::new(self.max_fee);
         let (earlier, began, only_checks) = (payroll.paid(), Instant::now(), self.check);
         if !only_checks {
             format.progress(&format!(

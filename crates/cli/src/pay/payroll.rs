@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessel_client::{Nodes, Settlement};
-use tessel_protocol::{Hash, Receipt, SignedTransfer, Transfer};
+use tessel_protocol::{Hash, Receipt, SignedTransfer, Slot, Transfer};
 
 use super::orders::Order;
 use crate::journal::{Fate, Journal, Owner, Terms, Try};
@@ -25,6 +25,9 @@ pub struct Payroll<'a> {
     paid: usize,
     /// Every nonce below this is proved to be used.
     pub next_nonce: u64,
+    /// The fee that its rows have offered since a try last failed. Its own backlog raises what nodes advise, so only a
+    /// failure is a reason to offer more.
+    pub bid: Option<u64>,
 }
 
 enum State {
@@ -37,7 +40,7 @@ enum State {
 
 impl<'a> Payroll<'a> {
     /// Fails if the journal has any of the ids for other terms.
-    pub fn load(orders: &'a [Order], journal: &'a Journal) -> Result<Self> {
+    pub fn load(orders: &'a [Order], journal: &'a Journal, present: Slot) -> Result<Self> {
         let rows: HashMap<_, _> = orders.iter().enumerate().map(|(row, order)| (order.id, row)).collect();
         let ids = rows.keys().copied().collect();
         let agree = |id: &Hash, noted: Terms| {
@@ -65,13 +68,15 @@ impl<'a> Payroll<'a> {
                 tries.entry(id).or_default().push(one);
             }
         }
+        let transfers = tries.values().flatten().map(|it: &Try| it.signed.transfer);
+        let bid = transfers.filter(|it| it.last_valid_slot >= present).map(|it| it.fee).min();
         let state = |order: &Order| match paid.contains(&order.id) {
             true => State::Paid,
             false => State::Unpaid(tries.remove(&order.id).unwrap_or_default()),
         };
         let states = orders.iter().map(state).collect();
         let mut payroll =
-            Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce };
+            Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce, bid };
         payroll.take_up_tries().map(|()| payroll)
     }
 
@@ -167,6 +172,7 @@ impl<'a> Payroll<'a> {
 
     /// It is proved that this try can never be paid.
     pub fn fail(&mut self, row: usize, transfer: &Transfer) -> Result<()> {
+        self.bid = None;
         if let State::Unpaid(tries) = &mut self.states[row] {
             tries.retain(|it| it.signed.transfer != *transfer);
         }

@@ -43,30 +43,6 @@ pub struct Planner {
     max_fee: Option<u64>,
     /// The payees that are proved to have accounts.
     open: HashSet<Address>,
-    bid: Option<Bid>,
-}
-
-/// The fee that new rows offer, with the payer's nonce and the last closed slot when that fee was last seen to work.
-#[derive(Clone, Copy)]
-struct Bid {
-    fee: u64,
-    nonce: u64,
-    since: Slot,
-}
-
-impl Bid {
-    const PATIENT_SLOTS: u32 = 5;
-
-    /// A payroll's own backlog raises the `advised` fee, so the last is kept for as long as rows are paid at it.
-    fn after(last: Option<Self>, advised: u64, nonce: u64, now: Slot) -> Self {
-        match last {
-            Some(last) if nonce > last.nonce => Self { fee: last.fee.min(advised), nonce, since: now },
-            Some(last) if now <= last.since + Self::PATIENT_SLOTS => {
-                Self { fee: last.fee.min(advised), ..last }
-            }
-            _ => Self { fee: advised, nonce, since: now },
-        }
-    }
 }
 
 impl Proved {
@@ -98,18 +74,19 @@ impl Proved {
 
 impl Planner {
     pub fn new(max_fee: Option<u64>) -> Self {
-        Self { max_fee, open: HashSet::new(), bid: None }
+        Self { max_fee, open: HashSet::new() }
     }
 
     /// Fails unless the payer can afford all that is left.
-    pub async fn plan(&mut self, node: &Client, payroll: &Payroll<'_>, payer: &Proved) -> Result<Plan> {
+    pub async fn plan(&mut self, node: &Client, payroll: &mut Payroll<'_>, payer: &Proved) -> Result<Plan> {
         let fresh =
             Vec::from_iter(payroll.unpaid().filter(|(_, tries)| tries.is_empty()).map(|(row, _)| row));
-        let terms = |row: usize| payroll.orders[row].terms;
+        let orders = payroll.orders;
+        let terms = |row: usize| orders[row].terms;
         self.look_up(node, fresh.iter().map(|&row| terms(row).to).collect()).await?;
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
-        let advised = node.endpoint().status().await?.fee_now.min(most);
-        let asked = self.bid.insert(Bid::after(self.bid, advised, payer.account.nonce, payer.closed)).fee;
+        let asked = node.endpoint().status().await?.fee_now.min(payroll.bid.unwrap_or(most)).min(most);
+        payroll.bid = Some(asked);
 
         let (mut live, mut cost) = (Vec::new(), 0);
         for (row, tries) in payroll.unpaid() {
@@ -175,19 +152,5 @@ impl Planner {
             self.open.extend(open?);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn b1059_a_payroll_bids_more_only_after_five_slots_with_no_row_paid() {
-        let mut bid = None;
-        let plans = [(1, 0, 10), (2, 0, 15), (3, 40, 30), (3, 40, 35), (3, 40, 36), (2, 41, 37)];
-        let fees =
-            plans.map(|(advised, nonce, slot)| bid.insert(Bid::after(bid, advised, nonce, Slot(slot))).fee);
-        assert_eq!(fees, [1, 1, 1, 1, 3, 2]);
     }
 }

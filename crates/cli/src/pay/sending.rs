@@ -126,7 +126,8 @@ impl Sender<'_> {
         let deadline = deadline(self);
         let left = || deadline.saturating_duration_since(Instant::now());
         within(left(), books::check_unnamed(&self.payroll, node, &payer, self.reconciled)).await??;
-        let Plan { steps, cost } = within(left(), self.planner.plan(node, &self.payroll, &payer)).await??;
+        let Plan { steps, cost } =
+            within(left(), self.planner.plan(node, &mut self.payroll, &payer)).await??;
         let rest = Rest { cost, balance: Some(payer.account.balance) };
         if self.only_checks && undecided.is_none() {
             return Ok(rest);

@@ -566,6 +566,24 @@ fn known_b706_a_twin_passes_for_the_commands_own_transfer_if_no_node_gives_the_b
 }
 
 #[test]
+fn b1059_a_payroll_keeps_its_fee_through_a_kill_and_offers_more_once_a_try_has_failed() {
+    for (has_failed, fee) in [(false, "1"), (true, "7")] {
+        let scene @ Scene { shell, node, gateway, .. } = &Scene::with_payer();
+        scene.interrupt_payroll(Transfers::Lost, &scene.pay("a,b", ""));
+        if has_failed {
+            shell.ok(&scene.send("--tag 1"));
+        }
+        let mut status = shell.status(node).1;
+        status["fee_now"] = "7".into();
+        gateway.state().old_answer = Some(("/v1/status".into(), status.to_string()));
+        shell.ok(&scene.pay("a,b,c", "--receipts paid"));
+        let last: serde_json::Value =
+            serde_json::from_str(shell.read("paid").lines().last().unwrap()).unwrap();
+        assert_eq!((&last["id"], &last["receipt"]["transfer"]["fee"]), (&"c".into(), &fee.into()));
+    }
+}
+
+#[test]
 fn b708_an_id_that_was_used_on_another_chain_waits_for_its_users_word() {
     let [old, new] = [2, 3].map(Scene::with_wallets);
     std::os::unix::fs::symlink(old.shell.path("journal"), new.shell.path("journal")).unwrap();
