@@ -20,7 +20,7 @@ Each is now asked to pay `a` with other terms. A transfer does not name its id, 
 | Refuse both until `--reconciled` is given | The second wallet would need a new number after each such payment. A script that fills it in by itself also waives the check for equal payments, which is the one that stops a payroll from being paid twice |
 | Refuse only if the payee is the same | Those uses pay the same payees too, and an id with another payee is still paid |
 | Put the id in the transfer | It is a new format for every wallet, block and bridge, and both wallets above have paid already |
-| Derive the signature's nonce from the id | The same goes for past payments, and receipts hold no signatures, so each unknown payment would cost its block's body |
+| Look for the id in the signature, which it now [salts](B706-one-transfer-from-two-machines.md) | Payments of earlier builds have no salt, so the two wallets above stay alike. A salt cannot be read back, so each new id would be signed once for each unknown payment: 10^12 signatures for a million rows after a lost payroll of that size |
 
 **Test.** `known_b714_…`, in the command line's `journals`.
 
