@@ -6,7 +6,7 @@ Later the store was lost, and that backup was restored. `pay(A)` returned B's re
 **Cause.** The backup belongs to the history that was lost. Step 1 of the guide deletes such backups, but its paragraph on failovers began at step 3.
 
 **Fix.** That paragraph of [the guide](../docs/use/exchanges.md#a-journal-that-is-lost-or-from-a-backup) now deletes them too. The guide also has the books refuse one transfer for two orders, and says how to go on if they do.
-The SDK is unchanged, and cannot tell: that backup agrees with the chain in everything, and only the books know that the transfer is B's.
+That left the SDK unchanged.
 
 **Test.** None in the suites, since only the steps changed. The tester's script pays both orders when the backup is one that the new steps keep.
 
@@ -27,16 +27,18 @@ Where they do not settle it, with 14 bits or more, the journal notes the other e
 
 **Cost.** Two seals of batches that begin alike have the same tag once in 2^32 times, where it was 2^64.
 
-**What is left. Open:** after a guess, that backup can still give two orders the same receipt, though both are paid. `skip` and `closedBy` are still believed.
+## The receipt
 
-**Why it is not mended.** It could be mended at either restore.
+**Fixed.** After a guess, that backup could still give two paid orders one receipt.
 
-At the first, `reconcile` would have to give each lost transfer to the order that it was signed for. Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits. The queue promises one marker for a batch, which has 64, and a transfer's life of up to 8 slots could carry 3 more each.
-So two different batches leave the same chain, and any choice is wrong for one of them. Refusing to choose would break the guide's steps, which pay equal orders too.
+The guess cannot be avoided. Take 2,000 equal open orders, of which a lost batch paid 1,000. Which paid which is over 10,000 bits, and a batch's one marker has 64. So the fix is at the second restore, and has three steps:
 
-At the second, `pay(A)` would have to hold back the receipt that the backup has. But at that call, the backup of a lost history is the same as a good backup of a history that went on: both have A as paid, and both are behind the chain.
-Only the books can tell them apart, and the queue hears from them later, in `reconcile`. So after every start it would have to hold back each paid order's receipt until a node had proved the wallet.
-A stall, a wrong clock or one stray transfer would then leave paid orders unanswered, and no journal could be read offline. A restore by `skip` would fail too, since its caller must first learn which orders the backup has paid.
-That second way is possible at this price, and was not taken. The fault needs a backup that the guide says to delete, it loses no payment, and the guide's unique index catches it.
+1. A queue that has just been opened holds back the journal's receipts until a node proves that the wallet has made no transfer which the journal lacks.
+2. A guess begins a recovery, and receipts wait for its seal. So every backup of the lost history lacks a transfer, even if the guess only swapped two paid orders.
+3. Such a backup therefore blocks on `nonce`. `reconcile` first asks the books about the transfer of each order that is held back. If it closed another order, `reconcile` throws and enters nothing, and the guide says to take an older backup.
 
-**Tests.** Two named B148 in `sdk/test/orders.test.ts`, seen to fail without the fix. `known_b148` shows the rest.
+**Cost.** After a start, a paid order's `pay` waits for a recent block. So it waits through a stall, and throws `Blocked` while a stray transfer blocks the queue. A guess costs one seal, and a pause of eight slots before the next batch.
+
+**What is believed.** `skip` and `closedBy` are the caller's word. A caller that restores by `skip` alone must first learn which orders the backup has paid, so its first `skip` frees the receipts.
+
+**Tests.** Four named B148 in `sdk/test/orders.test.ts`, seen to fail without their fixes. The last two also fail without the second step alone.

@@ -11,6 +11,7 @@ import { AlreadyPaid, Withdrawals, verifyReceipt } from "../src/index.js";
 import { Books } from "../src/withdrawals/books.js";
 import type { Fact } from "../src/withdrawals/facts.js";
 import { Ids, type Packed, pack } from "../src/withdrawals/ids.js";
+import { provingOnly } from "./ledger.js";
 
 /** Each commit's SDK paid one order on a devnet, cancelled one, and was cut off as it sent for a third. */
 const old = JSON.parse(readFileSync(new URL("../../test/old-journals.json", import.meta.url), "utf8"));
@@ -36,8 +37,10 @@ for (const [commit, { wallet, files }] of Object.entries<any>(old.journals)) {
   test(`a journal of ${commit} opens whole, and keeps its orders when it is pruned`, async (t) => {
     const folder = folderFor(t);
     for (const name in files) writeFileSync(join(folder, name), files[name]);
-    const offline = { chain, whole: async (finality: unknown) => finality } as unknown as Client;
-    const queue = await Withdrawals.open(offline, Wallet.dev(wallet), folder, { maxFee: 64n });
+    const offline = { chain } as Client;
+    const { firstUnpaid, time } = await booksIn(folder);
+    const proving = provingOnly(chain, firstUnpaid, time * chain.genesis.blocks_per_slot);
+    const queue = await Withdrawals.open(proving, Wallet.dev(wallet), folder, { maxFee: 64n });
     const terms = { to, amount: "5", tag: "7" };
     const receipt = verifyReceipt(chain, await queue.pay({ id: "paid", ...terms }), terms);
     await assert.rejects(queue.pay({ id: "cancelled", to, amount: "9000000000" }), Cancelled);

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 
 import {
+  type Chain,
   type Client,
   type Cursor,
   type Journal,
@@ -99,6 +100,18 @@ export class Ledger {
   #finality(): object {
     return { header: { beat: this.slot, height: this.sent.length }, descendants: [] };
   }
+}
+
+/** A client whose nodes prove only that the wallet has made so many transfers, by this beat. */
+export function provingOnly(chain: Chain, nonce: bigint, beat: number): Client {
+  const finality = { header: { beat } };
+  return {
+    chain,
+    chainOf: () => chain,
+    whole: async (finality: unknown) => finality,
+    account: async () => ({ account: { balance: "0", nonce: `${nonce}` }, finality }),
+    sendAll: async () => {},
+  } as unknown as Client;
 }
 
 export class MemoryJournal implements Journal {

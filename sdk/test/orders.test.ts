@@ -28,43 +28,82 @@ const stage = (): [Ledger, MemoryJournal] => [new Ledger(), new MemoryJournal()]
 const patient = { onBlocked() {} };
 
 /**
- * Order `a` is paid after these others, and a backup is made. The journal then goes back, and is reconciled with an equal
- * order `b` open too. The payer stops as soon as it has heard that `b` is paid, and the backup is restored.
+ * These orders are paid, among them `a`, and a backup is made. The journal then goes back, and is reconciled with an
+ * equal order `b` open too. The payer stops as soon as it has heard that `b` is paid, and the backup is restored.
  */
-async function restoreALostHistory(others: Order[]) {
+async function restoreALostHistory(orders: Order[]) {
   const [ledger, journal] = stage();
   const first = await ledger.open(journal);
   const failOver = journal.backUp();
-  await Promise.all([...others, order("a")].map((each) => first.pay(each)));
+  await Promise.all(orders.map((each) => first.pay(each)));
   const restore = journal.backUp();
   failOver();
 
   const [second, stop] = [await ledger.open(journal, patient), new AbortController()];
-  const [paying, ...rest] = [order("b"), order("a"), ...others].map((each) => second.pay(each, stop));
+  const [paying, ...rest] = [order("b"), ...orders].map((each) => second.pay(each, stop));
   const ended = Promise.allSettled(rest);
   await second.reconcile(chain.firstCursor, () => undefined);
-  const b = await paying!;
+  const b = transferId((await paying!).transfer);
   stop.abort();
   await ended;
   const paid = ledger.amounts.filter((amount) => amount === "5").length;
   restore();
-  const a = await (await ledger.open(journal, patient)).pay(order("a"));
-  return { paid, isShared: transferId(a.transfer) === transferId(b.transfer) };
+
+  const closed = new Map([[b, order("b")]]);
+  /** The guide's steps. Returns the transfer of `a`. */
+  const goOn = async () => {
+    const queue = await ledger.open(journal);
+    const payAll = () => orders.filter(({ id }) => id !== "b").map((each) => queue.pay(each));
+    if ((await Promise.allSettled(payAll())).some(({ status }) => status === "rejected"))
+      await queue.reconcile(chain.firstCursor, (id) => closed.get(id));
+    await Promise.all(payAll());
+    return transferId((await queue.pay(order("a"))).transfer);
+  };
+  return { ledger, paid, b, goOn, failOver };
 }
 
 const many = Array.from({ length: 20 }, (_, at) => order(`other-${at}`, `${100 + at}`));
 
 test("B148: reconcile gives a lost transfer to the order that its seal names", async () => {
-  for (const others of [[], many.slice(0, 1)])
-    assert.deepEqual(await restoreALostHistory(others), { paid: 2, isShared: false });
+  for (const others of [[], many.slice(0, 1)]) {
+    const { ledger, b, goOn } = await restoreALostHistory([...others, order("a")]);
+    assert.notEqual(await goOn(), b);
+    assert.equal(ledger.amounts.length, others.length + 2);
+  }
 });
 
 test("B148: an order that was given a transfer by a guess is reported paid only once its equals are paid too", async () => {
-  assert.equal((await restoreALostHistory(many)).paid, 2);
+  assert.equal((await restoreALostHistory([...many, order("a")])).paid, 2);
 });
 
-test("known_b148: a backup of a lost history can then give two paid orders one receipt", async () => {
-  assert.equal((await restoreALostHistory(many)).isShared, true, "this is mended, so expect false");
+test("B148: a backup of a lost history gives no receipt that has closed another order, though it has paid both", async () => {
+  for (const equal of [["a"], ["a", "b"]]) {
+    const { ledger, b, goOn, failOver } = await restoreALostHistory([
+      ...many,
+      ...equal.map((id) => order(id)),
+    ]);
+    await assert.rejects(goOn(), /gives order a the transfer that closed b/);
+    await assert.rejects(goOn(), /gives order a the transfer that closed b/);
+    failOver();
+    assert.notEqual(await goOn(), b);
+    assert.equal(ledger.amounts.length, many.length + 2);
+  }
+});
+
+test("B148: a wallet that cannot pay for the seal after a guess says so", async () => {
+  const [ledger, journal] = stage();
+  const [first, lose] = [await ledger.open(journal), journal.backUp()];
+  const orders = [...many, order("a"), order("b")];
+  await Promise.all(orders.map((each) => first.pay(each)));
+  lose();
+  ledger.balance = 0n;
+  const queue = await ledger.open(journal);
+  await Promise.allSettled(orders.map((each) => queue.pay(each)));
+  await queue.reconcile(chain.firstCursor, () => undefined);
+  await assert.rejects(queue.pay(order("a")), (error: Blocked) => error.block.reason === "funds");
+  ledger.balance = 1n;
+  await Promise.all(orders.map((each) => queue.pay(each)));
+  assert.equal(ledger.amounts.length, orders.length);
 });
 
 test("B511: reconcile passes over a long stretch between two lost transfers", async () => {

@@ -14,6 +14,7 @@ import { Alarm } from "../src/withdrawals/blocks.js";
 import { BATCH_SLOTS } from "../src/withdrawals/marks.js";
 import { Watch } from "../src/withdrawals/watch.js";
 import { chain, dir, nodes, signal, until } from "./devnet.js";
+import { provingOnly } from "./ledger.js";
 import { amountsPaidBy, blockOf, client, entriesOf, factsIn, forward, gate } from "./queues.js";
 import { journalOf, open, paidBy, paymentGate, saying, sentBy, to } from "./queues.js";
 
@@ -263,8 +264,9 @@ test("B133: paid orders that are asked for again, in any order, share a few read
     running--;
     return entries[number];
   };
-  const offline = { chain, whole: async (finality: unknown) => finality } as unknown as Client;
-  const queue = await Withdrawals.open(offline, wallet, { read, create: async () => false }, { maxFee: 64n });
+  const proving = provingOnly(chain, 0n, 1);
+  const queue = await Withdrawals.open(proving, wallet, { read, create: async () => false }, { maxFee: 64n });
+  await queue.pay(orders[0]!);
   reads = 0;
   const receipts = await Promise.all(orders.map((order) => queue.pay(order)));
   assert.deepEqual(

@@ -81,7 +81,7 @@ export type Fact =
   /** Only an older SDK writes this. */
   | { kind: "cancelled"; id: string }
   | { kind: "skipped"; receipt: Receipt; per_slot?: number; paidNone?: true }
-  /** `recover` was called. No order is signed until the next `resumed`. */
+  /** `recover` was called, or `reconcile` has guessed. No order is signed until the next `resumed`. */
   | { kind: "restored"; validSlots?: number }
   /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
   | ({ kind: "expired" | "resumed"; nonce: string } & Moment);

@@ -64,7 +64,8 @@ export interface Lost {
 /**
  * The same with the choice made, for as many of these as one entry can take. They are in the order of their nonces.
  * One that closed no order counts for an equal order among those that are `asked` for, and if it can for the one that its
- * seal names. Otherwise a backup may yet show that it was another's, so the others are noted as its rivals.
+ * seal names. Otherwise a backup may yet show that it was another's, so the others are noted as its rivals. Such a guess
+ * also begins a recovery, whose seal that backup will be seen to lack.
  *
  * All are judged by the books as they are now. So whatever changes how a later one is judged has an entry to itself:
  * a mark, and a transfer with the seal's nonce. For the same reason an entry closes no order twice.
@@ -79,6 +80,7 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
   }
   const marks = books.lostMarksFrom(books.firstUnpaid - BigInt(MOST_NAMED));
   const guesses = new Map<string, Fact | undefined>();
+  let hadChoice = false;
   const enter = ({ receipt, closed }: Lost, nonce: bigint): Fact[] => {
     const { transfer } = receipt;
     ensure(BigInt(transfer.nonce) === nonce, `the cursor is from after the transfer with nonce ${nonce}`);
@@ -100,6 +102,7 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
     });
     const more = skipping(books, receipt, named?.order ?? equal.at(-1), nonce);
     if (!named?.isSure) guesses.set(termsOf(transfer), more.at(-1));
+    hadChoice ||= !named?.isSure && equal.length > 1;
     return more;
   };
 
@@ -126,5 +129,5 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
   for (const [terms, guess] of guesses)
     if (guess?.kind === "paid")
       guess.rivals = unpaid.get(terms)!.flatMap(({ id }) => (taken.has(id) || id === guess.id ? [] : id));
-  return facts;
+  return hadChoice ? [...facts, { kind: "restored" }] : facts;
 }
