@@ -23,6 +23,6 @@ Only the payroll could prevent it, by signing no row before the last is final. T
 
 Both need commands that share no journal, which the manual rules out unless each has a `--nonce` of its own.
 
-**Test.** Four named `b706_…` in the command line's `journals`, and one in the protocol's `receipts`. Two named `known_b706_…` show the rest.
+**Test.** Five named `b706_…` in the command line's `journals`, and one in the protocol's `receipts`. Two named `known_b706_…` show the rest.
 
 **Found by** a model that read the project's journal for faults that were left.

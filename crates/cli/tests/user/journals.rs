@@ -520,6 +520,15 @@ fn b706_two_machines_that_sign_one_transfer_for_one_id_both_show_its_receipt() {
 }
 
 #[test]
+fn b706_a_node_that_hangs_on_the_body_keeps_no_payment_from_ending() {
+    let scene = Scene::with_payer();
+    scene.gateway.state().held = (vec!["/v1/sync".into()], std::time::Duration::from_secs(3_600));
+    scene.shell.ok(&scene.send(""));
+    scene.shell.ok(&scene.pay("a,b,c", ""));
+    assert_eq!(scene.payments(), 4);
+}
+
+#[test]
 fn known_b706_an_id_is_paid_twice_if_another_machines_try_is_on_its_way() {
     let scene = Scene::with_payer();
     let elsewhere = scene.send("--id a --nonce 1 --journal elsewhere");
