@@ -855,3 +855,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
 | [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Open |
 | [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |
+| [B1062](B1062-a-checkpoint-that-was-passed-over.md) | A validator with no store passed over the checkpoint that would bring it back | Fixed |

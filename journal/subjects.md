@@ -221,7 +221,8 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B245](B245-a-thin-link-after-a-stall.md), [B275](B275-thousands-of-blocks-behind.md),
 [B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
 [B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md),
-[B672](B672-a-closing-block-left-undecided.md), [B1056](B1056-headers-ahead-of-a-needed-vote.md), [B1030](B1030-a-long-hold-on-a-full-core.md).
+[B672](B672-a-closing-block-left-undecided.md), [B1056](B1056-headers-ahead-of-a-needed-vote.md), [B1030](B1030-a-long-hold-on-a-full-core.md),
+[B1062](B1062-a-checkpoint-that-was-passed-over.md).
 
 ## The store
 

@@ -1,11 +1,12 @@
-//! A checkpoint beside the store, from which a validator that is no founder starts if it has lost its store.
+//! A checkpoint beside the store, from which a validator starts if it has lost its store and could else reach no other.
 //!
-//! At the genesis its key has no number, so no validator would talk to it, and its upstreams may all be gone.
+//! At the genesis, or at the checkpoint of its config, its key may have no number, or all the others may have left since.
+//! Its upstreams may all be gone too.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tessel_protocol::{Chain, TrustedCheckpoint, Verified, bls::PublicKey};
+use tessel_protocol::{Chain, Handover, TrustedCheckpoint, Verified, bls::PublicKey};
 use tessel_store::Store;
 use tokio::task::spawn_blocking;
 
@@ -40,18 +41,28 @@ pub(super) async fn keep(config: Config, node: Handle) {
     }
 }
 
-/// Only a store with no block can start from one. If the file is damaged, the node still has its upstreams.
+/// Its own, if the node needs that in place of `usual`, or of the genesis. Only a store with no block can start from one.
+/// If the file is damaged, the node still has its upstreams.
 pub(super) fn recall(
     config: &Config,
     chain: &Chain,
     store: &Store,
     key: &PublicKey,
+    usual: Option<&TrustedCheckpoint>,
 ) -> Option<Verified<TrustedCheckpoint>> {
-    if chain.members().number_of(key).is_some() || store.anchored().ok()?.is_some() {
+    if store.anchored().ok()?.is_some() {
         return None;
     }
-    files::read_json::<TrustedCheckpoint>(&path(config), files::LARGE, "a checkpoint")
-        .ok()?
-        .verify(chain)
-        .ok()
+    let own = files::read_json::<TrustedCheckpoint>(&path(config), files::LARGE, "a checkpoint").ok()?;
+    let earlier = usual.map_or(&[][..], |it| &it.handovers);
+    let ids = |handovers: &[Handover]| Vec::from_iter(handovers.iter().map(Handover::begins));
+    let (shared, later) = own.handovers.split_at_checked(earlier.len())?;
+    let then = chain.at_genesis().through(shared).ok()?;
+    let lately = then.through(later).ok()?;
+    let has_company = then.members().number_of(key).is_some()
+        && then
+            .members()
+            .iter()
+            .any(|(number, it)| it.vote_key != *key && lately.members().get(number) == Some(it));
+    (ids(shared) == ids(earlier) && !later.is_empty() && !has_company).then_some(own)?.verify(chain).ok()
 }

@@ -7,8 +7,11 @@ use crate::{FOUNDERS, Network, until};
 
 /// Node 4 has taken the place of node 0.
 fn with_a_newcomer() -> (tokio::runtime::Runtime, Network) {
+    after_a_rotation(Network::found())
+}
+
+fn after_a_rotation(network: Network) -> (tokio::runtime::Runtime, Network) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let network = Network::found();
     runtime.block_on(async {
         network.claim(0).await;
         network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, 4) }).await;
@@ -54,6 +57,23 @@ fn b774_a_newcomer_that_has_lost_its_store_comes_back_though_no_upstream_is_up()
     let (runtime, mut network) = with_a_newcomer();
     let checkpoint = network.configs[4].data.join("checkpoint.json");
     runtime.block_on(until("it has saved a checkpoint", async || checkpoint.exists().then_some(())));
+    switch_all_off(&mut network);
+    std::fs::remove_dir_all(network.configs[4].store_path()).unwrap();
+    (1..=FOUNDERS).for_each(|node| network.start(node));
+    runtime.block_on(network.await_voting(4));
+}
+
+#[test]
+fn b1062_so_does_one_whose_config_names_a_checkpoint_from_before_its_seat() {
+    let network = Network::found();
+    let checkpoint = async || network.nodes[&1].handle().store().checkpoint().unwrap();
+    let early = crate::evidence::run(until("a block is final", checkpoint));
+    let (runtime, mut network) = after_a_rotation(network);
+    let own = network.configs[4].data.join("checkpoint.json");
+    runtime.block_on(until("it has saved a checkpoint", async || own.exists().then_some(())));
+    let path = own.with_file_name("early.json");
+    std::fs::write(&path, serde_json::to_vec(&early).unwrap()).unwrap();
+    network.configs[4].checkpoint = Some(path);
     switch_all_off(&mut network);
     std::fs::remove_dir_all(network.configs[4].store_path()).unwrap();
     (1..=FOUNDERS).for_each(|node| network.start(node));

@@ -20,7 +20,8 @@ use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Keys, Node};
 use tessel_protocol::{Address, Certificate, Chain, Evidence, Exit, Newcomer, Offence, Receipt, SeatAction};
 use tessel_protocol::{
-    SeatOrder, SigningKey, Slot, Statement, Transfer, ValidatorId, Vote, Wallet, encode, escrow, fixture,
+    SeatOrder, SigningKey, Slot, Statement, Transfer, TrustedCheckpoint, ValidatorId, Vote, Wallet, encode,
+    escrow, fixture,
 };
 use tessel_replica::{Message, Phase, Request};
 
@@ -310,6 +311,24 @@ fn with_a_stranded_founder() -> Network {
 #[test]
 fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
     let mut network = with_a_stranded_founder();
+    network.start(3);
+    evidence::run(network.await_voting(3));
+}
+
+#[test]
+fn b1062_a_founder_that_has_outlasted_the_others_comes_back_with_no_store() {
+    let mut network = with_a_stranded_founder();
+    network.start(3);
+    let (config, members) =
+        (network.configs[3].clone(), network.nodes[&4].handle().chain().members().clone());
+    let has_saved = || {
+        let saved = std::fs::read(config.data.join("checkpoint.json")).ok()?;
+        let saved: TrustedCheckpoint = serde_json::from_slice(&saved).ok()?;
+        (*network.devnet.chain.through(&saved.handovers).ok()?.members() == members).then_some(())
+    };
+    evidence::run(until("it has saved a checkpoint", async || has_saved()));
+    (0..=3).for_each(|founder| drop(network.nodes.remove(&founder)));
+    std::fs::remove_dir_all(config.store_path()).unwrap();
     network.start(3);
     evidence::run(network.await_voting(3));
 }

@@ -1,0 +1,13 @@
+# B1062. A validator with no store passed over the checkpoint that would bring it back
+
+**Found by** an independent test of the operator's tools, by a model, in two cases.
+
+**How it showed.** A validator's store was moved aside, by the runbook, with no upstream up. It stayed behind for good while the others called it, and lost its seat. One had joined from a checkpoint, which its config still named. The other was the only founder.
+
+**Cause.** [Its own checkpoint](B774-a-newcomer-without-upstreams.md) was used only by a key that is no founder's, and only if the config named none. Neither is what matters, which is whether it could talk to anybody from where it would start.
+
+**Fix.** An empty store starts from the node's own checkpoint if, at the genesis or the config's checkpoint, its key had no number, or nobody else of that time still has a seat. The own checkpoint must lead through the same handovers as the config's, and be of a later epoch.
+
+**Rejected.** Always to prefer it. A founder that can reach another needs no state from peers, and so also comes back when none of them has a recent one.
+
+**Tests.** The two `b1062_` in the node's `seats`.
