@@ -20,7 +20,7 @@ It answers `busy` to any other that offers no more than the one left out, and `f
 | With refusals | 1,082,412 | 0 | 0 | `acknowledgment` |
 
 The rest were refused for good, about 2,600 in each. Clients sent refused transfers again 2.4 million times, and receipts then reached them up to 38 s after the node had reported the block, with a p99 of 28 s for 1.8 before.
-The broken check is 115 refusals for want of funds that were heard over a slot after those funds were final. That fits such late answers. Whether the node or the lab's one client process held them up was not traced.
+The broken check is 115 refusals for want of funds that were heard over a slot after those funds were final. They were right when they were given, and the lab's starved clients [read them late](B1130-a-refusal-that-was-read-late.md).
 
 An earlier run, before the limit outlasted its cause, was offered nine times what it paid, and left 693,000 unanswered.
 

@@ -7,4 +7,5 @@ The core had no idle time, and the clients were at most 52 ms late. No answer wa
 
 **Cause.** Not traced. A node's API gives way to all its other work, so this may be [B801](B801-catching-up-on-one-core.md) as a client sees it. No fix was tried.
 
-**Test.** That story. [strict.toml](../blackbox/strict.toml) expects it to fail.
+**Tests.** That story, which [strict.toml](../blackbox/strict.toml) expects to fail, and `known_b1030_…` in `crates/lab/tests/starved.rs`. The simulator has no API, so that shows only the core thread's part:
+the slot begins when that thread takes the transfer from its inbox, and the answer waits for the step that is under way.

@@ -11,9 +11,10 @@
 
 At 3,000 a second `scattered` was fine. A load balancer in front of several nodes gives such traffic.
 
-**Cause.** Not traced.
+**Cause.** Not traced on real processes. In the simulator, once a core thread is full, each scattered transfer is forwarded 17 times, for 1.5 times from a wallet that keeps to one node. The leaders spend their time on those.
 
-**Test.** None. In the simulator, four validators at 1,000 a second with `transfer_ns` 400,000 wait 1.07 s at p99 with either traffic, and send the same bytes. A test on real processes would depend on the machine's speed.
+**Test.** `known_b191_…` in `crates/lab/tests/starved.rs`. Four validators whose core threads take 0.4 ms for each forwarded transfer are offered 90,000 in 30 s. They pay all from `home`, and 61,000 if they are `scattered`.
+At 1,000 a second both are fine. No fix was tried.
 
 **Tried again,** with drills of four validators on `lan`, 6,000 scattered transfers a second for 20 s, once each. Neither build showed it, so nothing proves it mended.
 
@@ -22,4 +23,4 @@ At 3,000 a second `scattered` was fine. A load balancer in front of several node
 | 48dd9897 | 858 / 1,561 | 1,092 / 1,836 |
 | With twenty beats and the new forwarding | 168 / 271 | 201 / 309 |
 
-One likely cause is gone: each paid nonce changed the rank of every later one that waited behind a gap, so a backlog made each block dearer ([entry 135](135-the-pool-on-the-core-thread.md)).
+Another likely cause is gone: each paid nonce changed the rank of every later one that waited behind a gap, so a backlog made each block dearer ([entry 135](135-the-pool-on-the-core-thread.md)).

@@ -8,4 +8,5 @@
 
 **Tried.** Workers of lower priority made the pings quicker, and the stalls no shorter.
 
-**Test.** None. It takes a starved processor, and comes by chance.
+**Test.** `known_b828_…` in `crates/lab/tests/starved.rs`. Seven simulated validators on a LAN, with processors 320 times slower, keep finalizing at 5 transfers a second. At 100 they skip round after round, and nothing is final for 45 s.
+It shows that live leaders are skipped, and does not tell L9 from the timer.

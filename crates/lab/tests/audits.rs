@@ -272,6 +272,16 @@ fn slow_leaders_pay_all_that_was_accepted_with_seed_15() {
     assert!(report.violations.is_empty(), "{:?}", report.violations);
 }
 
+/// The mild case: the same partition as above, after which some seeds leave transfers out.
+#[test]
+fn known_b59_slow_leaders_leave_out_what_was_accepted_in_a_partition_with_seed_6() {
+    let report = run(&slow_backlog(20), 6, |_| {});
+    assert!(
+        report.violations.iter().any(|it| it.promise == Promise::NotLost),
+        "this seed no longer shows B59: see whether any other does, before you call it mended"
+    );
+}
+
 /// Clients send four times what is paid. What nodes accept before they notice is more than five short blocks hold.
 #[test]
 fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {

@@ -44,6 +44,18 @@ fn a_transfer_that_is_refused_for_want_of_funds_that_it_has() {
     assert!(refused(1_000_000_000).keeps(Promise::Acknowledgment));
 }
 
+/// The refusal is right when it is given. The funds come later, and the client reads later still.
+#[test]
+fn known_b1130_a_node_is_blamed_for_a_refusal_that_its_client_read_late() {
+    let funding = Row { to: 7, ..row(20_000, 8, 900_000_000, Kind::Ok) };
+    let rows = vec![row(0, 7, 1_500_000_000, Kind::Ok), funding];
+    let mut case = Case::simulate(json!({"validators": 4, "duration_s": 50}), rows);
+    let refusal = case.record.answers.iter_mut().find(|answer| answer.row == 0).unwrap();
+    assert_eq!(refusal.reply, Reply::Refused(Reason::InsufficientFunds));
+    refusal.at = refusal.at + 30_000;
+    case.breaks(Promise::Acknowledgment, "for want of funds that it had");
+}
+
 #[test]
 fn a_node_that_reports_a_height_again() {
     let mut case = Case::good();

@@ -1,0 +1,26 @@
+# B1130. A drill blames a node for a refusal that its own client read late
+
+**Open,** in the lab's checker. The nodes were right. Found by a drill of [sixteen validators in overload](375-refusing-early.md), and traced by a model.
+
+**How it showed.** The drill broke `acknowledgment` 115 times, with "refused row … for want of funds that it had". A second run, on more crowded cores, did so 98 times.
+
+**What the check saw.** The load sweeps each new wallet 15 s after it has sent that wallet's deposit. In an overload the deposit is not final by then, so the sweep is rightly refused, and its client tries three times.
+The check takes the time at which the client heard the last refusal. It calls that false if the funds were final at that node a slot earlier.
+
+**Cause.** The lab's clients read their answers many slots late. A build that logged each step of every such refusal was run twice with the same load, for 18,765 refusals. Neither run broke this check, which needs the funds to come while a third refusal lies unread.
+
+| Median / longest, in s | First run | Second run |
+|---|---|---|
+| From the pool's verdict to the API | 0.01 / 0.3 | 0.02 / 0.3 |
+| From there to the socket | 0.05 / 0.6 | 0.1 / 0.6 |
+| From there until the client read it | 2.3 / 31 | 4.3 / 19 |
+
+A node thus passed every verdict on within a second. The answers then lay in the clients' own sockets, up to 11 MB in one, since each of their three threads got an eighth of a core, for a million calls. The same explains the receipts that were 38 s late.
+
+**No answer was wrong.** The pool gives this refusal only as it admits a transfer, from the state of the last block that it has reported, and never for one that it holds. So none follows that node's `pending`.
+A sweep that is sent again once its funds are final is paid, as the manual says.
+
+**Left.** The check is unchanged, so a drill whose clients are starved can break it with no fault of a node. Judging by the time of sending would also excuse a node that holds a transfer and then answers from an old state.
+To be both right and as strict, the record would need each verdict's time from the node.
+
+**Tests.** `known_b1130_…` in `crates/lab/tests/planted/losses.rs` delays one right refusal. `b1130_…` in `crates/lab/tests/starved.rs` is an overload whose clients hear at once: about 750 such refusals, and none is false.
