@@ -10,7 +10,8 @@
 
 **Fix.** A node that [refuses a fee](375-refusing-early.md) for its backlog names one more. That is never a fee too high, since it would not take a lower one. A few transfers that were left out raise nothing, and a few high fees in a backlog do not set its price.
 
-**Left.** For a node that holds no backlog, the same blocks are made when leaders are quick and everybody chooses to pay more, so no rule that reads only today's headers can be right in both cases.
-Naming the lowest fee that was paid would never let the fee fall again, since payers follow it. A fix needs the leader's word in the header.
+**Left, and why the blocks cannot tell.** Take a node that holds nothing, such as an idle follower, on two chains. On one, slow leaders pay a few transfers of a backlog at a fee of 7. On the other, quick leaders are offered just those few.
+The blocks are the same, so the node names the same fee on both. On the first, nothing under 8 gets in soon. If it names 8 on the second, payers who follow it make the same blocks at 8, and it must name 9: the fee rises for ever on a chain with room.
+So a fix needs more than today's blocks: the leader's word in its header, which is a new version of the rules, and lets any leader raise the fee.
 
-**Tests.** `b813_…` and `a_few_dear_transfers_…` in `crates/ledger/tests/ledger/backlog.rs`, and `known_b813_…` in `forwarding.rs` beside it.
+**Tests.** `b813_…` and `a_few_dear_transfers_…` in `crates/ledger/tests/ledger/backlog.rs`. In `forwarding.rs` beside it are `known_b813_…`, and the two chains, as `the_same_blocks_are_made_…`.

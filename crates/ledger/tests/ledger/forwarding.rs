@@ -504,6 +504,27 @@ fn known_b813_fee_now_stays_at_the_least_at_a_node_that_holds_nothing_which_shor
     assert_eq!(idle.pool.fee_now(), 1, "B813 seems to be mended");
 }
 
+/// Why B813 cannot be mended from the blocks. One leader is slow and has a backlog. The other is quick, and is offered
+/// just what the first pays.
+#[test]
+fn the_same_blocks_are_made_where_the_least_fee_gets_in_and_where_it_does_not() {
+    let (mut slow, mut quick) = (Node::new(201, RICH_BALANCE), Node::new(201, RICH_BALANCE));
+    for wallet in 1..=200 {
+        slow.admit(Transfer { fee: 7, ..slow.transfer(wallet, 0, 1, 0) }, Origin::Peer(SECOND)).unwrap();
+    }
+    for _ in 0..5 {
+        let short = slow.build(2_000);
+        short.transfers.list().iter().for_each(|&it| quick.admit(it, Origin::Peer(SECOND)).unwrap());
+        assert_eq!(quick.step().0.transfers.list(), short.transfers.list());
+        slow.settle(&short);
+    }
+    let gets_in = |mut leader: Node, most_bytes| {
+        leader.submit(0, 0).unwrap();
+        leader.build(most_bytes).transfers.list().iter().any(|it| it.fee == 1)
+    };
+    assert_eq!([gets_in(slow, 2_000), gets_in(quick, 2_000_000)], [false, true]);
+}
+
 /// This node led a round that was lost, and so holds a busy wallet's whole run. No other node has its last nonce.
 #[test]
 fn b550_a_former_leader_sends_its_own_clients_transfer_however_many_of_its_peers_come_before() {
