@@ -4,7 +4,7 @@ Keys that have left can sign blocks and handovers of their own epochs ([B390](B3
 
 | A lying node | The client |
 |---|---|
-| Hides the handovers that show the leaving | Takes every node's handovers before it believes a proof. An answer stands for one epoch's time, or until a new handover |
+| Hides the handovers that show the leaving | Takes every node's handovers before it believes a proof. An answer stands for one epoch's time from [the node's last block](B1111-a-stale-answer-that-stood.md), or until a new handover |
 | Shows forged handovers | Finds the parting by bisection, and refuses every proof, unless a cursor vouches for an epoch in which that fork is spent |
 | Shows a forged block between true handovers | Believes a block of an old epoch only if hashes lead to it from that epoch's closing block, or if all its nodes have it |
 

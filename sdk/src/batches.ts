@@ -18,6 +18,9 @@ const BATCH_FACTOR = 8;
 /** The proofs that have passed in one answer, by height. The receipts of a block share one. */
 type Blocks = Map<number, [Chain, Finality]>;
 
+/** A transfer that is valid for this long after an epoch's end is not of its time. It is half of the usual epoch. */
+const OUTLIVING_MS = 12 * 3_600_000;
+
 /** The receipt in a node's answer about the transfer with this id. */
 export async function receiptOf(
   id: string,
@@ -31,7 +34,12 @@ export async function receiptOf(
   const receipt = known ? verifyReceiptIn(...known, json) : verifyReceipt(chain, json);
   blocks?.set(receipt.finality.header.height, [chain, receipt.finality]);
   ensure(transferId(receipt.transfer) === id, "the receipt is for another transfer");
-  if (chain.isRetiredBy(ask.epochs.latest)) await checkNonceUsed(receipt.transfer, ask);
+  if (chain.isRetiredBy(ask.epochs.latest)) {
+    await checkNonceUsed(receipt.transfer, ask);
+    // A rival may have used it.
+    const slots = receipt.transfer.last_valid_slot - ask.epochs.chainIn(chain.epoch.number + 1).epoch.slot;
+    if (slots * chain.genesis.slot_ms > OUTLIVING_MS) await ask.tie(receipt.finality.header);
+  }
   return withHandovers(chain, receipt);
 }
 

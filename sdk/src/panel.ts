@@ -5,7 +5,8 @@
 // handovers of all its nodes, stops if those conflict, and believes no block of an old epoch for its signatures alone.
 
 import { ancestors } from "./branch.js";
-import { ensure } from "./encoding.js";
+import type { Chain } from "./chain.js";
+import { ensure, parse, u32 } from "./encoding.js";
 import type { Parting } from "./evidence.js";
 import type { Checkpoint, Header } from "./formats.js";
 import { checkpointOf, epochOf } from "./header.js";
@@ -34,8 +35,8 @@ const SILENT = "it has not shown its handovers, for which a proof waits up to 4 
 const MAX_ANCHORS = 100_000;
 
 interface Member {
-  /** The client's epoch and the time when the node last had no other handovers. */
-  agreed: { epoch: number; atMs: number };
+  /** The client's epoch when the node last had no other handovers, and until when that answer stands. */
+  agreed: { epoch: number; untilMs: number };
   conflict?: Parting | undefined;
   restsUntilMs?: number;
   /** When its last question ended. */
@@ -47,6 +48,10 @@ interface Member {
 }
 
 const pause = (ms: number): Promise<void> => new Promise((resume) => setTimeout(resume, ms));
+
+/** Seats change once in an epoch, and one change leaves no quorum free to sign again. */
+const lastingMs = ({ epoch, genesis }: Chain): number =>
+  epoch.parameters.epoch_slots * genesis.slot_ms || FIXED_SET_MS;
 
 export class Panel {
   readonly #nodes: Nodes;
@@ -61,7 +66,7 @@ export class Panel {
   #linking = Promise.resolve();
 
   constructor(nodes: Nodes) {
-    const agreed = { epoch: 0, atMs: nodes.chain.genesis.start };
+    const agreed = { epoch: 0, untilMs: nodes.chain.genesis.start + lastingMs(nodes.chain) };
     this.#nodes = nodes;
     this.#members = nodes.urls.length > 1 ? nodes.urls.map(() => ({ agreed })) : [];
   }
@@ -114,9 +119,8 @@ export class Panel {
     await Promise.race([linked, agreed]).finally(() => over.abort());
   }
 
-  /** As `confirm`, but a client with one node follows the hashes too. Calls take turns, or each would read them all. */
+  /** As `confirm`, by the hashes alone, since all the nodes may be one liar. Calls take turns, or each would read them all. */
   async tie(header: Header, signal: AbortSignal): Promise<void> {
-    if (this.#members.length > 0) return this.confirm([header], signal);
     const linked = this.#linking.then(() => this.#checkLinked(header, signal));
     this.#linking = linked.catch(() => {});
     return linked;
@@ -192,10 +196,7 @@ export class Panel {
   }
 
   #isDue({ agreed, conflict, restsUntilMs = -Infinity }: Member): boolean {
-    const { epoch, genesis } = this.#nodes.epochs.latest;
-    // Seats change once in an epoch, and one change leaves no quorum free to sign again.
-    const lastsMs = epoch.parameters.epoch_slots * genesis.slot_ms || FIXED_SET_MS;
-    const stands = agreed.epoch === epoch.number && Date.now() < agreed.atMs + lastsMs;
+    const stands = agreed.epoch === this.#nodes.epochs.latest.epoch.number && Date.now() < agreed.untilMs;
     return !stands && !conflict && performance.now() >= restsUntilMs;
   }
 
@@ -215,25 +216,42 @@ export class Panel {
     const compare = async () => {
       // Handovers that do not verify may go on from another past.
       const [followed] = await Promise.allSettled([epochs.fetch(Infinity, get)]);
-      const epoch = epochs.latest.epoch.number;
+      const chain = epochs.latest;
       const conflict = (member.conflict = await epochs.parting(get));
       if (!conflict && followed.status === "rejected") throw followed.reason;
       if (conflict && !epochs.isSpent(conflict)) sightings.add(conflict);
-      member.agreed = { epoch, atMs };
+      const untilMs = Date.now() + Math.min(restMs(), lastingMs(chain));
+      const agreed = (member.agreed = { epoch: chain.epoch.number, untilMs });
+      // A node that is behind knows nothing of later handovers. So its answer is only as new as its last block.
+      void lastBlockMs.then(
+        (ms) => (agreed.untilMs = Math.max(untilMs, Math.min(atMs, ms) + lastingMs(chain))),
+      );
     };
+    const restMs = () =>
+      Math.max(RETRY_MS, isLate ? 0 : REST_FACTOR * Math.min(performance.now() - startMs, TURN_MS));
+    const lastBlockMs = this.#lastBlockMs(node).catch(() => -Infinity);
     const startMs = performance.now();
     member.isSilent &&= startMs < member.endedMs! + FORGIVEN_MS;
     wait();
     // One broken connection must not hide what the node knows.
     await compare()
       .catch((trouble) => (isLate ? Promise.reject(trouble) : compare()))
-      .catch(() => {
-        const waitedMs = isLate ? 0 : Math.min(performance.now() - startMs, TURN_MS);
-        member.restsUntilMs = performance.now() + Math.max(RETRY_MS, REST_FACTOR * waitedMs);
-      });
+      .catch(() => (member.restsUntilMs = performance.now() + restMs()));
     cancel();
     Object.assign(member, { isSilent: isLate, turn: undefined, endedMs: performance.now() });
     endTurn();
+  }
+
+  async #lastBlockMs(node: number): Promise<number> {
+    const { start, slot_ms } = this.#nodes.chain.genesis;
+    const status = await this.#nodes.withDeadline(
+      node,
+      undefined,
+      REQUEST_MS,
+      (ask) => ask("/v1/status"),
+      true,
+    );
+    return start + slot_ms * parse(u32, status.final_slot);
   }
 
   #blame(node: number): void {

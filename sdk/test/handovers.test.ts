@@ -655,6 +655,78 @@ test("B974: keys that have left prove a rival only in a block that hashes lead t
   }
 });
 
+test("B1110: nodes that all vouch for a block of retired keys settle no lasting transfer", async (t) => {
+  trustSignatures(t);
+  const old = new Chain(first.genesis);
+  const [real, forged] = [branch(old, [1, 2, 900, 901], 900, [1, 2, 3]), branch(old, [3])];
+  const [rival] = finish(receiptsIn(forged.blocks[0]!, () => true));
+  const transfer = { ...rival!.transfer, fee: "0" };
+  const reason = { kind: "replaced", rival };
+  const url = await nodeWith(t, real.handovers, {
+    "/v1/transfers": { status: "expired" },
+    "/v1/failures": { kind: "failure", version: 3, id: transferId(transfer), transfer, reason },
+    "/v1/headers/3?": withHeaders(forged.blocks)["/v1/headers/"],
+    // Its word for the forged block comes first.
+    "/v1/headers/": (request: IncomingMessage) =>
+      sleep(500, withHeaders(real.blocks)["/v1/headers/"](request)),
+  });
+  const refused = new AbortController();
+  const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+  const client = new Client(chainOf(old, real), [url, url], { onTrouble });
+  await assert.rejects(client.send({ transfer, signature: "" }, refused), /second past/);
+});
+
+test("B1110: retired keys cannot say that a lasting transfer was paid, though its nonce is used", async (t) => {
+  trustSignatures(t);
+  const old = new Chain(first.genesis);
+  const real = branch(old, [1, 2, 900, 901], 900, [1, 2, 3]);
+  const leafOf = (bytes: Uint8Array) =>
+    createHash("sha256")
+      .update(Uint8Array.of(0, ...bytes))
+      .digest("hex");
+  const proofWith = ({ finality }: FeedBlock, fields: Partial<Header>) => {
+    const header = { ...finality.header, ...fields };
+    const vote = { kind: "finalize" as const, target: checkpointOf(header) };
+    return { ...finality, header, certificate: { ...finality.certificate, vote } };
+  };
+  const [model] = finish(receiptsIn(real.blocks[0]!, () => true));
+  const transfer = { ...model!.transfer, last_valid_slot: 2 ** 32 - 1 };
+  const body = { transfers: 1, transfers_root: leafOf(Buffer.from(transferId(transfer), "hex")) };
+  const receipt = { ...model, transfer, index: 0, path: [], finality: proofWith(real.blocks[0]!, body) };
+  const account = { address: transfer.from, balance: "0", nonce: String(Number(transfer.nonce) + 1) };
+  const state = { root: leafOf(encode(Account, account)), accounts: 1, burned: "0" };
+  const finality = proofWith(real.blocks.at(-1)!, { state });
+  const url = await nodeWith(t, [], {
+    "/v1/transfers": { status: "finalized", receipt },
+    "/v1/accounts": { kind: "balance", version: 4, account, number: 0, path: [], finality },
+    ...withHeaders(real.blocks),
+  });
+  const refused = new AbortController();
+  const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+  const client = new Client(chainOf(old, real), [url], { onTrouble });
+  await assert.rejects(client.send({ transfer, signature: "" }, refused), /second past/);
+});
+
+test("B1111: a node that was far behind is asked again, and a current one is not", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const [liar, real] = [await nodeOf(t, branch(chain, [1, 3, 7])), branch(chain, [2], 2, [0, 1, 2])];
+  const realNow = Date.now;
+  let skippedMs = 0;
+  t.mock.method(Date, "now", () => realNow() + skippedMs);
+  for (const isBehind of [true, false]) {
+    const shown: Handover[] = [];
+    const honest = await nodeWith(t, shown, { "/v1/status": { final_slot: isBehind ? 1 : chain.slotNow() } });
+    const nodes = new Nodes(chain, [liar, honest], 300_000);
+    const forged = () => nodes.withDeadline(0, t.signal, 300_000, (ask) => blockAt(2, ask));
+    await forged();
+    await sleep(1000);
+    shown.push(...real.handovers);
+    skippedMs += 40_000;
+    await (isBehind ? assert.rejects(forged(), /later than the one that closed/) : forged());
+  }
+});
+
 test("B979: a feed follows its branch back over a handover whose trailing blocks share rounds with later ones", async (t) => {
   trustSignatures(t);
   const chain = new Chain(first.genesis);

@@ -47,7 +47,8 @@ impl Client {
     /// The same clients, each of which asks all before it believes a proof.
     pub(crate) fn together(clients: Vec<Self>) -> Vec<Self> {
         let panel = (clients.len() > 1).then(|| Arc::new(Panel::new(&clients)));
-        clients.into_iter().map(|client| Self { panel: panel.clone(), ..client }).collect()
+        let alone = Arc::default();
+        clients.into_iter().map(|it| Self { panel: panel.clone(), alone: Arc::clone(&alone), ..it }).collect()
     }
 
     /// Takes the genesis from the node itself, and so trusts it to be on the right chain.
@@ -339,16 +340,13 @@ impl Client {
         self.check_age(&receipt.transfer, &receipt.finality.header).await
     }
 
-    /// A transfer can outlive the keys that settled it. Their block then counts only if it is of the past that the
-    /// handovers vouch for, which among several nodes [`Self::complete`] has shown.
+    /// A transfer can outlive the keys that settled it. Their block then counts only if hashes lead to it from
+    /// the handovers. The nodes' word will not do, since all of them may be one liar.
     async fn check_age(&self, transfer: &Transfer, block: &Header) -> Result<(), Error> {
         let Err(retired) = self.verifier.check_age(transfer, block) else { return Ok(()) };
-        if self.panel.is_some() {
-            return Ok(());
-        }
         let mut alone = self.alone.lock().await;
-        let panel = alone
-            .get_or_insert_with(|| Panel::new(&[Self::at(self.endpoint.clone(), self.verifier.clone())]));
+        let own = || Panel::new(&[Self::at(self.endpoint.clone(), self.verifier.clone())]);
+        let panel = self.panel.as_deref().unwrap_or_else(|| alone.get_or_insert_with(own));
         match panel.link(Mark::of(block)).boxed().await {
             Ok(()) => Ok(()),
             Err(lost @ Error::Unreachable(_)) => Err(lost),

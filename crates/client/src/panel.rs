@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{FutureExt, OptionFuture, join_all, select_ok, try_join_all};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use tessel_protocol::{Address, Checkpoint, Hash, Header, Height, ProofError, SeenFork, Time};
+use tessel_protocol::{Address, Chain, Checkpoint, Hash, Header, Height, ProofError, SeenFork, Time};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard, WaitForCancellationFutureOwned};
@@ -57,7 +57,7 @@ struct Member {
 
 #[derive(Default)]
 struct Record {
-    /// The client's epoch and the time when the node last had no other handovers.
+    /// The client's epoch when the node last had no other handovers, and until when that answer stands.
     agreed: Option<(u32, Time)>,
     /// Its handover and the client's, for one epoch.
     conflict: Option<SeenFork>,
@@ -203,13 +203,8 @@ impl Member {
     /// Returns the end of its turn, if that is to be waited for. The question goes on though its caller is dropped.
     fn ask_if_due(self: &Arc<Self>) -> Option<WaitForCancellationFutureOwned> {
         let (mut record, latest) = (lock(&self.record), self.node.verifier().latest());
-        let (epoch, since) = record.agreed.unwrap_or((0, latest.genesis().start));
-        // Seats change once in an epoch, and one change leaves no quorum free to sign again.
-        let lasts = match latest.parameters().epoch_slots {
-            0 => FIXED_SET_MS,
-            slots => u64::from(slots) * latest.slot_ms(),
-        };
-        if epoch == latest.epoch().number && Utc::now().0 < since + lasts
+        let (epoch, until) = record.agreed.unwrap_or((0, latest.genesis().start + lasting_ms(&latest)));
+        if epoch == latest.epoch().number && Utc::now().0 < until
             || record.conflict.is_some()
             || record.rests_until.is_some_and(|at| Instant::now() < at)
         {
@@ -227,6 +222,8 @@ impl Member {
     /// An answer that comes after the turn still counts.
     async fn ask(self: Arc<Self>, turn: DropGuard) {
         let (node, began, has_answered) = (&self.node, Utc::now().0, AtomicBool::new(false));
+        let endpoint = node.endpoint().clone();
+        let status = tokio::spawn(async move { endpoint.status().await });
         let known = || node.verifier().latest().epoch().number;
         let compare = || async {
             // Handovers that do not verify may go on from another past.
@@ -258,15 +255,37 @@ impl Member {
                 }
             }
         };
-        let mut record = lock(&self.record);
-        (record.is_silent, record.question) = (turn.is_none(), None);
-        let (now, waited) =
-            (Instant::now(), if record.is_silent { Duration::ZERO } else { asked_at.elapsed() });
-        let rest = RETRY_AFTER.max(REST_FACTOR * waited.min(TURN));
-        (record.ended_at, record.rests_until) = (Some(now), answer.is_err().then(|| now + rest));
-        if let Ok((epoch, conflict)) = answer {
-            (record.agreed, record.conflict) = (Some((epoch, began)), conflict);
+        let Some(epoch) = self.note(answer, turn, asked_at.elapsed()) else { return };
+        // A node that is behind knows nothing of later handovers. So its answer is only as new as its last block.
+        let (Ok(Ok(status)), Ok(chain)) = (status.await, node.verifier().chain_in(epoch)) else { return };
+        if let Some((_, until)) = lock(&self.record).agreed.as_mut().filter(|it| it.0 == epoch) {
+            *until = (began.min(chain.start_of(status.final_slot)) + lasting_ms(&chain)).max(*until);
         }
+    }
+
+    /// Ends the turn, and returns the epoch of an answer. For now that stands as long as a failure would.
+    fn note(
+        &self,
+        answer: Result<(u32, Option<SeenFork>), Error>,
+        turn: Option<DropGuard>,
+        took: Duration,
+    ) -> Option<u32> {
+        let (mut record, now) = (lock(&self.record), Instant::now());
+        (record.is_silent, record.question) = (turn.is_none(), None);
+        let rest = if record.is_silent { RETRY_AFTER } else { RETRY_AFTER.max(REST_FACTOR * took.min(TURN)) };
+        (record.ended_at, record.rests_until) = (Some(now), answer.is_err().then(|| now + rest));
+        let (epoch, conflict) = answer.ok()?;
+        let brief_ms = lasting_ms(&self.node.verifier().latest()).min(rest.as_millis() as u64);
+        (record.agreed, record.conflict) = (Some((epoch, Utc::now().0 + brief_ms)), conflict);
+        Some(epoch)
+    }
+}
+
+/// Seats change once in an epoch, and one change leaves no quorum free to sign again.
+fn lasting_ms(chain: &Chain) -> u64 {
+    match chain.parameters().epoch_slots {
+        0 => FIXED_SET_MS,
+        slots => u64::from(slots) * chain.slot_ms(),
     }
 }
 

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use serde_json::json;
-use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Problem, Verifier};
+use serde_json::{Value, json};
+use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Problem, Utc, Verifier};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Height, Offence, ProofError, fixture};
-use tessel_protocol::{FailureProof, FailureReason, Header, Receipt, Slot, Transfer, Wallet, merkle};
+use tessel_protocol::{
+    Checkpoint, FailureProof, FailureReason, Header, Receipt, Slot, Transfer, Wallet, merkle,
+};
 
 use serving::{forgetful, say, serve};
 
@@ -463,13 +465,7 @@ async fn b979_a_feed_follows_its_branch_back_over_a_handover_whose_trailing_bloc
         };
         say(&stream, &format!("{body}\n"));
     });
-    let mut status = json!({
-        "chain": chain.id(), "name": "", "version": "", "phase": "running", "fees": chain.fees(), "fee_now": "1",
-        "justified": last, "finalized": last,
-    });
-    let ones = "validators quorum start slot_ms blocks_per_slot time slot round final_slot height known_height \
-                known_round history_start headers_start pending culprits";
-    ones.split(' ').for_each(|name| status[name] = 1.into());
+    let status = status_at(&chain, last);
     let behind = serve(move |path, mut stream| match path {
         "/v1/status" => say(&stream, &status.to_string()),
         "/v1/evidence" => {
@@ -480,4 +476,76 @@ async fn b979_a_feed_follows_its_branch_back_over_a_handover_whose_trailing_bloc
     let mut feed = Nodes::new(&[current, behind], &forgetful(chain)).unwrap().feed(cursor);
     assert_eq!(feed.next().await.map(|it| it.finality.header.height), Ok(Height(4)));
     assert_eq!(feed.unheard(), []);
+}
+
+/// What a node says whose last block is this one, of slot 1.
+fn status_at(chain: &Chain, last: Checkpoint) -> Value {
+    let mut status = json!({
+        "chain": chain.id(), "name": "", "version": "", "phase": "running", "fees": chain.fees(), "fee_now": "1",
+        "justified": last, "finalized": last,
+    });
+    let ones = "validators quorum start slot_ms blocks_per_slot time slot round final_slot height known_height \
+                known_round history_start headers_start pending culprits";
+    ones.split(' ').for_each(|name| status[name] = 1.into());
+    status
+}
+
+#[tokio::test]
+async fn b1111_a_node_that_was_far_behind_is_asked_again_and_a_current_one_is_not() {
+    let chain = chain();
+    let terms = fixture::terms(&chain, *chain.parameters(), &[0, 1, 2], &[]);
+    let handover = fixture::handover(&chain, fixture::header(&chain, None, 2), terms, 0);
+    for is_behind in [true, false] {
+        let mut status = status_at(&chain, chain.origin());
+        if !is_behind {
+            status["final_slot"] = json!(chain.slot_at(Utc::now().0) + 1);
+        }
+        let (has_news, handover) = (Arc::new(AtomicBool::new(false)), handover.clone());
+        let shows = Arc::clone(&has_news);
+        let honest = serve(move |path, stream| {
+            let shown = (path.ends_with("after=0") && shows.load(Ordering::SeqCst)).then_some(&handover);
+            let page = json!({ "handovers": Vec::from_iter(shown) });
+            say(&stream, &if path == "/v1/status" { &status } else { &page }.to_string());
+        });
+        let liar = node(&chain, &[1, 3, 7], 0, &[]).0;
+        let nodes = Nodes::new(&[liar, honest], &forgetful(Arc::clone(&chain))).unwrap();
+        nodes.home().block(Height(2)).await.unwrap();
+        has_news.store(true, Ordering::SeqCst);
+
+        // A slow answer stands for longer, up to 32 s.
+        let (began, wait) = (Instant::now(), Duration::from_secs(if is_behind { 60 } else { 3 }));
+        while nodes.home().block(Height(2)).await.is_ok() && began.elapsed() < wait {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(nodes.home().block(Height(2)).await.is_err(), is_behind);
+    }
+}
+
+#[tokio::test]
+async fn b1110_nodes_that_all_vouch_for_a_block_of_retired_keys_settle_no_lasting_transfer() {
+    let (chain, [from, to]) = (chain(), [0, 1].map(|it| Wallet::dev(it).address()));
+    let (id, last_valid_slot) = (chain.id(), Slot(u32::MAX));
+    let paid = Transfer { chain: id, from, to, amount: 5, fee: 1, nonce: 0, last_valid_slot, tag: None };
+    let (real, transfers_root) = (fixture::header(&chain, None, 1), merkle::leaf(&[&paid.id().0]));
+    let forged = Header { transfers: 1, transfers_root, ..fixture::header(&chain, None, 2) };
+    let terms = fixture::terms(&chain, *chain.parameters(), &[0, 1, 2], &[]);
+    let handover = fixture::handover(&chain, fixture::header(&chain, Some(&real), 3), terms, 0);
+    let finality = fixture::feed_block(&chain, std::slice::from_ref(&forged)).finality;
+    let receipt = Receipt::new(paid, 0, Vec::new(), finality.into());
+    let liar = serve(move |path, stream| {
+        let body = match path.split(['/', '?']).nth(2).unwrap() {
+            "handovers" => json!({ "handovers": Vec::from_iter(path.ends_with("=0").then_some(&handover)) }),
+            "headers" if path.starts_with("/v1/headers/2?") => json!({ "headers": [&forged] }),
+            "headers" => {
+                // Its word for the forged block comes first.
+                std::thread::sleep(Duration::from_millis(500));
+                json!({ "headers": [&handover.finality.header] })
+            }
+            _ => json!({ "id": paid.id(), "status": "finalized", "receipt": receipt }),
+        };
+        say(&stream, &body.to_string());
+    });
+    let nodes = Nodes::new(&[&liar, &liar], &forgetful(chain)).unwrap();
+    let answer = nodes.home().transfer(paid.id(), Duration::ZERO).await;
+    assert!(matches!(answer, Err(Error::Proof(_))), "{answer:?}");
 }
