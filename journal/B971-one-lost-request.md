@@ -6,7 +6,7 @@
 
 **Cause.** The nodes were ranked by one request each, and the first in that order to answer at all was believed.
 
-**Fix.** While they are ranked, a node that fails is asked once more, and then again for up to 4 s unless another has proved a current block. An answer about the present is refused if it is of an earlier block than the latest proof. A node that fails in answering gets two more tries. `transfer build` does the same.
+**Fix.** While they are ranked, a node that fails is asked once more, and then again for up to 4 s unless another has proved a current block. An answer about the present is refused if it is of an earlier block than the latest proof. A node that fails in answering is [asked again](B1112-a-history-from-a-lagging-follower.md). `transfer build` does the same.
 
 Two more cases were of this kind. `tessel receipt` knew nothing of a paid transfer after one lost request, and now asks again too. The SDK's `history` took the first proof that was under three slots old, so a node that had just been cut off hid the last payments. It now goes by the latest proof of any node.
 

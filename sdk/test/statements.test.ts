@@ -209,3 +209,13 @@ test("B971: a history goes by the node with the latest proof, though the first w
     assert.ok(tries < 5, "the last payment is always left out");
   }
 });
+
+test("B1113: a watch goes on at the node that gave its start", async (t) => {
+  const paths: string[] = [];
+  const hung = await listen(t, ({ url }) => void paths.push(url!));
+  const watch = new Client(chain, [hung, nodes[0]!], quiet).watch([addressOf(100)], { signal, after: 0 });
+  t.after(() => watch.return(undefined));
+  await watch.next();
+  assert.ok((await watch.next()).value.postings.length > 0);
+  assert.ok(!paths.some((path) => path.startsWith("/v1/feed/accounts")));
+});

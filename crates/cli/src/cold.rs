@@ -144,7 +144,7 @@ impl Build {
         let build = async |client: &Client, from, recency| {
             self.build(client, from, to.address_on(client.chain()).context("--to")?, recency).await
         };
-        self.prover.ask_about(&from, build).await
+        self.prover.ask_about(&from, build, || false).await
     }
 
     async fn build(&self, client: &Client, from: Address, to: Address, recency: Recency) -> Result<Printout> {

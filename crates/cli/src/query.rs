@@ -18,13 +18,15 @@ use tokio::time::{sleep, timeout};
 use crate::explain;
 use crate::journal::Journal;
 use crate::printout::Printout;
-use crate::remote::{MOST_TRIES, Prover, RETRY_AFTER, Recency, Remote, diagnose};
+use crate::remote::{Prover, RETRY_AFTER, Recency, Remote, diagnose};
 use crate::saving::{save, save_evidence};
 use crate::send::JOURNAL_VARIABLE;
 use crate::wallet::Named;
 
 /// How long a node that is silent has to add to what another has said.
 const SECOND_OPINION: Duration = Duration::from_secs(4);
+/// How often one of several nodes is asked for a transfer, if that fails.
+const MOST_TRIES: u32 = 3;
 
 /// Show a wallet's final balance, with its proof checked.
 #[derive(clap::Args)]
@@ -41,9 +43,8 @@ pub struct Balance {
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
         let wallet = Named::parse(&self.wallet)?;
-        self.prover
-            .ask_about(&wallet, async |client, address, recency| self.look_up(client, address, recency).await)
-            .await
+        let look_up = async |client: &Client, address, recency| self.look_up(client, address, recency).await;
+        self.prover.ask_about(&wallet, look_up, || false).await
     }
 
     async fn look_up(&self, client: &Client, address: Address, recency: Recency) -> Result<Printout> {

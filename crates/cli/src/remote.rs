@@ -1,14 +1,16 @@
 //! The nodes that a command asks.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
 use tessel_node::founding::read_chain_by;
 use tessel_protocol::{Address, Chain, ChainId, Height};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::printout::Printout;
 use crate::wallet::Named;
@@ -20,8 +22,9 @@ const DIAGNOSIS_TIME: Duration = Duration::from_secs(3);
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
 /// The genesis is waited for so long even with a `--timeout` of 0, which sends a transfer without waiting for its receipt.
 const LEAST_DISCOVERY_SECONDS: u32 = 4;
-/// How often, and for how long, one of several nodes is asked a question that fails.
-pub const MOST_TRIES: u32 = 3;
+/// How long one of several nodes has to answer, before the next is asked too.
+const TURN: Duration = Duration::from_secs(4);
+/// For how long after its first failure it is asked again.
 const RETRY_WITHIN: Duration = Duration::from_secs(10);
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -66,35 +69,50 @@ pub struct Prover {
 }
 
 impl Prover {
-    /// Asks the node with the latest proof of a wallet, and then the others until one answers. The question is told how
-    /// recent an answer about the present must be.
+    /// Asks the node with the latest proof of a wallet, and the next as well whenever one fails, or a turn has passed
+    /// and no answer `is_coming_fast`. The question is told how recent an answer about the present must be. It must wait
+    /// for nothing once it has printed or saved anything, since the first answer ends the others.
     pub async fn ask_about(
         &self,
         wallet: &Named,
         question: impl AsyncFn(&Client, Address, Recency) -> Result<Printout>,
+        is_coming_fast: impl Fn() -> bool,
     ) -> Result<Printout> {
         let in_turn = async |nodes: &Nodes, deadline| {
-            let (address, mut first_error) = (wallet.address_on(nodes.chain())?, None);
+            let address = wallet.address_on(nodes.chain())?;
             let (clients, latest) = nodes.freshest_first(address, deadline).await;
             nodes.check_unforked().await?;
-            for client in clients {
-                let began = Instant::now();
-                for tries in 1.. {
-                    let error = match diagnose(question(client, address, Recency(latest)).await, client).await
-                    {
-                        Err(error) if error.is::<Error>() => error,
-                        answer => return answer,
-                    };
-                    // It may have just proved the wallet, and the others be behind.
-                    let is_passing = latest.is_some() && error.downcast_ref().is_some_and(Error::is_passing);
-                    first_error = first_error.or(Some(error));
-                    if !is_passing || tries == MOST_TRIES || began.elapsed() > RETRY_WITHIN {
-                        break;
-                    }
-                    tokio::time::sleep(RETRY_AFTER).await;
+            let ask = async |place: usize, first_failure: Option<Instant>| {
+                if first_failure.is_some() {
+                    sleep(RETRY_AFTER).await;
                 }
+                let answer = question(clients[place], address, Recency(latest)).await;
+                (place, first_failure, diagnose(answer, clients[place]).await)
+            };
+            let (mut unasked, mut errors) = (0..clients.len(), BTreeMap::new());
+            let mut open = FuturesUnordered::from_iter(unasked.next().map(|first| ask(first, None)));
+            loop {
+                let is_next_due = match timeout(TURN, open.next()).await {
+                    Err(_) => !is_coming_fast(),
+                    Ok(None) => break,
+                    Ok(Some((place, first_failure, Err(error)))) if error.is::<Error>() => {
+                        // It may be the only one that can answer, and a moment behind another.
+                        let since = first_failure.unwrap_or_else(Instant::now);
+                        let is_passing =
+                            latest.is_some() && error.downcast_ref().is_some_and(Error::is_passing);
+                        if is_passing && since.elapsed() < RETRY_WITHIN {
+                            open.push(ask(place, Some(since)));
+                        }
+                        errors.insert(place, error);
+                        first_failure.is_none() || !is_coming_fast()
+                    }
+                    Ok(Some((.., answer))) => return answer,
+                };
+                open.extend(is_next_due.then(|| unasked.next()).flatten().map(|next| ask(next, None)));
             }
-            Err(first_error.unwrap_or_else(|| Error::Url.into()))
+            // That a validator keeps no statements does not say why a follower has failed.
+            let is_idle = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Node(it)) if it.code == "no_statements");
+            Err(errors.into_values().min_by_key(is_idle).unwrap_or_else(|| Error::Url.into()))
         };
         self.ask_all(in_turn).await
     }
@@ -186,7 +204,7 @@ impl Remote {
 /// The chain of the first node that answers, and that node.
 async fn discover(nodes: &[Endpoint]) -> Result<(Chain, &Endpoint), Error> {
     let questions = (0..).zip(nodes).map(|(place, node): (u32, _)| async move {
-        tokio::time::sleep(place * DISCOVERY_PATIENCE).await;
+        sleep(place * DISCOVERY_PATIENCE).await;
         Ok::<_, Error>((checked::chain(node.genesis().await?)?, node))
     });
     Ok(select_ok(questions.map(Box::pin)).await?.0)

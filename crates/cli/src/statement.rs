@@ -1,5 +1,6 @@
 //! An account's transfers: those of a period, and new ones as they come.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, Write, stdout};
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use crate::wallet::Named;
 const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag,account,balance\n";
 /// A node whose last block is older than this is behind, or the chain has stalled.
 const STALE: Duration = Duration::from_secs(30);
+/// While a turn brings so many, reading the list from another node too would only take processors from it.
+const BRISK_POSTINGS: usize = 500;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -93,11 +96,13 @@ impl History {
         let period = Period { from: from.map(Height), to: to.map(Height), since, before };
         let asked = Utc::now();
         let is_open = to.is_none() && before.is_none_or(|end| end > asked);
+        let lately = Cell::new(0);
         let print = async |client: &Client, address, recency: Recency| {
             let (mut lines, mut count) = (style.header(), 0);
             let post = |posting| {
                 lines += &style.line(posting, format, client.verifier());
                 count += 1;
+                lately.set(lately.get() + 1);
             };
             let [opening, closing] = client.read_statement(address, period, post).await?;
             let (height, time) = (closing.height, Utc(closing.time));
@@ -123,7 +128,7 @@ impl History {
             format.progress(&format!("On the chain {}.", explain::chain(client.chain())));
             Ok(Printout::nothing())
         };
-        prover.ask_about(&wallet, print).await
+        prover.ask_about(&wallet, print, || lately.take() >= BRISK_POSTINGS).await
     }
 }
 

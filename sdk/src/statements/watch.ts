@@ -8,16 +8,20 @@ import { entriesIn, standingAt, standingIn } from "./answers.js";
 import { type AccountStatement, Audit, type Posting, type Standing, hiddenIn } from "./audit.js";
 import { STRETCH_ENTRIES, historyOf } from "./history.js";
 
-/** Statements that follow one another from `start`. A node whose last is `lagMs` behind the clock must be catching up fast. */
+/**
+ * Statements that follow one another from `start`, which `node` gave. A node whose last is `lagMs` behind the clock must be
+ * catching up fast.
+ */
 export async function* watching(
   nodes: Nodes,
+  node: number,
   addresses: string[],
   start: Standing,
   lagMs: number,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<AccountStatement> {
   yield { opening: start, postings: [], closing: start };
-  let [standing, node, refusals] = [start, 0, new Refusals(nodes.urls)];
+  let [standing, refusals] = [start, new Refusals(nodes.urls)];
   const absences = new Absences(nodes, addresses, signal);
   try {
     for (;;) {

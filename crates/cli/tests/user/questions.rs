@@ -1,10 +1,11 @@
 //! Commands that only ask, at nodes that are stale, frozen or of another chain.
 
-use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use tessel_node::devnet::free_addresses;
+use tessel_protocol::Wallet;
 
 use crate::founding::prove_a_fork;
 use crate::gateway::{Gateway, Scene};
@@ -127,6 +128,35 @@ fn b971_one_lost_request_does_not_make_a_stale_node_the_answer() {
             shell.json(&format!("{question} --genesis net/genesis.json --node {},{stale}", current.url));
         assert!(answer["balance"] == "1000000005" || answer["status"] == "finalized", "{question} {lost}");
     }
+}
+
+#[test]
+fn b1112_a_history_waits_for_a_node_that_is_a_moment_behind_if_no_other_can_give_it() {
+    let Scene { shell, node, gateway, .. } = &Scene::with_wallets(2);
+    let (lagging, path) = (Gateway::to(node), "/v1/balances");
+    let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    let mut old = TcpStream::connect(node.trim_start_matches("http://")).unwrap();
+    write!(old, "GET {path}?addresses={} HTTP/1.0\r\n\r\n", Wallet::dev(1).address()).unwrap();
+    let old = std::io::read_to_string(old).unwrap().split_once("\r\n\r\n").unwrap().1.to_owned();
+    assert_ne!(shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 6")), paid);
+    gateway.state().old_answer = Some((path.into(), "{}".into()));
+    lagging.state().old_answer = Some((path.into(), old));
+
+    // With this date it asks for no earlier balances.
+    let mut history =
+        shell.start(&format!("history dev:1 --since 2200-01-01 --node {},{}", gateway.url, lagging.url));
+    history.wait_until(|| lagging.state().heads.iter().filter(|it| it.contains(path)).count() > 3);
+    lagging.state().old_answer = None;
+    assert!(history.end().success());
+}
+
+#[test]
+fn b1112_a_node_that_proves_a_wallet_and_then_hangs_does_not_use_up_the_timeout() {
+    let Scene { shell, node, gateway, .. } = &Scene::with_wallets(2);
+    let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    gateway.state().held = (vec!["/v1/balances".into()], Duration::from_secs(60));
+    let history = shell.json(&format!("history dev:1 --node {},{node} --timeout 29", gateway.url));
+    assert_eq!(history["id"], paid["id"]);
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! Follows a few accounts, and not the whole chain.
 
 use std::cmp::max_by_key;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::future::{FutureExt, join_all};
 use reqwest::Method;
 use tessel_protocol::{Address, Chain, Cursor, Height, SeenFork};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Audit, Standing, Statement, list};
 use crate::branch::Mark;
@@ -15,15 +17,33 @@ use crate::endpoint::Lines;
 use crate::feed::{stall, stall_time};
 use crate::link::Link;
 use crate::lookout::{Lookout, grace};
+use crate::panel::TURN;
 use crate::parting::is_spent;
 use crate::resumable::Resumable;
 use crate::{AccountUpdate, Client, Error, Feed, Period, READY_WITHIN_SLOTS, Utc};
 
 const LEAST_INQUIRY: Duration = Duration::from_secs(2);
+/// A node that is well ends a statement with its first block after this long.
+const STATEMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// A node that brings so many in a statement's usual time is at work on a long one.
+const BRISK_POSTINGS: usize = 500;
+
+fn inquiry_time(chain: &Chain) -> Duration {
+    chain.slot_duration().max(LEAST_INQUIRY)
+}
 
 /// As long as a node that is ready may have had no block.
 fn lately(chain: &Chain) -> Duration {
-    READY_WITHIN_SLOTS * chain.slot_duration().max(LEAST_INQUIRY)
+    READY_WITHIN_SLOTS * inquiry_time(chain)
+}
+
+/// Whether a node has a block after this height, and keeps past balances. With no height, whether it is up to date.
+async fn can_go_on(node: &Client, addresses: &[Address], after: Option<Height>) -> bool {
+    let Ok(latest) = node.balances(addresses, None).await else { return false };
+    match after {
+        Some(height) => latest.height > height && node.balances(addresses, after).await.is_ok(),
+        None => latest.time + lately(node.chain()) >= Utc::now().0,
+    }
 }
 
 /// The transfers of some accounts as they become final, in statements that follow one another with no gap.
@@ -160,14 +180,8 @@ impl Watching {
                 self.check_spent(note.fork, self.after.unwrap_or_default()).await?;
             }
         }
-        let (node, inquiry) = (self.nodes[self.serving].clone(), self.next_inquiry);
-        // Longer than a node that merely has no block takes to say why. The only node is never left.
-        let patience = (2 + self.overruns) * stall_time(node.chain());
-        let read =
-            timeout(if self.nodes.len() > 1 { patience } else { Duration::MAX }, self.read(node)).await;
-        self.overruns += u32::from(read.is_err());
-        let (statement, mut link) =
-            read.map_err(|_| Error::Unreachable("it does not finish a statement".into()))??;
+        let inquiry = self.next_inquiry;
+        let (statement, mut link) = self.read_at_any().await?;
         // A program that resumes after these balances never learns of an earlier payment to an account that they deny.
         let denies = self.nodes.len() > 1
             && link.is_some()
@@ -195,6 +209,55 @@ impl Watching {
         Ok(statement)
     }
 
+    /// Leaves a node that is late for one that has more to tell. The only node is never left.
+    async fn read_at_any(&mut self) -> Result<(Statement, Option<Link>), Error> {
+        loop {
+            let (node, postings) = (self.nodes[self.serving].clone(), Arc::new(AtomicUsize::new(0)));
+            if self.nodes.len() == 1 {
+                return self.read(node, &postings).await;
+            }
+            let successor = self.successor(Arc::clone(&postings));
+            // Longer than a node that merely has no block takes to say why.
+            let patience = (2 + self.overruns) * stall_time(node.chain());
+            let next = tokio::select! {
+                biased;
+                read = self.read(node, &postings) => return read,
+                next = timeout(patience, successor) => next,
+            };
+            self.overruns += 1;
+            let next = next.map_err(|_| Error::Unreachable("it does not finish a statement".into()))?;
+            (self.serving, self.lagged, self.link) = (next, Duration::ZERO, None);
+        }
+    }
+
+    /// Once a statement is overdue and not coming fast, the next of the other nodes that can go on with the watch.
+    fn successor(&self, postings: Arc<AtomicUsize>) -> impl Future<Output = usize> + use<> {
+        let (nodes, addresses, serving) = (self.nodes.clone(), self.addresses.clone(), self.serving);
+        let reached = self.standing.as_ref().map(|it| it.height).or(self.after);
+        let wait = inquiry_time(nodes[0].chain());
+        // The first statement needs no new block. A long one must in the end get the time that it takes.
+        let due = wait + if self.standing.is_some() { STATEMENT_INTERVAL + wait } else { TURN };
+        let due = due.saturating_mul(2u32.saturating_pow(self.overruns / nodes.len() as u32));
+        async move {
+            let probe = |step: usize| {
+                let node = (serving + step) % nodes.len();
+                timeout(wait, can_go_on(&nodes[node], &addresses, reached))
+                    .map(move |it| it.ok()?.then_some(node))
+            };
+            sleep(due).await;
+            while postings.swap(0, Relaxed) >= BRISK_POSTINGS {
+                sleep(due).await;
+            }
+            loop {
+                match join_all(Vec::from_iter((1..nodes.len()).map(probe))).await.into_iter().flatten().next()
+                {
+                    Some(node) => return node,
+                    None => sleep(wait).await,
+                }
+            }
+        }
+    }
+
     async fn ask_others(&mut self, mark: Mark, for_balances: bool) -> Result<(), Error> {
         self.lookout.ask(self.serving, Some(mark)).await?;
         if for_balances {
@@ -214,8 +277,7 @@ impl Watching {
         mut silent: Vec<usize>,
         height: Option<Height>,
     ) -> Vec<(usize, Standing)> {
-        let (wait, nodes, addresses) =
-            (self.nodes[0].chain().slot_duration().max(LEAST_INQUIRY), &self.nodes, &self.addresses);
+        let (wait, nodes, addresses) = (inquiry_time(self.nodes[0].chain()), &self.nodes, &self.addresses);
         let asked = Vec::from_iter((0..nodes.len()).filter(|node| !silent.contains(node)));
         let ask =
             |node: usize| async move { (node, timeout(wait, nodes[node].balances(addresses, height)).await) };
@@ -272,7 +334,7 @@ impl Watching {
         None
     }
 
-    async fn read(&mut self, node: Client) -> Result<(Statement, Option<Link>), Error> {
+    async fn read(&mut self, node: Client, count: &AtomicUsize) -> Result<(Statement, Option<Link>), Error> {
         let Some(opening) = self.standing.clone() else {
             let start = match self.after {
                 Some(_) => node.balances(&self.addresses, self.after).await?,
@@ -298,6 +360,7 @@ impl Watching {
         loop {
             match link.lines.next().await? {
                 AccountUpdate::Block { block } => {
+                    count.fetch_add(block.entries.len(), Relaxed);
                     let mut receipts = node.check_blocks(vec![*block]).await?.done().await?;
                     receipts
                         .try_for_each(|(time, receipt)| audit.add(time, receipt, |it| postings.push(it)))?;

@@ -383,6 +383,34 @@ fn b888_a_watch_of_an_unpaid_address_does_not_ask_a_hung_node_before_each_statem
 }
 
 #[test]
+fn b1113_a_watch_leaves_a_hung_or_stale_node_for_a_good_one_before_any_wait_runs_out() {
+    let stage = traded();
+    stage.run(async {
+        let hung = serve(axum::Router::new().fallback(std::future::pending::<()>)).await;
+        let url = stage.url.clone();
+        let no_stream = async move |uri: Uri| {
+            if uri.path().contains("feed") {
+                std::future::pending::<()>().await;
+            }
+            let answer = tessel_client::http_client()
+                .build()
+                .unwrap()
+                .get(format!("{url}{uri}"))
+                .send()
+                .await
+                .unwrap();
+            (answer.status(), answer.text().await.unwrap())
+        };
+        for bad in [hung, serve(axum::Router::new().fallback(no_stream)).await] {
+            let nodes = Nodes::new(&[&bad, &stage.url], stage.client.verifier()).unwrap();
+            let mut watch = nodes.watch(&[address(SHOP)], Some(Height(0)));
+            watch.next().await.unwrap();
+            assert_eq!(listed(&watch.next().await.unwrap()), expected(&stage, SHOP, 1, BLOCKS).await);
+        }
+    });
+}
+
+#[test]
 fn b973_statements_that_come_while_a_far_node_is_asked_share_the_next_question() {
     let (stage, asked) = (traded(), Arc::new(AtomicU32::new(0)));
     stage.run(async {
