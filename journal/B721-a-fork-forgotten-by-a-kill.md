@@ -10,6 +10,8 @@
 
 Under Node.js every chain now has notes, so the bridge's relayer and watchers do. A note is written before the client asks whether the fork is spent.
 
-**What is left.** A browser, and a container with no lasting cache, have only the cursor. Nothing can be done for a program that can write nowhere: its next run has the same inputs as one that saw no fork. A kill before the note is synced is the same as a kill before the answer came, since nothing was done or shown in between.
+A browser's page keeps the notes in its `localStorage`.
+
+**What is left.** A browser's worker, a page whose storage is off or was cleared, and a container with no lasting cache have only the cursor. A worker could write to IndexedDB, which was not tried, since notes are read and written without waiting. Nothing can be done for a program that can write nowhere: its next run has the same inputs as one that saw no fork. A kill before the note is synced is the same as a kill before the answer came, since nothing was done or shown in between.
 
 **Test.** Those named B721 in `sdk/test` and `bridge/test/watch.test.ts`. `known_b721` shows the rest.

@@ -4,6 +4,7 @@ import type { Chain } from "./chain.js";
 import { hash, text } from "./encoding.js";
 import { type Parting, partingIn } from "./evidence.js";
 import type { Cursor, Evidence, Place } from "./formats.js";
+import { notebookUnder } from "./platform/notebook.web.js";
 
 export interface Sighting extends Parting {
   /** Without handovers. */
@@ -24,8 +25,10 @@ export interface Notebook {
 
 /** By the chain in epoch 0. `loadChain` gives it one. */
 export const notebooks = new WeakMap<Chain, Notebook>();
-/** For any other chain, where there are files. */
-export const defaults: { notebookOf?: ((chain: Chain) => Notebook) | undefined } = {};
+/** For any other chain. Where there are files, those take its place. */
+export const defaults: { notebookOf: ((chain: Chain) => Notebook) | undefined } = {
+  notebookOf: (chain) => notebookUnder(`tessel/forks/${chain.id}/`),
+};
 
 /** Forks by other signers have other names, or a spent one could mask a live one. */
 function nameOf({ evidence, epoch, ends, ifOrigin, ifAt }: Sighting): string {

@@ -44,3 +44,27 @@ test("its client follows no redirect, and reads no answer beyond the limit", asy
   );
   assert.deepEqual(await Promise.all(answers), [undefined, undefined, proof]);
 });
+
+test("B721: a page that is closed before it saves its cursor remembers a fork", async (t) => {
+  const items = new Map([["another program's", "{"]]);
+  const localStorage = {
+    get length() {
+      return items.size;
+    },
+    key: (at: number) => [...items.keys()][at],
+    getItem: items.get.bind(items),
+    setItem: items.set.bind(items),
+  };
+  Object.defineProperty(globalThis, "localStorage", { value: localStorage, configurable: true });
+  t.after(() => Reflect.deleteProperty(globalThis, "localStorage"));
+  const notFound = { code: "not_found", message: "", retry: true };
+  const witness = { "/v1/evidence": pinned("a fork by double vote"), "/": notFound };
+  const urls = [await node(t, { "/v1/feed": pinned("three blocks"), "/": notFound }), await node(t, witness)];
+  for (const evidence of [witness["/v1/evidence"], notFound]) {
+    witness["/v1/evidence"] = evidence;
+    const chain = new web.Chain(vectors.genesis);
+    const feed = new web.Client(chain, urls, { onTrouble() {} }).blocks(chain.firstCursor);
+    t.after(() => feed.return(undefined));
+    await assert.rejects(feed.next(), web.Forked);
+  }
+});
