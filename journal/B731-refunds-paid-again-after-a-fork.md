@@ -10,7 +10,9 @@
 
 The list now comes from a node's store ([B734](B734-deposits-unread-before-a-halt.md)), so it has the refunds that no relayer noted.
 
-**What is left.** An equal untagged payment for another reason is taken for a refund. The two are the same bytes on the chain, so no reader of it can tell them apart. `refunds` names each match on standard error, with the row to add.
+**What is left.** An equal untagged payment for another reason is taken for a refund. `refunds` names each match on standard error, with the row to add.
+
+**No fix exists.** Take two runs in which a user deposits 7 with no tag, and the vault then pays that user 7 with none. In one it is the refund, and in the other wages. Every block, and so every input of `refunds`, is the same in both. A list with the row pays the first user twice, and one without it leaves the second short. Only the vault's holder knows which it was.
 
 A tag on each refund would tell later ones apart, and was rejected. Earlier refunds, and those made by hand, have none, so an untagged payment would stay in doubt. And the list gives every refund that was ever owed under the same id, so `tessel pay` would refuse the whole file for an id that it had paid with no tag.
 

@@ -117,7 +117,7 @@ function lessRefunded(owed: Transfer[], dealings: Transfer[], vault: string, war
     const refunded = from === vault && earlier.get(`${to} ${amount}`)?.shift();
     if (!refunded) continue;
     warn(
-      `Left out, as transfer ${id} paid it back. Add it if the successor lacks that: ${rowOf(open.get(refunded)!)}`,
+      `Left out, as transfer ${id} paid it back. Add it if that was for something else, or the successor lacks it: ${rowOf(open.get(refunded)!)}`,
     );
     open.delete(refunded);
   }
