@@ -8,7 +8,7 @@
 
 **Fix.** The answer stands for an epoch from the node's last final block, by its status. If that time has passed, or it gives no status, the node is asked again as one that has failed is: after a second, or eight times as long as it took. A liar gains nothing by a false status, since that only spares the liar questions.
 
-**Cost.** One more request with each such question, for which no proof waits. A node that is over an epoch behind gets a few requests a second from a busy client, and holds it up for a ninth of its time at most.
+**Cost.** One more request after each such answer, for which no proof waits. A node that is over an epoch behind gets a few requests a second from a busy client, and holds it up for a ninth of its time at most.
 
 **What is left of the kind.** A node that has just failed or been behind is not asked during that rest, which is 32 s at most. One that has just been silent is asked, but not waited for. [B720](B720-a-slow-nodes-proof.md) proves that a client must go on without such a node. Asking it before each proof would let one bad node delay every proof by 4 s.
 

@@ -220,16 +220,14 @@ export class Panel {
       const conflict = (member.conflict = await epochs.parting(get));
       if (!conflict && followed.status === "rejected") throw followed.reason;
       if (conflict && !epochs.isSpent(conflict)) sightings.add(conflict);
-      const untilMs = Date.now() + Math.min(restMs(), lastingMs(chain));
-      const agreed = (member.agreed = { epoch: chain.epoch.number, untilMs });
-      // A node that is behind knows nothing of later handovers. So its answer is only as new as its last block.
-      void lastBlockMs.then(
-        (ms) => (agreed.untilMs = Math.max(untilMs, Math.min(atMs, ms) + lastingMs(chain))),
-      );
+      member.agreed = {
+        epoch: chain.epoch.number,
+        untilMs: Date.now() + Math.min(restMs(), lastingMs(chain)),
+      };
+      this.#prolong(member.agreed, node, atMs).catch(() => {});
     };
     const restMs = () =>
       Math.max(RETRY_MS, isLate ? 0 : REST_FACTOR * Math.min(performance.now() - startMs, TURN_MS));
-    const lastBlockMs = this.#lastBlockMs(node).catch(() => -Infinity);
     const startMs = performance.now();
     member.isSilent &&= startMs < member.endedMs! + FORGIVEN_MS;
     wait();
@@ -242,16 +240,15 @@ export class Panel {
     endTurn();
   }
 
-  async #lastBlockMs(node: number): Promise<number> {
-    const { start, slot_ms } = this.#nodes.chain.genesis;
-    const status = await this.#nodes.withDeadline(
-      node,
-      undefined,
-      REQUEST_MS,
-      (ask) => ask("/v1/status"),
-      true,
-    );
-    return start + slot_ms * parse(u32, status.final_slot);
+  /** A node that is behind knows nothing of later handovers. So its answer is only as new as its last block. */
+  async #prolong(agreed: Member["agreed"], node: number, askedMs: number): Promise<void> {
+    const [chain, status] = [
+      this.#nodes.epochs.chainIn(agreed.epoch),
+      await this.#getter(node)("/v1/status"),
+    ];
+    if (status.epoch > agreed.epoch) return;
+    const lastMs = chain.genesis.start + chain.genesis.slot_ms * parse(u32, status.final_slot);
+    agreed.untilMs = Math.max(agreed.untilMs, Math.min(askedMs, lastMs) + lastingMs(chain));
   }
 
   #blame(node: number): void {

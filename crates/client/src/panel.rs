@@ -222,8 +222,6 @@ impl Member {
     /// An answer that comes after the turn still counts.
     async fn ask(self: Arc<Self>, turn: DropGuard) {
         let (node, began, has_answered) = (&self.node, Utc::now().0, AtomicBool::new(false));
-        let endpoint = node.endpoint().clone();
-        let status = tokio::spawn(async move { endpoint.status().await });
         let known = || node.verifier().latest().epoch().number;
         let compare = || async {
             // Handovers that do not verify may go on from another past.
@@ -257,8 +255,13 @@ impl Member {
         };
         let Some(epoch) = self.note(answer, turn, asked_at.elapsed()) else { return };
         // A node that is behind knows nothing of later handovers. So its answer is only as new as its last block.
-        let (Ok(Ok(status)), Ok(chain)) = (status.await, node.verifier().chain_in(epoch)) else { return };
-        if let Some((_, until)) = lock(&self.record).agreed.as_mut().filter(|it| it.0 == epoch) {
+        let (Ok(status), Ok(chain)) = (node.endpoint().status().await, node.verifier().chain_in(epoch))
+        else {
+            return;
+        };
+        if let Some((_, until)) =
+            lock(&self.record).agreed.as_mut().filter(|it| it.0 == epoch && status.epoch <= epoch)
+        {
             *until = (began.min(chain.start_of(status.final_slot)) + lasting_ms(&chain)).max(*until);
         }
     }
