@@ -38,6 +38,18 @@ impl Recency {
         let why = "the node is behind another, which has proved a later state of this wallet; ask again";
         if height < self.0 { Err(Error::Undecided(why.into())) } else { Ok(()) }
     }
+
+    /// Gives a node a turn to catch up, so that a long answer is not read only to be refused.
+    pub async fn wait_for(self, node: &Client, wallet: Address) -> Result<(), Error> {
+        let began = Instant::now();
+        while self.0.is_some() {
+            match self.check(Some(node.balances(&[wallet], None).await?.height)) {
+                Err(_) if began.elapsed() < TURN => sleep(RETRY_AFTER / 2).await,
+                reached => return reached,
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(clap::Args)]

@@ -98,6 +98,9 @@ impl History {
         let is_open = to.is_none() && before.is_none_or(|end| end > asked);
         let lately = Cell::new(0);
         let print = async |client: &Client, address, recency: Recency| {
+            if is_open {
+                recency.wait_for(client, address).await?;
+            }
             let (mut lines, mut count) = (style.header(), 0);
             let post = |posting| {
                 lines += &style.line(posting, format, client.verifier());

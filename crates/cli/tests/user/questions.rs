@@ -142,10 +142,9 @@ fn b1112_a_history_waits_for_a_node_that_is_a_moment_behind_if_no_other_can_give
     gateway.state().old_answer = Some((path.into(), "{}".into()));
     lagging.state().old_answer = Some((path.into(), old));
 
-    // With this date it asks for no earlier balances.
-    let mut history =
-        shell.start(&format!("history dev:1 --since 2200-01-01 --node {},{}", gateway.url, lagging.url));
+    let mut history = shell.start(&format!("history dev:1 --node {},{}", gateway.url, lagging.url));
     history.wait_until(|| lagging.state().heads.iter().filter(|it| it.contains(path)).count() > 3);
+    assert!(!lagging.state().heads.iter().any(|it| it.contains("/transfers")), "it reads a list in vain");
     lagging.state().old_answer = None;
     assert!(history.end().success());
 }
