@@ -6,7 +6,7 @@
 
 **Cause.** Only a pack says where its bodies are.
 
-**Fix.** Once the headers are back, the node searches the era's files. One that was a segment of the log still has its frames. Any other has its bodies in order, and a header gives each one's length and number of transfers.
+**Fix.** Once the headers are back, the node searches the era's files for what [its peers do not give](390-searching-what-was-set-aside.md). One that was a segment of the log still has its frames. Any other has its bodies in order, and a header gives each one's length and number of transfers.
 What matches its header is written again. Until the search is done, a look-up gets `busy`.
 
 The first version missed a lone stamp that came before another body's operations, since the two also read as one body. It now follows both readings.

@@ -1,10 +1,11 @@
-# B957. Rot in the log costs the old bodies that were written after it
+# B957. Rot in the log cost the old bodies that were written after it
 
-**Open.** Found by a model, in tracing [why going back on trial lost blocks](360-going-back-on-trial.md).
+**Fixed.** Found by a model, in tracing [why going back on trial lost blocks](360-going-back-on-trial.md).
 
-**Cause.** A start cuts the log at a frame that has rotted, and sets the rest aside in `store/damaged`. That may hold old bodies which the node had just fetched or imported, and of which it has the last copies.
-Nothing reads them there. It takes rot before the segment is folded, and no other holder.
+**Seen.** An archive imported the last copies of an era, and one bit of its log flipped. It then answered 404 for a paid transfer, though the body was sound on its disk.
 
-No fix was tried. The search of [B930](B930-bodies-whose-places-are-lost.md) can walk such frames, but it looks only for bodies that the store knows it has lost.
+**Cause.** A start cuts the log at a frame that has rotted, and sets the rest aside in `store/damaged`. Nothing read that folder, and the search of [B930](B930-bodies-whose-places-are-lost.md) looked only for bodies that the store knew it had lost.
 
-**Test.** `known_b957` in `crates/store/tests/bad_sectors.rs`.
+**Fix.** The node [searches all that it has set aside](390-searching-what-was-set-aside.md) for any body that its peers do not give, and denies no transfer before that is done. The bodies in the rotten frame itself come back too.
+
+**Tests.** The `b957_` tests in `crates/store/tests/set_aside.rs` and `crates/node/tests/last_copies.rs`.

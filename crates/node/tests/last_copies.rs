@@ -1,5 +1,6 @@
 //! Whole nodes keep the last copies of old blocks, and get them back from whoever has them.
 
+use std::io::Write;
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Height, fixture};
+use tessel_replica::OldBlock;
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -205,9 +207,9 @@ fn b930_an_archive_that_has_the_last_copies_finds_them_after_losing_their_pack()
             .any(|it| it.epoch() == 1 && it.body.bytes > 0)
     );
     drop(validator);
-    // The first write after an opening folds the log.
-    config.open_store(&chain).unwrap().write(Default::default()).unwrap();
     copy_store(&config, &archive);
+    // The first write after an opening folds the log. The validator's fold leaves out what it has pruned.
+    archive.open_store(&chain).unwrap().write(Default::default()).unwrap();
     let mut batch = tessel_store::Batch::default();
     batch.prune(Height(1)..Height(257));
     config.open_store(&chain).unwrap().write(batch).unwrap();
@@ -215,4 +217,33 @@ fn b930_an_archive_that_has_the_last_copies_finds_them_after_losing_their_pack()
 
     let (_validator, archive) = (start(&config), start(&archive));
     until("it is whole", || (1..=256).all(|it| archive.handle().store().reads_back(Height(it)).unwrap()));
+}
+
+#[test]
+fn b957_an_archive_finds_the_last_copies_that_were_behind_rot_in_its_log() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found_with(folder.path(), 100_000);
+    let validator = start(&config);
+    let archive = Config { archive: true, ..follower(folder.path(), "archive", &validator) };
+    until("it has a snapshot", || !validator.handle().store().snapshot_heights().unwrap().is_empty());
+    let (node, chain) = (validator.handle(), validator.handle().chain().at_genesis().clone());
+    let read = |height| OldBlock::read(node.store(), &chain, Height(height), &node.tip().state).unwrap();
+    let blocks = Vec::from_iter((1..=64).filter_map(read));
+    assert!(blocks.iter().any(|block| !block.body.is_empty()));
+    drop(validator);
+    let mut batch = tessel_store::Batch::default();
+    batch.prune(Height(1)..Height(65));
+    config.open_store(&chain).unwrap().write(batch).unwrap();
+    copy_store(&config, &archive);
+
+    let (store, mut batch) = (archive.open_store(&chain).unwrap(), tessel_store::Batch::default());
+    blocks.into_iter().for_each(|it| batch.recover(it.header, it.body, it.transfers));
+    store.write(Default::default()).and_then(|()| store.write(batch)).unwrap();
+    drop(store);
+    let segments = std::fs::read_dir(archive.store_path().join("log")).unwrap();
+    let segment = segments.map(|it| it.unwrap().path()).max().unwrap();
+    std::fs::File::options().write(true).open(segment).unwrap().write_all(&[0xff; 8]).unwrap();
+
+    let (_validator, archive) = (start(&config), start(&archive));
+    until("it is whole", || (1..=64).all(|it| archive.handle().store().reads_back(Height(it)).unwrap()));
 }

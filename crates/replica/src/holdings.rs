@@ -42,7 +42,7 @@ impl HistoryStatus {
     }
 
     fn awaits_any(&self, store: &Store, heights: &Heights, tip: Height) -> bool {
-        let given_up = without(&self.given_up, &store.unsearched_losses());
+        let given_up = without(&self.given_up, &store.unsearched(&self.given_up));
         without(heights, &given_up).first().is_some_and(|run| run.start <= tip)
     }
 

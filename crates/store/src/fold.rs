@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use crate::files::{DAMAGED, ERAS, Extent, Folder, Reader};
+use crate::aside::Aside;
+use crate::files::{ERAS, Extent, Folder};
 use crate::fs::{Draft, Fs, if_found, is_bad_read};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
@@ -21,6 +22,13 @@ use crate::{ErasDisk, Store, StoreError};
 /// A segment becomes a file of an era as it is, if that era's bodies are at least this much of it.
 const ADOPTED_PERCENT: u64 = 80;
 
+/// Whether all that is worth keeping of a folded segment is in other files too.
+#[derive(PartialEq)]
+enum Spent {
+    Yes,
+    No,
+}
+
 impl Store {
     /// Folds each segment before this one.
     pub(crate) fn fold_up_to(&self, open: u64) -> Result<(), StoreError> {
@@ -30,7 +38,9 @@ impl Store {
         // First too, since a fold may need the room that they take.
         self.tidy_eras()?;
         for pair in numbers.windows(2).filter(|pair| first <= pair[0] && pair[1] <= open) {
-            self.fold(pair[0], pair[1])?;
+            if self.fold(pair[0], pair[1])? == Spent::No {
+                Aside::of(&self.shared.folder).take(pair[0])?;
+            }
             for &number in numbers.iter().filter(|&&number| number == pair[0] || number < first) {
                 log.fs.remove(&log.numbered(number))?;
             }
@@ -47,7 +57,7 @@ impl Store {
         Ok(())
     }
 
-    fn fold(&self, segment: u64, next: u64) -> Result<(), StoreError> {
+    fn fold(&self, segment: u64, next: u64) -> Result<Spent, StoreError> {
         let folder = &self.shared.folder;
         let manifest = Manifest::read(folder, self.chain)?.filter(|manifest| manifest.segment == segment);
         let changed = || StoreError::damaged(format!("{} changed while it was open", folder.path.display()));
@@ -56,7 +66,7 @@ impl Store {
 
         let moves = self.file_bodies(&mut folded, segment);
         let is_near = self.shared.options.eras_disk == ErasDisk::Same;
-        let moves = moves.map_err(|error| if is_near { self.in_eras(error) } else { error })?;
+        let (moves, spent) = moves.map_err(|error| if is_near { self.in_eras(error) } else { error })?;
         folded.relocate(segment, &moves);
         self.write_packs(&mut folded)?;
         let manifest = &mut folded.manifest;
@@ -73,17 +83,18 @@ impl Store {
         let mut recent = self.shared.recent.write();
         recent.relocate(segment, &moves);
         recent.forget(segment, manifest);
-        Ok(())
+        Ok(spent)
     }
 
     /// Gives each era a file with its bodies from the segment, even if they are empty: a start takes an era with no folder for lost.
-    fn file_bodies(&self, folded: &mut Recent, segment: u64) -> Result<Moves, StoreError> {
+    fn file_bodies(&self, folded: &mut Recent, segment: u64) -> Result<(Moves, Spent), StoreError> {
         let (mut by_era, mut moves) = (BTreeMap::<u64, Vec<Place>>::new(), Moves::new());
         for place in Vec::from_iter(folded.places_in(segment).map(|it| *it)) {
             by_era.entry(folded.manifest.era_of(place.body.height)).or_default().push(place);
         }
         let log = &self.shared.log.folder;
         let (fs, source) = (&*log.fs, log.open(log.numbered(segment))?);
+        let mut has_zeros = false;
         for (era, places) in by_era {
             let bytes = places.iter().map(|it| it.body.size()).sum::<u64>();
             let path = match self.shared.options.eras_disk {
@@ -104,8 +115,15 @@ impl Store {
                         fs.remove(&path.with_added_extension("draft")).map(|()| true)?
                     }
                     Err(error) if is_bad(&error) => {
-                        copy(fs, &path, &places, |extent| self.salvage(&source, segment, extent))
-                            .map(|()| false)?
+                        // A bad sector would fail every fold, so it is copied as zeros, which read as rot.
+                        let read = |it: Extent| match source.read_or_retry(it.offset, it.length as usize) {
+                            Err(error) if is_bad(&error) => {
+                                has_zeros = true;
+                                Ok(vec![0; it.length as usize].into())
+                            }
+                            read => read,
+                        };
+                        copy(fs, &path, &places, read).map(|()| false)?
                     }
                     copied => copied.map(|()| false)?,
                 };
@@ -120,7 +138,12 @@ impl Store {
             }
             folded.manifest.eras.insert(era..era + 1);
         }
-        Ok(moves)
+        if has_zeros {
+            tracing::warn!(segment, "a body in the store's log cannot be read; check the store's own disk");
+        }
+        // A link is there before the manifest is, so no crash can come between.
+        let is_spent = !has_zeros || Aside::of(&self.shared.folder).link(segment)?;
+        Ok((moves, if is_spent { Spent::Yes } else { Spent::No }))
     }
 
     /// Frees the name of a segment's file in an era, and returns it.
@@ -133,21 +156,6 @@ impl Store {
             fs.rename(&path, &path.with_extension(format!("was-{}", other.size()?)))?;
         }
         Ok(path)
-    }
-
-    /// A piece of a segment that cannot be adopted. A bad sector would fail every fold, so it is copied as zeros, which read as rot.
-    fn salvage(&self, source: &Reader, segment: u64, extent: Extent) -> Result<Bytes, StoreError> {
-        let read = source.read_or_retry(extent.offset, extent.length as usize);
-        if !read.as_ref().is_err_and(is_bad) {
-            return read;
-        }
-        let aside = self.shared.folder.inner(DAMAGED);
-        aside.fs.create_folder(&aside.path)?;
-        if aside.fs.link(&self.shared.log.folder.numbered(segment), &aside.numbered(segment)).is_ok() {
-            aside.fs.sync_folder(&aside.path)?;
-            tracing::warn!(segment, "a body in the store's log cannot be read; check the store's own disk");
-        }
-        Ok(vec![0; extent.length as usize].into())
     }
 
     fn write_packs(&self, folded: &mut Recent) -> Result<(), StoreError> {
@@ -211,7 +219,7 @@ fn copy(
     fs: &dyn Fs,
     path: &Path,
     places: &[Place],
-    read: impl Fn(Extent) -> Result<Bytes, StoreError>,
+    mut read: impl FnMut(Extent) -> Result<Bytes, StoreError>,
 ) -> Result<(), StoreError> {
     let mut draft = Draft::new(fs, path)?;
     for extent in places.iter().flat_map(Place::extents) {

@@ -7,8 +7,9 @@
 use bytes::Bytes;
 use tessel_protocol::{Chain, Checkpoint, Header, Height, Round};
 
+use crate::aside::Aside;
 use crate::bodies::Part;
-use crate::files::{DAMAGED, Folder};
+use crate::files::Folder;
 use crate::log::Log;
 use crate::record::{Item, Key, Kind, Record, Tip, Tips};
 use crate::{ERA_BLOCKS, Order, Store, StoreError};
@@ -20,21 +21,17 @@ const CHECKED_BLOCKS: usize = 16;
 
 /// Takes out of the log the segments that follow frame `next`, which is broken, and keeps them and the broken one.
 pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Result<(), StoreError> {
-    let (log, aside) = (&log.folder, store.inner(DAMAGED));
-    log.fs.create_folder(&aside.path)?;
+    let aside = Aside::of(store);
     // From the last, so that what a crash leaves is still a log that is broken at that frame.
-    for segment in log.numbers()?.into_iter().rev() {
+    for segment in log.folder.numbers()?.into_iter().rev() {
         if segment < next {
-            // The log still needs its first part. It is kept only for a closer look, so a failure does no harm.
-            log.fs.link(&log.numbered(segment), &aside.numbered(segment)).ok();
+            // The log still needs its first part.
+            aside.copy(segment)?;
             break;
         }
-        log.fs.rename(&log.numbered(segment), &aside.numbered(segment))?;
-        // An earlier healing may have linked the two, and a rename between links to one file does nothing.
-        log.fs.remove(&log.numbered(segment))?;
+        aside.take(segment)?;
     }
-    [&aside, log].iter().try_for_each(|folder| folder.fs.sync_folder(&folder.path))?;
-    let kept_in = aside.path.display();
+    let kept_in = aside.folder.path.display();
     tracing::warn!(cause, %kept_in, "the store's log is damaged, so it goes back to the write before; check the disk");
     Ok(())
 }

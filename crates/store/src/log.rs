@@ -4,6 +4,7 @@
 //! gap, and a segment has the number of its first. No frame is begun before the last is synced, so only
 //! the very last can be torn. Nothing is ever cut off: each start begins a new segment.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -60,6 +61,11 @@ impl Frame {
 }
 
 impl Place {
+    /// Where the body and its nonces are in their file.
+    pub fn range(&self) -> Range<usize> {
+        self.offset as usize..(self.offset + self.body.size()) as usize
+    }
+
     /// The body and its nonces.
     pub fn extents(&self) -> [Extent; 2] {
         let [(body, body_sum), (nonces, nonces_sum)] = self.body.parts;
@@ -68,6 +74,14 @@ impl Place {
             Extent { offset: self.offset + u64::from(body), length: nonces, checksum: nonces_sum },
         ]
     }
+}
+
+#[derive(Default)]
+pub(crate) struct Contents {
+    /// Where its frames say that bodies are. Those of a broken frame may be wrong.
+    pub places: Vec<Place>,
+    /// The stretches that no sound frame accounts for.
+    pub unclear: Vec<Range<usize>>,
 }
 
 #[derive(Clone)]
@@ -224,12 +238,43 @@ impl Log {
         Some((frame, (bodies_offset + head.body_bytes) as usize))
     }
 
+    /// What can be made out in a segment, however broken it is.
+    pub fn contents(&self, segment: &[u8]) -> Contents {
+        let (mut contents, mut offset) = (Contents::default(), 0);
+        while offset < segment.len() {
+            let (frame, end) = match self.frame_in(&segment[offset..]) {
+                Some((frame, length)) => (Some(frame), offset + length),
+                None => {
+                    let end = (offset..segment.len()).find(|&at| self.frame_in(&segment[at..]).is_some());
+                    let end = end.unwrap_or(segment.len());
+                    let (head, rest) = segment[offset..end].split_at((end - offset).min(HEAD_BYTES as usize));
+                    let front =
+                        Head::parse(head, self.salt).map_or(0, |it| head.len() + it.record_bytes as usize);
+                    contents.unclear.extend(Some(offset + front..end).filter(|it| !it.is_empty()));
+                    (unchecked_frame(rest), end)
+                }
+            };
+            let places = frame.iter().flat_map(Frame::placed).filter_map(|(_, place)| place);
+            let places = places.map(|place| Place { offset: offset as u64 + place.offset, ..place });
+            contents.places.extend(places.filter(|place| place.range().end <= segment.len()));
+            offset = end;
+        }
+        contents
+    }
+
     /// Whether a later frame was begun, which shows that this one was synced.
     fn goes_on(&self, reader: &Reader, number: u64, offset: u64, size: u64) -> Result<bool, StoreError> {
         let rest = reader.read(offset, (size - offset) as usize)?;
         let mut heads = rest.windows(HEAD_BYTES as usize).filter_map(|bytes| Head::parse(bytes, self.salt));
         Ok(heads.any(|head| head.number > number))
     }
+}
+
+/// What the bytes after a head say, if they still decode.
+fn unchecked_frame(bytes: &[u8]) -> Option<Frame> {
+    let mut rest = bytes;
+    let records = BorshDeserialize::deserialize(&mut rest).ok()?;
+    Some(Frame { records, segment: 0, bodies_offset: HEAD_BYTES + (bytes.len() - rest.len()) as u64 })
 }
 
 fn has_its_bodies(reader: &Reader, frame: &Frame) -> Result<bool, StoreError> {

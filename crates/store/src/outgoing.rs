@@ -83,12 +83,13 @@ impl Outgoing {
         eras
     }
 
-    pub fn segments_of(&self, era: u64) -> Vec<u64> {
-        self.files.lock().range((era, 0)..=(era, u64::MAX)).map(|((_, segment), _)| *segment).collect()
-    }
-
-    pub fn path_of(&self, era: u64, segment: u64) -> Option<PathBuf> {
-        self.files.lock().get(&(era, segment)).map(|file| file.path.clone())
+    /// Each with its segment.
+    pub fn files_of(&self, era: u64) -> Vec<(u64, PathBuf)> {
+        let files = self.files.lock();
+        files
+            .range((era, 0)..=(era, u64::MAX))
+            .map(|((_, segment), it)| (*segment, it.path.clone()))
+            .collect()
     }
 
     /// The eras that have a file on either disk, if that is known.

@@ -5,13 +5,14 @@
 
 use std::cell::Cell;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::files::{ERAS, Folder, Reader, timed};
+use crate::files::{ERAS, Reader, timed};
 use crate::record::Place;
 use crate::{Store, StoreError};
 
@@ -34,21 +35,21 @@ fn start_reader() -> io::Result<mpsc::Sender<Read>> {
 }
 
 impl Overdue {
-    fn check(&self, store: &Folder) -> Result<(), StoreError> {
+    fn check(&self, path: &Path) -> Result<(), StoreError> {
         let mut overdue = self.0.lock();
         overdue.retain(|read| read.strong_count() > 0);
-        if overdue.is_empty() { Ok(()) } else { Err(hung(store)) }
+        if overdue.is_empty() { Ok(()) } else { Err(StoreError::Hung(path.into())) }
     }
 
     /// Makes some calls to the disk of eras, unless that takes too long.
     pub fn within<T: Send + 'static>(
         &self,
         longest: Option<Duration>,
-        store: &Folder,
+        path: &Path,
         read: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let Some(longest) = longest else { return read() };
-        self.check(store)?;
+        self.check(path)?;
         let ((sender, result), life) = (mpsc::channel(), Arc::new(()));
         let under_way = Arc::downgrade(&life);
         let reader = READER.take().map_or_else(start_reader, Ok)?;
@@ -61,22 +62,19 @@ impl Overdue {
         reader.send(Box::new(job)).ok();
         let Ok(read) = timed(|| result.recv_timeout(longest)) else {
             self.0.lock().push(under_way);
-            tracing::warn!("{}", hung(store));
-            return Err(hung(store));
+            let hung = StoreError::Hung(path.into());
+            tracing::warn!("{hung}");
+            return Err(hung);
         };
         READER.set(Some(reader));
         read
     }
 }
 
-fn hung(store: &Folder) -> StoreError {
-    StoreError::Hung(store.path.join(ERAS))
-}
-
 impl Store {
     /// Fails while the disk of old blocks hangs.
     pub fn check_eras(&self) -> Result<(), StoreError> {
-        self.shared.overdue.check(&self.shared.folder)
+        self.shared.overdue.check(&self.eras_path())
     }
 
     /// Reads a final body's file, unless that takes too long.
@@ -88,7 +86,7 @@ impl Store {
         let (store, shared) = (self.detached(), &self.shared);
         let longest =
             shared.options.longest_read.filter(|_| place.is_in_era && self.outgoing_path(&place).is_none());
-        shared.overdue.within(longest, &shared.folder, move || store.file_of(&place).and_then(read))
+        shared.overdue.within(longest, &self.eras_path(), move || store.file_of(&place).and_then(read))
     }
 
     /// The eras that have any file, unless it takes too long to tell.
@@ -101,6 +99,10 @@ impl Store {
         &self,
         read: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.shared.overdue.within(self.shared.options.longest_read, &self.shared.folder, read)
+        self.shared.overdue.within(self.shared.options.longest_read, &self.eras_path(), read)
+    }
+
+    fn eras_path(&self) -> PathBuf {
+        self.shared.folder.path.join(ERAS)
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct Recent {
     pub rejected: BTreeSet<Height>,
     /// The [holes](crate::holes) that have been found since the start.
     pub holes: Heights,
-    /// The lost heights that the [search](crate::search) is done with, if one runs.
+    /// The lacking heights that the [search](crate::search) is done with, if one runs.
     pub searched: Option<Heights>,
     /// While it is [going back](crate::lost_packs), any pack that is lost reads as empty.
     pub is_going_back: bool,

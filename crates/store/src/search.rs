@@ -1,29 +1,27 @@
-//! Finding bodies in their eras' files, after the loss of the pack that said where they are.
+//! Looking through every file that may have a body which the node lacks, and which its peers have not given.
 //!
-//! A file that was a segment of the log still has its frames. Any other has its bodies in order of height, one right after
-//! another, and near its end perhaps some that were abandoned. Nothing counts as found before it is checked against its header,
-//! and what is found is written again.
+//! Those are the era's own files, since the pack that said where its bodies are may be lost, and all that was
+//! [set aside](crate::aside). The search changes none of them. A [`Walk`] recognizes the bodies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_ledger::{STAMP_BYTES, Transfers, body_lengths, record_length};
+use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height};
 
+use crate::aside::{Aside, former_eras_beside, former_eras_elsewhere};
+use crate::files::Folder;
 use crate::fs::{is_bad_read, read_around};
-use crate::record::Kind;
-use crate::{Batch, Heights, Store, StoreError};
+use crate::log::Contents;
+use crate::patience::Overdue;
+use crate::walk::Walk;
+use crate::{Heights, Store, StoreError};
 
-/// One write has about so much, since votes wait for the disk. So has one read.
 const PIECE_BYTES: usize = 1 << 20;
-/// Among bytes that belong to no final block, it looks for so many of the next bodies,
-const RESUMING_BLOCKS: usize = 16;
-/// and for as many more as a bad stretch of this size may have held.
-const SPOILED_BYTES: usize = 1 << 16;
-/// No body begins with so many zeros, though they spell transfers.
-const BLANK_BYTES: usize = 128;
+const WHOLE: Range<usize> = 0..usize::MAX;
 
 /// What the store cannot do by itself.
 pub trait Searcher {
@@ -34,32 +32,41 @@ pub trait Searcher {
     fn is_stopped(&self) -> bool;
 }
 
-/// It searches once for each lost body, and again ever more rarely while a disk fails.
+/// It searches once for each body, and again ever more rarely while a disk fails.
+#[derive(Default)]
 pub struct Search {
     done: Heights,
     /// Those of them that met a failure.
     failed: Heights,
-    /// Since all was last well.
+    /// Since the last new failure.
     steps: u64,
+    /// What each segment that was set aside has, and whether all of it could be read.
+    segments: BTreeMap<PathBuf, (Contents, bool)>,
+    /// A former disk of eras that hangs must not hold up the reads of the present one.
+    former: BTreeMap<PathBuf, Arc<Overdue>>,
 }
 
 impl Search {
-    /// From now on the store says which losses [await it](Store::unsearched_losses).
+    /// From now on the store says which bodies [await it](Store::unsearched).
     pub fn begin(store: &Store) -> Self {
         store.shared.recent.write().searched = Some(Heights::new());
-        Self { done: Heights::new(), failed: Heights::new(), steps: 0 }
+        Self::default()
     }
 
-    /// Searches for the bodies up to `tip` that are newly lost, and whose headers are back.
-    pub fn step(&mut self, store: &Store, tip: Height, searcher: &impl Searcher) {
+    /// Searches for those of these bodies that the store has passed and lacks, once it has their headers.
+    pub fn step(&mut self, store: &Store, sought: &Heights, searcher: &impl Searcher) {
         self.steps = if self.failed.is_empty() { 0 } else { self.steps + 1 };
-        if self.steps.is_power_of_two() {
+        let is_retrying = self.steps.is_power_of_two();
+        if is_retrying {
             std::mem::take(&mut self.failed).into_iter().for_each(|run| self.done.remove(run));
+            self.segments.retain(|_, (_, is_whole)| *is_whole);
         }
-        let lost = &store.inventory().lost & &Heights::from([Height(0)..tip + 1]);
-        self.done = &self.done & &lost;
-        let mut due = Heights::from_iter(lost.iter().flat_map(|run| self.done.gaps(run)));
-        let folders = if due.is_empty() { Ok(Vec::new()) } else { store.list_eras() };
+        let held = store.inventory().held;
+        held.iter().for_each(|run| self.done.remove(run.clone()));
+        let mut needless = &(&self.done | &held) | &store.holes();
+        needless.insert(store.tips().applied.height + 1..Height(u32::MAX));
+        let mut due = Heights::from_iter(sought.iter().flat_map(|run| needless.gaps(run)));
+        let mut listed = None;
         while let Some(era) = due.last().map(|run| store.era_around(run.end - 1))
             && !searcher.is_stopped()
         {
@@ -68,199 +75,165 @@ impl Search {
             if store.recent().holes.overlaps(&era) {
                 continue;
             }
-            let number = store.era_number(era.start);
-            let is_done = folders.as_ref().is_ok_and(|folders| {
-                folders.binary_search(&number).is_err()
-                    || store.search_era(era, &heights, searcher).is_ok_and(|is_whole| is_whole)
-            });
-            self.failed.extend(heights.iter().filter(|_| !is_done).cloned());
+            let has_listed_all = *listed.get_or_insert_with(|| self.list(store));
+            let is_done =
+                self.search_era(store, era, &heights, searcher).is_ok_and(|it| it && has_listed_all);
+            if !is_done {
+                self.failed.extend(heights.iter().cloned());
+                self.steps = if is_retrying { self.steps } else { 0 };
+            }
             self.done.extend(heights);
             store.shared.recent.write().searched = Some(self.done.clone());
         }
     }
-}
 
-impl Store {
-    /// The lost bodies that a [`Search`] may yet find.
-    pub fn unsearched_losses(&self) -> Heights {
-        let recent = self.recent();
-        let runs =
-            recent.searched.iter().flat_map(|done| recent.manifest.lost.iter().map(move |it| (done, it)));
-        runs.flat_map(|(done, lost)| done.gaps(lost)).collect()
+    /// Takes note of what has been set aside. Says whether all could be read.
+    fn list(&mut self, store: &Store) -> bool {
+        let (mut reads, folder) = (Reads { store, is_whole: true }, store.shared.folder.clone());
+        let beside = reads.note(former_eras_beside(&folder).map_err(Into::into));
+        let aside = Aside::of(&folder).folder.path;
+        let elsewhere = reads.note(store.in_time(move || Ok(former_eras_elsewhere(&folder)?)));
+        beside.into_iter().chain(elsewhere).for_each(|path| _ = self.former.entry(path).or_default());
+        let paths = reads.list(&Disk::Own, &aside);
+        self.segments.retain(|path, _| paths.contains(path));
+        for path in paths {
+            self.segments.entry(path).or_insert_with_key(|path| {
+                let mut reads = Reads { store, is_whole: true };
+                (store.shared.log.contents(&reads.read(&Disk::Own, path, WHOLE)), reads.is_whole)
+            });
+        }
+        reads.is_whole && self.segments.values().all(|(_, is_whole)| *is_whole)
     }
 
     /// Says whether all could be read.
     fn search_era(
         &self,
+        store: &Store,
         era: Range<Height>,
-        lost: &Heights,
+        sought: &Heights,
         searcher: &impl Searcher,
     ) -> Result<bool, StoreError> {
-        let (headers, wanted, batch) = Default::default();
-        let mut walk = Walk { store: self, searcher, headers, wanted, last: Height(0), batch, bytes: 0 };
-        for height in (era.start.0..era.end.0).map(Height) {
-            let Some(header) = self.header_at(height)? else { continue };
-            if lost.contains(&height) && self.item(self.key(header.round, Kind::Body))?.is_none() {
-                walk.wanted.insert(height..height + 1);
-            }
-            if header.body.bytes == 0 {
-                walk.offer(&header, Bytes::new())?;
-            } else {
-                walk.headers.insert(height, header);
+        let mut reads = Reads { store, is_whole: true };
+        let files = self.files_of(store.era_number(era.start), &mut reads);
+        let segments = self.segments.iter().map(|(path, (contents, _))| (path, contents));
+        let places = segments.clone().flat_map(|(path, it)| it.places.iter().map(move |place| (path, place)));
+        let places = Vec::from_iter(places.filter(|(_, place)| sought.contains(&place.body.height)));
+        let unclear = segments.flat_map(|(path, it)| it.unclear.iter().map(move |range| (path, range)));
+        if files.is_empty() && places.is_empty() && unclear.clone().next().is_none() {
+            return Ok(reads.is_whole);
+        }
+        let mut walk = Walk::begin(store, searcher, era, sought)?;
+        for (path, place) in places {
+            walk.take(place.body.height, || reads.read(&Disk::Own, path, place.range()))?;
+        }
+        for (disk, segment, path) in files {
+            if walk.goes_on() && !segment.is_some_and(|segment| walk.leaves_to_survey(segment)) {
+                walk.go_through(&reads.read(&disk, &path, WHOLE))?;
             }
         }
-        let (number, mut is_whole) = (self.era_number(era.start), true);
-        for segment in if walk.wanted.is_empty() { Vec::new() } else { self.segments_of(number)? } {
-            if !walk.wanted.is_empty() && !searcher.is_stopped() {
-                let (file, is_read) = self.read_whole(number, segment)?;
-                is_whole &= is_read;
-                walk.go_through(&file)?;
+        for (path, range) in unclear {
+            if walk.goes_on() {
+                walk.go_through(&reads.read(&Disk::Own, path, range.clone()))?;
             }
         }
-        walk.write().map(|()| is_whole)
+        let is_done = reads.is_whole || !walk.goes_on();
+        walk.finish().map(|()| is_done)
     }
 
-    fn segments_of(&self, era: u64) -> Result<Vec<u64>, StoreError> {
-        let folder = self.era_folder(era);
-        let mut segments = self.in_time(move || Ok(folder.numbers()?))?;
-        segments.extend(self.shared.outgoing.segments_of(era));
-        segments.sort_unstable();
-        segments.dedup();
-        Ok(segments)
+    /// Each that a place may lead to comes with its segment.
+    fn files_of(&self, era: u64, reads: &mut Reads) -> Vec<(Disk, Option<u64>, PathBuf)> {
+        let store = reads.store;
+        let outgoing = store.shared.outgoing.files_of(era).into_iter();
+        let mut files = Vec::from_iter(outgoing.map(|(segment, path)| (Disk::Own, Some(segment), path)));
+        for path in reads.list(&Disk::Eras, &store.era_folder(era).path) {
+            files.push((Disk::Eras, path.file_name().and_then(|name| name.to_str()?.parse().ok()), path));
+        }
+        for (path, overdue) in &self.former {
+            let eras = Folder { path: path.clone(), ..store.shared.folder.clone() };
+            let disk = Disk::Former(Arc::clone(overdue));
+            let paths = reads.list(&disk, &eras.numbered(era));
+            // Its disk may yet be mounted.
+            reads.is_whole &= !paths.is_empty() || !reads.list(&disk, path).is_empty();
+            files.extend(paths.into_iter().map(|path| (disk.clone(), None, path)));
+        }
+        files
+    }
+}
+
+impl Store {
+    /// Those of these bodies that a [`Search`] may yet find.
+    pub fn unsearched(&self, heights: &Heights) -> Heights {
+        let recent = self.recent();
+        recent.searched.iter().flat_map(|done| heights.iter().flat_map(|run| done.gaps(run))).collect()
+    }
+}
+
+#[derive(Clone)]
+enum Disk {
+    Own,
+    Eras,
+    Former(Arc<Overdue>),
+}
+
+/// What cannot be read is passed over, so that one bad disk or file hides no other.
+struct Reads<'a> {
+    store: &'a Store,
+    is_whole: bool,
+}
+
+impl Reads<'_> {
+    fn note<T: Default>(&mut self, read: Result<T, StoreError>) -> T {
+        self.is_whole &= read.is_ok();
+        read.unwrap_or_default()
     }
 
-    /// A file of bodies with zeros for its bad sectors, and whether it has none.
-    fn read_whole(&self, era: u64, segment: u64) -> Result<(Bytes, bool), StoreError> {
-        let folder = self.era_folder(era);
-        let path = self.shared.outgoing.path_of(era, segment).unwrap_or_else(|| folder.numbered(segment));
-        let (file, size) = self.in_time(move || {
-            let file = folder.open(path)?.file;
-            Ok((Arc::clone(&file), file.size()? as usize))
-        })?;
-        let (mut bytes, mut is_whole) = (Vec::with_capacity(size), true);
-        while bytes.len() < size {
-            let (file, offset, length) =
-                (Arc::clone(&file), bytes.len() as u64, PIECE_BYTES.min(size - bytes.len()));
-            let (piece, is_read) = self.in_time(move || match file.read(offset, length) {
+    fn call<T: Send + 'static>(
+        &self,
+        disk: &Disk,
+        path: &Path,
+        call: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let call = move || Ok(call()?);
+        match disk {
+            Disk::Own => call(),
+            Disk::Eras => self.store.in_time(call),
+            Disk::Former(overdue) => overdue.within(self.store.shared.options.longest_read, path, call),
+        }
+    }
+
+    fn list(&mut self, disk: &Disk, folder: &Path) -> Vec<PathBuf> {
+        let (fs, path) = (Arc::clone(&self.store.shared.folder.fs), folder.to_owned());
+        let names = self.call(disk, folder, move || fs.list(&path));
+        self.note(names).into_iter().map(|name| folder.join(name)).collect()
+    }
+
+    /// As much of this range as the file has, with zeros for its bad sectors.
+    fn read(&mut self, disk: &Disk, path: &Path, range: Range<usize>) -> Bytes {
+        let mut bytes = Vec::new();
+        let read = self.read_into(&mut bytes, disk, path, range);
+        self.note(read);
+        bytes.into()
+    }
+
+    fn read_into(
+        &mut self,
+        bytes: &mut Vec<u8>,
+        disk: &Disk,
+        path: &Path,
+        range: Range<usize>,
+    ) -> Result<(), StoreError> {
+        let (fs, name) = (Arc::clone(&self.store.shared.folder.fs), path.to_owned());
+        let (size, file) =
+            self.call(disk, path, move || fs.open(&name).and_then(|it| Ok((it.size()?, it))))?;
+        let end = range.end.min(size as usize);
+        for offset in (range.start..end).step_by(PIECE_BYTES) {
+            let (file, length, offset) = (Arc::clone(&file), PIECE_BYTES.min(end - offset), offset as u64);
+            let (piece, is_read) = self.call(disk, path, move || match file.read(offset, length) {
                 Err(error) if is_bad_read(&error) => Ok((read_around(&*file, offset, length)?, false)),
                 piece => Ok((piece?, true)),
             })?;
             bytes.extend_from_slice(&piece);
-            is_whole &= is_read;
-        }
-        Ok((bytes.into(), is_whole))
-    }
-}
-
-/// The search of one era.
-struct Walk<'a, S> {
-    store: &'a Store,
-    searcher: &'a S,
-    /// All of the era that have a body, since one that is not wanted still shows where the next begins.
-    headers: BTreeMap<Height, Arc<Header>>,
-    wanted: Heights,
-    /// The last that was recognized.
-    last: Height,
-    batch: Batch,
-    bytes: usize,
-}
-
-impl<S: Searcher> Walk<'_, S> {
-    fn go_through(&mut self, file: &Bytes) -> Result<(), StoreError> {
-        let (mut starts, mut skipped) = (BTreeSet::from([0]), 0);
-        while let Some(offset) = starts.pop_first().filter(|&offset| offset < file.len())
-            && !self.wanted.is_empty()
-            && !self.searcher.is_stopped()
-        {
-            let rest = file.slice(offset..);
-            let lengths = match self.take_frame(&rest)? {
-                Some(length) => vec![length],
-                None => self.take_bodies(&rest, skipped)?,
-            };
-            starts.extend(lengths.iter().map(|length| offset + length));
-            skipped = if starts.is_empty() { skipped + 1 } else { 0 };
-            starts.extend((skipped > 0).then_some(offset + 1));
-        }
-        Ok(())
-    }
-
-    /// The length of the frame that these bytes begin with, if they do.
-    fn take_frame(&mut self, bytes: &Bytes) -> Result<Option<usize>, StoreError> {
-        let Some((frame, length)) = self.store.shared.log.frame_in(bytes) else { return Ok(None) };
-        for place in frame.placed().filter_map(|(_, place)| place) {
-            let (height, range) =
-                (place.body.height, place.offset as usize..(place.offset + place.body.size()) as usize);
-            if let Some(header) = self.headers.get(&height).filter(|_| range.end <= bytes.len()).cloned()
-                && (!self.wanted.contains(&height) || self.offer(&header, bytes.slice(range))?)
-            {
-                self.last = height;
-            }
-        }
-        Ok(Some(length))
-    }
-
-    /// The same for each body, with its nonces. Only where one must begin is every header tried.
-    fn take_bodies(&mut self, bytes: &Bytes, skipped: usize) -> Result<Vec<usize>, StoreError> {
-        if bytes.iter().take(BLANK_BYTES).all(|&byte| byte == 0) {
-            return Ok(Vec::new());
-        }
-        let next = self.headers.range(self.last + 1..).chain(self.headers.range(..=self.last));
-        let (next, mut passed) = (next.map(|(_, header)| header), 0);
-        let reach = next.clone().take_while(|header| {
-            passed += header.body.size();
-            passed <= skipped.min(SPOILED_BYTES)
-        });
-        let count = if skipped == 0 { usize::MAX } else { reach.count() + RESUMING_BLOCKS };
-        let next = next.take(count);
-        let accounts = self.headers.values().next_back().map_or(0, |header| header.state.accounts);
-        let most = next.clone().map(|header| header.transfers as usize).max().unwrap_or(0);
-        let lengths = Vec::from_iter(body_lengths(bytes, accounts).take(most + 1));
-        // What follows a lone stamp may be the operations of the next body.
-        let is_stamp = |size| size == STAMP_BYTES && lengths.first() > Some(&size);
-        let fitting = next.filter(|header| {
-            lengths.get(header.transfers as usize) == Some(&header.body.size())
-                || is_stamp(header.body.size())
-        });
-        let mut found = BTreeMap::new();
-        for header in Vec::from_iter(fitting.cloned()) {
-            let is_twin = |body: &_| *body == header.body && self.wanted.contains(&header.height);
-            if found.get(&header.body.size()).is_none_or(is_twin)
-                && let Some(length) = record_length(bytes, header.body.size())
-                && self.offer(&header, bytes.slice(..length))?
-            {
-                self.last = if found.is_empty() { header.height } else { self.last };
-                found.insert(length, header.body);
-                // No transfer is in two blocks, but two bodies may have the same stamp or operations.
-                if header.transfers > 0 {
-                    break;
-                }
-            }
-        }
-        Ok(found.into_keys().collect())
-    }
-
-    /// Says whether it is the header's, and keeps it if it is wanted.
-    fn offer(&mut self, header: &Arc<Header>, record: Bytes) -> Result<bool, StoreError> {
-        let Some((body, transfers)) = self.searcher.check(header, record) else { return Ok(false) };
-        if self.wanted.contains(&header.height) {
-            self.wanted.remove(header.height..header.height + 1);
-            self.bytes += body.len();
-            self.batch.recover(Arc::clone(header), body, transfers);
-        }
-        if self.bytes >= PIECE_BYTES {
-            self.write()?;
-        }
-        Ok(true)
-    }
-
-    fn write(&mut self) -> Result<(), StoreError> {
-        self.bytes = 0;
-        if !self.batch.is_empty()
-            && let Err(error) = self.store.write(std::mem::take(&mut self.batch))
-        {
-            // The node's next write must meet it too.
-            self.store.workers()?.folding.fail(error);
-            return Err(std::io::Error::other("a write failed").into());
+            self.is_whole &= is_read;
         }
         Ok(())
     }

@@ -215,7 +215,7 @@ impl Store {
             if is_unchecked { Ok(eras.numbers()?) } else { prepare(&eras).and_then(|()| Ok(eras.numbers()?)) }
         };
         let longest = if is_unchecked { Some(Duration::ZERO) } else { options.longest_read };
-        let eras = match overdue.within(longest, &folder, list) {
+        let eras = match overdue.within(longest, &folder.path.join(ERAS), list) {
             Err(StoreError::Hung(_)) => None,
             eras => Some(eras?).filter(|_| !is_unchecked),
         };

@@ -134,18 +134,3 @@ fn b950_reads_of_the_log_that_fail_during_a_fold_cost_no_body() {
         assert!(store.reads_back(Height(CONFIRMED as u32)).unwrap());
     }
 }
-
-/// The log is cut at a frame that has rotted, and no search reads what was set aside.
-#[test]
-fn known_b957_rot_in_the_log_costs_the_old_bodies_that_were_written_after_it() {
-    let data = Data::new();
-    let (store, Block { header, body, transfers, .. }) =
-        (data.start(HEALING).unwrap(), data.blocks[0].clone());
-    write(&store, |_| ()).unwrap();
-    write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
-    drop(store);
-    common::flip(&data.disk, &files_in(&data.disk, "store/log").pop().unwrap().0, 0);
-    let store = data.start(HEALING).unwrap();
-    assert!(!files_in(&data.disk, "store/damaged").is_empty());
-    assert!(!store.reads_back(Height(1)).unwrap(), "B957 seems to be mended");
-}

@@ -3,6 +3,7 @@
 mod common;
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use tessel_store::{ErasDisk, Heights, MemoryFs, Options, Search, Searcher, Store
 
 /// Those of the first pack.
 const LOST: usize = 12;
+const ALL: [Range<Height>; 1] = [Height(1)..Height(25)];
 const OPTIONS: Options = Options { heals: true, era_blocks: 8, ..Options::SMALL };
 
 struct Archive {
@@ -80,18 +82,18 @@ impl Archive {
         let mut search = Search::begin(&store);
         self.world.load(&store).unwrap();
         assert_eq!(store.final_header(Height(1)).unwrap(), None);
-        search.step(&store, Height(24), self);
+        search.step(&store, &ALL.into(), self);
         write(&store, |batch| {
             self.blocks[..LOST].iter().rev().for_each(|it| batch.backfill(it.header.clone()))
         })
         .unwrap();
-        assert_eq!(store.unsearched_losses(), [Height(1)..Height(13)].into());
+        assert_eq!(store.unsearched(&store.lost()), [Height(1)..Height(13)].into());
         (store, search)
     }
 
     fn expect_back_but(&self, store: Store, mut search: Search, lost: Heights) {
-        search.step(&store, Height(24), self);
-        assert_eq!((store.lost(), store.unsearched_losses()), (lost.clone(), Heights::new()));
+        search.step(&store, &ALL.into(), self);
+        assert_eq!((store.lost(), store.unsearched(&store.lost())), (lost.clone(), Heights::new()));
         drop(store);
         let store = self.open();
         assert_eq!((self.world.audit(&store, &self.blocks).unwrap(), store.lost()), (24, lost));
@@ -165,7 +167,7 @@ fn b930_a_search_whose_reads_failed_changes_no_file_of_bodies_and_is_made_again(
     archive.disk.set_hook(
         move |call, path| if fails(call, path) { Err(io::Error::from_raw_os_error(5)) } else { Ok(()) },
     );
-    search.step(&store, Height(24), &archive);
+    search.step(&store, &ALL.into(), &archive);
     assert!(store.lost().contains(&Height(1)));
     archive.disk.set_hook(|_, _| Ok(()));
     archive.expect_back_but(store, search, Heights::new());

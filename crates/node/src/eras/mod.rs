@@ -21,8 +21,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tessel_store::fs::{Fs, OsFs, if_found};
-use tessel_store::{ErasDisk, StoreError};
+use tessel_store::fs::{Draft, Fs, OsFs, if_found};
+use tessel_store::{ErasDisk, FORMER_ERAS, StoreError};
 
 use self::copying::{Copy, copy, link_or_copy};
 use self::owner::Owner;
@@ -272,10 +272,16 @@ fn switch(store: &Path) -> io::Result<()> {
     if !mark.try_exists()? {
         return discard(&previous);
     }
-    // The old disk may yet give the rest, and that may be the last copy.
+    // The old disk may yet give the rest, and that may be the last copy. The store searches it.
     let kept =
         fs::read_link(&previous).unwrap_or(store.with_extension(format!("eras-{:x}", rand::random::<u32>())));
-    if previous.is_symlink() { fs::remove_file(&previous) } else { fs::rename(&previous, &kept) }?;
+    if previous.is_symlink() {
+        let note = store.join(ERAS).join(format!("{FORMER_ERAS}{:x}", rand::random::<u32>()));
+        Draft::replace(&OsFs, &note, kept.as_os_str().as_encoded_bytes().to_vec().into())?;
+        fs::remove_file(&previous)?;
+    } else {
+        fs::rename(&previous, &kept)?;
+    }
     tracing::warn!(
         "{}: delete that once `tessel history list` finds no block damaged or missing",
         unused(&kept, store)

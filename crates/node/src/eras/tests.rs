@@ -222,6 +222,18 @@ fn b923_a_move_that_cannot_read_everything_goes_through_and_leaves_the_old_folde
     assert_eq!(OsFs.list(&config.store_path()).unwrap(), [ERAS]);
 }
 
+#[test]
+fn b1058_the_eras_say_which_folder_a_move_has_left_even_after_another_move() {
+    let (_folder, config, [first, second]) = home();
+    let (store, eras) = (config.store_path(), config.store_path().join(ERAS));
+    let old = place(&config, Some(&first)).and_then(|_| Ok(fs::canonicalize(&eras)?)).unwrap();
+    move_to(&store, &second, |from, to| copy(from, to).map(|_| false)).unwrap();
+    place(&config, Some(&first)).unwrap();
+    let notes = OsFs.list(&eras).unwrap().into_iter().filter(|name| name.starts_with(FORMER_ERAS));
+    let notes = Vec::from_iter(notes.map(|name| fs::read_to_string(eras.join(name)).unwrap()));
+    assert_eq!(notes, [old.to_str().unwrap()]);
+}
+
 /// The first page of a process's memory cannot be read, as nothing on a disk that has dropped out can.
 #[test]
 fn b1058_a_file_that_cannot_be_read_at_all_fails_the_move_and_leaves_the_eras_where_they_were() {

@@ -105,7 +105,8 @@ impl Pace<'_> {
         if self.surveyed_at.elapsed() >= SURVEY_INTERVAL {
             let node = self.work.node;
             self.survey.step(node.store()).ok();
-            self.search.step(node.store(), node.tip().height, &self.work);
+            let (history, reported) = (&node.status().history, [Height(1)..node.tip().height + 1].into());
+            self.search.step(node.store(), &(&(&history.sought | &history.given_up) & &reported), &self.work);
             self.surveyed_at = Instant::now();
         }
         (self.work.closing.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(())
