@@ -13,6 +13,8 @@ use crate::handle::Handle;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const START_SLOTS: u32 = 5;
 const REMIND_EVERY: Duration = Duration::from_secs(60);
+const NO_UPSTREAM: &str =
+    "no upstream has answered it yet, and none does while it is itself starting or catching up";
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
@@ -41,8 +43,11 @@ pub fn unheard(node: &Handle) -> String {
     let status = node.status();
     let is_overdue = status.chain.closing_slot().is_some_and(|last| last < status.slot);
     match status.validator {
-        None if is_before_its_seat(node) => format!("no upstream has answered it yet, and {}", Trouble::BeforeItsSeat),
-        None => "no upstream has answered it yet; if this lasts, name a node that is up in `upstreams` in its config.toml".into(),
+        None if is_before_its_seat(node) => format!("{NO_UPSTREAM}; {}", Trouble::BeforeItsSeat),
+        None => format!(
+            "{NO_UPSTREAM}; if this lasts, run `tessel status` at each, or name a running node of this chain in \
+             `upstreams` in its config.toml"
+        ),
         Some(_) if is_overdue => format!(
             "{}, and those that it knows may have left while it was away; if this lasts while the chain goes on, add a \
              node that is up to `upstreams` in its config.toml",

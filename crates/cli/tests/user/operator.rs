@@ -144,6 +144,20 @@ fn b955_an_export_that_cannot_write_to_the_record_says_how_to_move_without_one()
 }
 
 #[test]
+fn b1074_a_follower_whose_upstream_is_up_and_starting_says_that_such_a_node_gives_no_answer() {
+    let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
+    found(&shell, &addresses[..1], -5);
+    let urls = [0, 1, 2].map(|it| format!("http://{}", addresses[it]));
+    let mut nodes = [1, 2].map(|it| {
+        let (own, upstream) = (addresses[it], &urls[it - 1]);
+        shell.ok(&format!("init --home f{it} --network net --http {own} --follow {upstream}"));
+        shell.start(&format!("node --home f{it}"))
+    });
+    nodes[1].wait_until(|| shell.answers(&urls[1]) && shell.answers(&urls[2]));
+    assert!(shell.status(&urls[2]).1["detail"].to_string().contains("itself starting or catching up"));
+}
+
+#[test]
 fn known_b774_a_newcomer_with_an_empty_store_needs_an_upstream_and_says_so() {
     let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
     found(&shell, &addresses[..1], -5);
