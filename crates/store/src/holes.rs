@@ -39,8 +39,24 @@ impl Store {
     ) -> Result<Option<T>, StoreError> {
         match read {
             Err(StoreError::Damaged(_)) if self.can_do_without(pack) => Ok(None),
-            read => read.map(Some).map_err(|error| self.suspect_packs(error)),
+            Err(error) if error.is_damage() => {
+                self.shared.packs.note_failure(pack);
+                Err(self.suspect_packs(error))
+            }
+            read => read.map(Some),
         }
+    }
+
+    /// Tries the packs again that could not be read. One that has gone is now a hole.
+    pub(crate) fn retry_packs(&self) {
+        self.shared.packs.retry(|number, read| self.unless_lost(number, read).is_ok());
+    }
+
+    /// Whether it knows of headers that it cannot read, or of a body that is wrong. It goes on trying to mend those.
+    pub fn is_damaged(&self) -> bool {
+        let recent = self.recent();
+        let is_wrong = recent.rejected.iter().any(|height| recent.manifest.lost.contains(height));
+        is_wrong || !recent.holes.is_empty() || self.shared.packs.are_any_failing()
     }
 
     /// The header at this height should be here, and is not.

@@ -17,6 +17,7 @@ pub struct Survey {
 impl Survey {
     /// Takes one era of each kind.
     pub fn step(&mut self, store: &Store) -> Result<(), StoreError> {
+        store.retry_packs();
         let inventory = store.inventory();
         let held = self.held.next_era(store, &inventory.held).map_or(Ok(()), |era| store.look_over(era));
         let all = self.all.next_era(store, &[Height(1)..store.tips().applied.height + 2].into());

@@ -12,7 +12,7 @@ use common::{Block, World, content, files_in, find, flip, write};
 use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height, Operation, Signature, Signers, encode};
 use tessel_store::fs::{Call, Fs};
-use tessel_store::{ErasDisk, Heights, MemoryFs, Options, Search, Searcher, Store};
+use tessel_store::{ErasDisk, Heights, MemoryFs, Options, Search, Searcher, Store, Survey};
 
 /// Those of the first pack.
 const LOST: usize = 12;
@@ -187,5 +187,29 @@ fn b930_bodies_with_no_transfer_come_back_in_any_order() {
         archive.commit_from(0);
         let (store, search) = archive.lose_a_pack();
         archive.expect_back_but(store, search, Heights::new());
+    }
+}
+
+#[test]
+fn b1073_a_pack_that_could_not_be_read_counts_as_damage_until_it_can_be_or_is_removed() {
+    for is_removed in [false, true] {
+        let (archive, pack) = (Archive::planned(5, ErasDisk::Same), Path::new("store/headers/000000000000"));
+        archive.commit_from(0);
+        let (store, mut survey) = (archive.open(), Survey::default());
+        let fails = move |call, path: &Path| matches!(call, Call::Read(_)) && path == pack;
+        archive.disk.set_hook(
+            move |call, path| if fails(call, path) { Err(io::Error::from_raw_os_error(5)) } else { Ok(()) },
+        );
+        assert!(!store.is_damaged() && store.final_header(Height(1)).is_err());
+        _ = survey.step(&store);
+        assert!(store.is_damaged());
+        if is_removed {
+            archive.disk.remove(pack).unwrap();
+        } else {
+            archive.disk.set_hook(|_, _| Ok(()));
+        }
+        _ = survey.step(&store);
+        assert_eq!(store.final_header(Height(1)).unwrap().is_none(), is_removed);
+        assert_eq!((store.is_damaged(), store.last_hole().is_some()), (is_removed, is_removed));
     }
 }

@@ -77,7 +77,10 @@ struct Api {
     history: History,
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
+    /// Damage that the store knows of, and that counts until it is mended.
     has_read_damage: AtomicBool,
+    /// Nothing tells when any other has gone.
+    has_read_other_damage: AtomicBool,
 }
 
 enum LookUp {
@@ -105,6 +108,7 @@ impl Api {
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             has_read_damage: AtomicBool::new(false),
+            has_read_other_damage: AtomicBool::new(false),
             node,
         });
         api.callers.follow(&api.node.chain());
@@ -204,11 +208,16 @@ impl Api {
     /// The node does not stop for damage that only a client has met: it would be started again, and anyone
     /// could then stop a validator at will. It stays unhealthy instead.
     fn note(&self, rejection: &Rejection) {
-        self.has_read_damage.fetch_or(*rejection == Rejection::Damaged, Relaxed);
+        if *rejection == Rejection::Damaged {
+            let is_known = self.node.store().is_damaged();
+            (if is_known { &self.has_read_damage } else { &self.has_read_other_damage }).store(true, Relaxed);
+        }
     }
 
     fn check_not_damaged(&self) -> Result<(), Rejection> {
-        if self.has_read_damage.load(Relaxed) { Err(Rejection::Damaged) } else { Ok(()) }
+        let is_known = self.node.store().is_damaged();
+        let is_unmended = self.has_read_damage.fetch_and(is_known, Relaxed) && is_known;
+        if is_unmended || self.has_read_other_damage.load(Relaxed) { Err(Rejection::Damaged) } else { Ok(()) }
     }
 
     fn check_not_halted(&self) -> Result<(), Rejection> {

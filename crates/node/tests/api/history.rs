@@ -1,7 +1,7 @@
 //! Old receipts, the feed and the proofs, with a whole history and with a gap in it.
 
 use tessel_protocol::{Beat, Cursor, FailureReason, Height, Round, SignedTransfer, Slot, Wallet};
-use tessel_replica::{Message, Phase, Piece, Request, Source};
+use tessel_replica::{Message, OldBlock, Phase, Piece, Request, Source};
 
 use crate::*;
 
@@ -263,6 +263,22 @@ fn a_node_that_has_read_damage_says_so_and_is_neither_healthy_nor_ready() {
         assert_eq!(answer, "internal");
         assert_eq!(["/health", "/ready", "/v1/status"].map(probe), ["internal", "internal", "ok"]);
     }
+}
+
+#[test]
+fn b1073_a_node_is_healthy_and_ready_again_once_the_damage_that_it_read_is_mended() {
+    let stage = stage();
+    pay_each(&stage, [stage.payment(0, 0), stage.payment(0, 1)]);
+    let store = stage.handle.store();
+    let block = OldBlock::read(store, &stage.chain, Height(1), &stage.handle.tip().state).unwrap().unwrap();
+    stage.core().spoil_bodies();
+    let probe = |path| code(stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>(path)));
+    assert_eq!(code(stage.run(stage.client.block(Height(1)))), "internal");
+    assert_eq!(["/health", "/ready"].map(probe), ["internal"; 2]);
+    let mut batch = tessel_store::Batch::default();
+    batch.recover(block.header, block.body, block.transfers);
+    store.write(batch).unwrap();
+    assert_eq!(["/health", "/ready"].map(probe), ["ok"; 2]);
 }
 
 #[test]

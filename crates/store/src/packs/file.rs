@@ -122,6 +122,10 @@ impl Pack {
         if piece.is_empty() { Ok(Page::new()) } else { self.reader.expand(&piece) }
     }
 
+    pub(super) fn read_all(&self) -> Result<(), StoreError> {
+        (0..PAGES).try_for_each(|page| self.read(page).map(drop))
+    }
+
     /// A page for the next version of this pack. One that is beyond repair stays so, and holds up no fold.
     pub(super) fn unchanged(&self, page: usize) -> Result<(Row, Bytes), StoreError> {
         let row = self.table.rows[page];

@@ -5,7 +5,7 @@
 
 mod file;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -55,6 +55,8 @@ struct Cache {
     writes: u64,
     packs: VecDeque<(u64, Arc<Pack>)>,
     pages: VecDeque<((u64, Extent), Arc<Page>)>,
+    /// The packs that could not be read, until they can.
+    failing: BTreeSet<u64>,
 }
 
 fn recall<K: PartialEq, V: Clone>(cache: &mut VecDeque<(K, V)>, key: &K) -> Option<V> {
@@ -85,7 +87,28 @@ impl Packs {
     /// Reads every page, and returns the heights of the headers.
     pub fn read_whole(&self, number: u64) -> Result<Option<Range<Height>>, StoreError> {
         let pack = self.open(number)?;
-        (0..PAGES).try_for_each(|page| pack.read(page).map(drop)).map(|()| pack.heights())
+        pack.read_all().map(|()| pack.heights())
+    }
+
+    pub fn note_failure(&self, number: u64) {
+        self.cache.lock().failing.insert(number);
+    }
+
+    pub fn are_any_failing(&self) -> bool {
+        !self.cache.lock().failing.is_empty()
+    }
+
+    /// Opens those packs anew, since the operator may have replaced or removed one. Until `is_over` says that its failure
+    /// is, a pack stays open as it was, and what is cached of it can still be read.
+    pub fn retry(&self, is_over: impl Fn(u64, Result<(), StoreError>) -> bool) {
+        let failing = self.cache.lock().failing.clone();
+        for number in failing {
+            if is_over(number, Pack::open(&self.folder, number).and_then(|pack| pack.read_all())) {
+                let mut cache = self.cache.lock();
+                cache.failing.remove(&number);
+                cache.packs.retain(|(cached, _)| *cached != number);
+            }
+        }
     }
 
     /// The open packs that the next fold should write anew.
