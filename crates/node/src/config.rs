@@ -37,6 +37,7 @@ use tessel_store::{Store, StoreError};
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{ApprovalFile, Keys, Retirement, Vouching, api, files};
 
+mod copies;
 mod healing;
 mod looking;
 mod syntax;

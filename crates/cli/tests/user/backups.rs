@@ -12,7 +12,7 @@ use tessel_node::devnet::free_addresses;
 
 use crate::founding::found_with;
 use crate::history::configure;
-use crate::shell::{Background, Shell};
+use crate::shell::{Background, Shell, until};
 
 /// Each name under a folder, with its inode and its time of change, which any write moves.
 fn stamps(folder: &Path) -> BTreeMap<PathBuf, (u64, i64, i64)> {
@@ -324,5 +324,39 @@ fn b768_a_note_in_the_store_that_cannot_be_read_holds_up_no_start() {
         fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", &file)).unwrap();
         paid.run_until(|_| true).stop(Signal::SIGTERM);
         assert!(paid.is_among(&serde_json::from_str(&paid.shell.read("v0/data/store/imported")).unwrap()));
+    }
+}
+
+/// The file that `UNSYNCED` names cannot be synced, so a start that tries to says so.
+#[cfg(target_os = "linux")]
+#[test]
+fn b1075_a_start_syncs_a_store_that_was_copied_into_place_and_only_such_a_one() {
+    let paid = Paid::new(0);
+    let (shell, line) =
+        (&paid.shell, |file: &str| format!("LD_PRELOAD=./disks.so UNSYNCED={file} node --home v0"));
+    shell.write("disks.c", include_str!("disks.c"));
+    let run =
+        |line| Command::new("sh").args(["-ec", line]).current_dir(shell.path("")).status().unwrap().success();
+    assert!(run("cc -Dflock=unused -shared -fPIC -o disks.so disks.c; cp -RLp v0/data/store saved"));
+    let first = |folder: &str| {
+        let names = fs::read_dir(shell.path(folder)).unwrap().map(|it| it.unwrap().file_name());
+        format!("{folder}/{}", names.min().unwrap().display())
+    };
+    let files = [first("v0/data/store/headers"), first("v0/data/store/eras/000000000000")];
+    let mut node = shell.start(&line(&files[1]));
+    node.wait_until(|| shell.answers(&paid.url));
+    node.stop(Signal::SIGTERM);
+    // Without the setting, a copy keeps its eras where they are.
+    assert!(run("sed -i /^eras/d v0/config.toml"));
+    for restore in
+        ["cp -Rp saved/draft saved/synced v0/data/store", "mv v0/data/store old; cp -Rp saved v0/data/store"]
+    {
+        assert!(run(restore));
+        for file in &files {
+            let node = shell.start(&line(file));
+            until(|| node.errors().contains("cannot sync") || shell.answers(&paid.url));
+            assert!(node.errors().contains("cannot sync"), "{restore}: {file}");
+            node.end();
+        }
     }
 }

@@ -10,6 +10,9 @@ use tessel_store::{Batch, ErasDisk, SPAN_TRANSFERS, Store, StoreError};
 
 use crate::{Config, files};
 
+/// Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a folder of
+/// this name, so a file stops them.
+pub(super) const BAR: &str = "draft";
 /// A read that fails is tried again after each of these pauses.
 const PAUSE_SECONDS: [u64; 4] = [1, 2, 2, 3];
 const BAD_SECTOR: &str = "reads keep failing, and nothing was given up. If only this file fails, it has a bad sector: keep \
@@ -20,6 +23,7 @@ impl Config {
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
         let disk = self.prepare_eras()?;
+        self.sync_if_copied(disk)?;
         let forgotten = if disk == ErasDisk::Unchecked { None } else { self.remove_forgotten(chain)? };
         let keeps_statements = self.statements.unwrap_or(self.archive || self.validator.is_none());
         let open = || {
@@ -32,13 +36,12 @@ impl Config {
             keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
         };
         let store = open().with_context(|| format!("cannot open {}", path.display()))?;
-        // Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a
-        // folder of this name, so a file stops them.
-        let bar = path.join("draft");
+        let bar = path.join(BAR);
         if !bar.is_file() {
             OsFs.remove_folder(&bar)?;
             files::create(&bar, b"", files::PUBLIC)?;
         }
+        self.note_synced();
         Ok(store)
     }
 

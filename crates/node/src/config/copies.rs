@@ -1,0 +1,88 @@
+//! Syncing a store that has been copied into place.
+//!
+//! `cp` and `scp` sync nothing, and the node is about to confirm blocks that rest on those files. A store's own files are
+//! synced as they are written, so any other start spares itself this.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use tessel_store::ErasDisk;
+
+use super::healing::BAR;
+use crate::{Config, files};
+
+/// It has the [`stamp`] that the store had when it was last synced.
+const NOTE: &str = "synced";
+/// The kernel has long written whatever was changed before that.
+const RECENT_SECONDS: u64 = 3_600;
+
+impl Config {
+    pub(super) fn sync_if_copied(&self, disk: ErasDisk) -> Result<()> {
+        self.unsynced(disk).iter().try_for_each(|path| {
+            // Whoever needs a file that cannot be opened says so.
+            match File::open(path).map(|file| file.sync_all()) {
+                Ok(Err(error))
+                    if ![ErrorKind::InvalidInput, ErrorKind::ReadOnlyFilesystem].contains(&error.kind()) =>
+                {
+                    Err(error).with_context(|| {
+                        format!("cannot sync {}: check its disk, and copy it again", path.display())
+                    })
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// If this fails, as on a full disk, the next start only syncs again.
+    pub(super) fn note_synced(&self) {
+        let store = self.store_path();
+        if let Some(stamp) = stamp(&store).filter(|_| !is_noted(&store)) {
+            files::overwrite(&store.join(NOTE), stamp.as_bytes()).ok();
+        }
+    }
+
+    fn unsynced(&self, disk: ErasDisk) -> Vec<PathBuf> {
+        let store = self.store_path();
+        if is_noted(&store) || entries(&store).next().is_none() {
+            return Vec::new();
+        }
+        let mut paths = Vec::from_iter(entries(&self.data).filter(|path| path.is_file()));
+        paths.extend([files::folder_of(&self.data), &self.data, &store].map(Path::to_owned));
+        for path in entries(&store) {
+            if disk != ErasDisk::Unchecked || !path.is_symlink() {
+                gather(path, &mut paths);
+            }
+        }
+        paths
+    }
+}
+
+/// No copy has the same, even one that is made over the store. The file never changes, and `cp -p` cannot set this time.
+fn stamp(store: &Path) -> Option<String> {
+    let file = store.join(BAR).metadata().ok()?;
+    Some(format!("{} {}.{:09}\n", file.ino(), file.ctime(), file.ctime_nsec()))
+}
+
+fn is_noted(store: &Path) -> bool {
+    stamp(store).is_some_and(|stamp| fs::read(store.join(NOTE)).is_ok_and(|note| note == stamp.as_bytes()))
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
+}
+
+/// Adds what has changed lately, at this path and below it. It follows no link further down.
+fn gather(path: PathBuf, paths: &mut Vec<PathBuf>) {
+    let Some(found) = path.metadata().ok().filter(|it| it.is_file() || it.is_dir()) else { return };
+    if found.is_dir() {
+        entries(&path).filter(|it| !it.is_symlink()).for_each(|it| gather(it, paths));
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    if RECENT_SECONDS.saturating_add_signed(found.ctime()) >= now {
+        paths.push(path);
+    }
+}
