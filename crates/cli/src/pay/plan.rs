@@ -1,13 +1,11 @@
 //! What to send next, as of one proof of the payer's account.
 
 use std::collections::{HashSet, VecDeque};
-use std::future::ready;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tessel_client::{Client, Error, MAX_ADDRESSES};
+use tessel_client::{Client, Error, MAX_ADDRESSES, Nodes, Problem};
 use tessel_protocol::{Account, Address, Chain, Header, Height, SignedTransfer, Slot, Transfer};
 
 use super::payroll::Payroll;
@@ -56,14 +54,15 @@ impl Proved {
         Ok(Self { account: proof.account, closed: chain.slot_closed_by(beat), height, chain })
     }
 
-    /// The latest proof of the nodes that answer about as soon as the first.
-    pub async fn latest(nodes: &[Client], address: Address) -> Option<Self> {
-        const SECOND_OPINION: Duration = Duration::from_secs(1);
-        let asked = FuturesUnordered::from_iter(nodes.iter().map(|node| Self::at(node, address)));
-        let mut proofs = asked.filter_map(|answer| ready(answer.ok()));
-        let first = proofs.next().await?;
-        let later = |one: Self, other: Self| ready(if other.height > one.height { other } else { one });
-        Some(proofs.take_until(tokio::time::sleep(SECOND_OPINION)).fold(first, later).await)
+    /// A proof that is as late as any that the nodes have given, unless those that had one stop answering.
+    pub async fn latest(nodes: &Nodes, address: Address, deadline: Instant) -> Option<Self> {
+        const PATIENCE: Duration = Duration::from_secs(4);
+        let height = nodes.freshest_first(address, deadline).await.1?;
+        let as_late = async |node| match Self::at(node, address).await? {
+            proved if proved.height >= height => Ok(proved),
+            _ => Err(Error::Node(Problem::new("catching_up", "it is behind another node", true))),
+        };
+        nodes.ask(deadline.min(Instant::now() + PATIENCE), as_late).await.ok()
     }
 
     /// Whether the payer's account, or the fees, have changed since.

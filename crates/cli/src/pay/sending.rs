@@ -55,7 +55,7 @@ impl Sender<'_> {
     pub async fn run(&mut self, all: &Nodes, give_up: Duration) -> Result<Rest> {
         let (mut nodes, mut last_paid, mut latest) = (all.clients().to_vec(), Instant::now(), None);
         if nodes.len() > 1 && self.payroll.unpaid().next().is_some() {
-            latest = within(give_up, Proved::latest(&nodes, self.payer.address())).await?;
+            latest = within(give_up, Proved::latest(all, self.payer.address(), last_paid + give_up)).await?;
         }
         let (mut failures, mut refusals) = (0, 0);
         while self.payroll.unpaid().next().is_some() {
