@@ -14,6 +14,7 @@ Both start the same command, with the same files, chain and time, so it does the
 | Refuses | The first is denied the promise that a repeat settles its payment, and `until tessel send` never ends |
 
 It does the second, which loses no money and is marked `earlier`. An `--id` makes the two commands differ.
+The same goes for a journal that goes back by a disk's snapshot within that hour, since [only a copy can be told](B1091-a-copied-try.md) from the original.
 The kill is the same case: printing and noting that are two steps, and a command that is killed between them leaves the same files as one that is killed before both.
 
 **Test.** `known_b705_…`, in the command line's `journals`.

@@ -4,13 +4,14 @@
 //! open/NONCE-TRANSFER      synced before the transfer is sent
 //! settled/NONCE-TRANSFER   moved here once it has failed for good, or its user has been told that it is paid
 //! told/NONCE-TRANSFER      empty: a refusal has shown how this open try ended, so --again may settle it
+//! original/NONCE-TRANSFER  this file's own inode, by which a copy of an open try with no id is known; not synced
 //! ids/HASH                 what an --id pays, for ever
 //! ids/HASH.receipt         its receipt, for ever
 //! batches/, paid/          the same for `tessel pay`, many to a file, for ever
 //! spent/                   what each nonce has paid, for ever
 //! ```
 //!
-//! A file is made whole or not at all, and its content never changes. So the journal's [`places`] are read as one, and
+//! Any other file is made whole or not at all, and its content never changes. So the journal's [`places`] are read as one, and
 //! commands need no lock to add to them. Whatever is sent has first been synced in every place.
 //!
 //! What the journal lacks may have been paid all the same, so it is compared with the chain: see [`audit`].

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -17,6 +18,7 @@ use crate::home;
 pub const OPEN: &str = "open";
 pub const SETTLED: &str = "settled";
 const TOLD: &str = "told";
+const ORIGINAL: &str = "original";
 /// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
 const RECENT: Duration = Duration::from_secs(3_600);
 /// How many settled tries one command looks at, to remove the old ones.
@@ -79,7 +81,7 @@ impl Journal {
         let mut tries = journal.open_tries()?;
         tries.retain(|Try { signed, owner, .. }| {
             (owner, Terms::of(&signed.transfer)) == (&Owner::Plain, terms)
-                && journal.paths(&name_of(OPEN, &signed.transfer)).any(|path| is_recent(&path))
+                && journal.was_left_lately(&signed.transfer)
         });
         Ok(tries)
     }
@@ -113,12 +115,26 @@ impl Journal {
 
     /// Whether a command has worked on this open try lately. If so, this one counts too.
     pub fn renew_if_recent(&self, transfer: &Transfer) -> bool {
-        let name = name_of(OPEN, transfer);
-        let is_recent = self.paths(&name).any(|path| is_recent(&path));
-        for path in self.paths(&name).filter(|_| is_recent) {
+        let is_recent = self.was_left_lately(transfer);
+        for path in self.paths(&name_of(OPEN, transfer)).filter(|_| is_recent) {
             _ = File::open(path).and_then(|file| file.set_modified(SystemTime::now()));
         }
         is_recent
+    }
+
+    /// A copy of the journal does not count. It may be dated by the copying, and the original may have shown the try's end.
+    fn was_left_lately(&self, transfer: &Transfer) -> bool {
+        let is_original = |mark: PathBuf| Some(read::<Identity>(&mark).ok()?? == identity(&mark).ok()?);
+        // Earlier builds made no mark.
+        self.paths(&name_of(ORIGINAL, transfer)).filter_map(is_original).max().unwrap_or(true)
+            && self.paths(&name_of(OPEN, transfer)).any(|path| is_recent(&path))
+    }
+
+    fn mark_original(&self, transfer: &Transfer) {
+        for mark in self.paths(&name_of(ORIGINAL, transfer)) {
+            let made = fs::create_dir_all(files::folder_of(&mark)).and_then(|()| File::create(&mark));
+            _ = made.and_then(|_| fs::write(&mark, serde_json::to_vec(&identity(&mark)?)?));
+        }
     }
 
     /// Whether this transfer was signed here for a payment of its own, and so was no second try at another.
@@ -222,6 +238,9 @@ impl Journal {
                 first: earlier.map(|it| it.first().into()),
                 again: again || earlier.is_some_and(|it| it.again),
             };
+            if *owner == Owner::Plain {
+                self.mark_original(&transfer);
+            }
             if self.note(&new)? {
                 if self.is_chosen && !matches!(owner, Owner::Id(_)) {
                     places::put_signpost(&transfer, &self.folders[0]);
@@ -255,6 +274,7 @@ impl Journal {
             self.unless_optional(settle().with_context(|| format!("cannot move {}", open.display())))?;
         }
         self.paths(&name_of(TOLD, transfer))
+            .chain(self.paths(&name_of(ORIGINAL, transfer)))
             .chain(places::signpost(transfer))
             .for_each(|it| _ = fs::remove_file(it));
         Ok(())
@@ -301,6 +321,13 @@ impl Journal {
 
 pub fn name_of(part: &str, transfer: &Transfer) -> PathBuf {
     Path::new(part).join(format!("{}-{}", transfer.nonce, transfer.id()))
+}
+
+/// A file's inode, and when it was made if its file system says. No copy has both.
+type Identity = (u64, Option<SystemTime>);
+
+fn identity(path: &Path) -> std::io::Result<Identity> {
+    path.metadata().map(|it| (it.ino(), it.created().ok()))
 }
 
 fn is_recent(path: &Path) -> bool {

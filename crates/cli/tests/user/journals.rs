@@ -451,6 +451,36 @@ fn b626_a_check_gives_up_by_its_own_timeout() {
     scene.shell.fails(&check, "may have stalled");
 }
 
+#[test]
+fn b1091_a_restored_journal_does_not_pass_an_old_receipt_off_as_a_new_orders() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let send = scene.send("--journal books");
+    scene.interrupt(Transfers::Unanswered, &send);
+    let copied =
+        std::process::Command::new("cp").args(["-R", "books", "backup"]).current_dir(shell.path("")).status();
+    assert!(copied.unwrap().success());
+    assert_eq!(shell.json(&send)["earlier"], true);
+    let restored = send.replace("books", "backup");
+    shell.fails(&restored, "give --again");
+    shell.ok(&format!("{restored} --again"));
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
+fn b1092_a_lost_answer_does_not_make_pay_go_by_a_stale_balance() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    scene.freeze_the_payers_proof();
+    shell.ok(&format!("send --node {node} --from dev:0 --to payer.key --amount 900000"));
+    shell.write("large.csv", "a,dev:1,500000\n");
+    let current = crate::gateway::Gateway::to(node);
+    for lost in 1..6 {
+        current.state().heads.clear();
+        current.state().lost_request = lost;
+        let nodes = format!("--genesis net/genesis.json --node {},{}", gateway.url, current.url);
+        shell.ok(&format!("pay large.csv --check --from payer.key {nodes}"));
+    }
+}
+
 /// The command cannot tell this from a repeat by someone who never learnt the end.
 #[test]
 fn known_b705_without_an_id_an_equal_order_is_taken_for_one_whose_end_was_learnt_elsewhere() {
