@@ -12,7 +12,7 @@ The hint cannot be authenticated, so it can only make a node wait. Noise does no
 
 **What failed.** At first all this applied only once the epoch was due to have closed. A second independent test, by a model, forked the chain again with images that kept their old clocks, and with epochs that had been shortened since. No clock is read now.
 It also let the founders be unseated as absent before their images came back. Members called each leaver too seldom to be noticed, so about six now call it twice in each slot.
-A third try forked it with a start so slow that the slot had passed before the socket was open. The slot now begins then. That tester also won the race with images of version 5, which did not listen. A chain of any rules may have got seats since, so all listen now. A simulated run then showed that a clock which went back unnoticed made the listening last until it had caught up. It now lasts a slot from then.
+A third try forked it with a start so slow that the slot had passed before the socket was open. The slot now begins then. That tester also won the race with images of version 5, which did not listen. A chain of any rules may have got seats since, so all listen now. A simulated run then showed that a clock which went back unnoticed made the listening last until it had caught up. It now lasts a slot from then. [B1063](B1063-two-ways-to-miss-a-successor.md) has a fourth try's finds.
 
 **Rejected.** Going by the clock alone would also cover later validators that are cut off. But every power cut of all that outlasted a few epochs would then need the operators.
 

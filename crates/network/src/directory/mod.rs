@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
-use tessel_protocol::{Chain, Hash, ValidatorId};
+use tessel_protocol::{Chain, Hash, NetworkKey, ValidatorId};
 
 pub use self::note::{Announcement, NOTE_BYTES};
 use self::note::{Greeting, Note};
@@ -37,6 +37,8 @@ const SHORTEST_REFRESH: Duration = Duration::from_secs(20);
 const CONTEST: Duration = Duration::from_secs(6);
 const CHALLENGE_GAP: Duration = Duration::from_secs(1);
 const ASKED_PEERS: usize = 2;
+
+pub type Whereabouts = Vec<(ValidatorId, NetworkKey, SocketAddr)>;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -150,13 +152,33 @@ impl Directory {
         self.chain.validators().map(|id| (id, &self.peers[id.index()].entry))
     }
 
+    /// Where each key with a number was last known to be, if it has left too.
+    pub fn whereabouts(&self) -> Whereabouts {
+        let peers = self.chain.peers().iter();
+        peers
+            .filter_map(|(id, it)| Some((id, it.network_key, self.peers[id.index()].entry.address()?)))
+            .collect()
+    }
+
+    /// Takes those of an earlier run. Nothing else says where a leaver is, and an old image of it must be called (L12).
+    pub fn list_leavers(&mut self, earlier: Whereabouts) {
+        for (id, key, address) in earlier {
+            let is_same = self.chain.peers().get(id).is_some_and(|it| it.network_key == key);
+            if is_same && !self.chain.members().contains(id) {
+                self.list(id, address);
+            }
+        }
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }
 
-    /// The same as [`Self::list`], unless that founder's number has gone to another.
+    /// The same as [`Self::list`], unless that founder's number has gone to another, or it has left from a known address.
     pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
-        if self.chain.peers().get(id) == self.chain.at_genesis().members().get(id) {
+        let is_known_leaver =
+            !self.chain.members().contains(id) && self.peers[id.index()].entry.listed.is_some();
+        if self.chain.peers().get(id) == self.chain.at_genesis().members().get(id) && !is_known_leaver {
             self.list(id, address);
         }
     }

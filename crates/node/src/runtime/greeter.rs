@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use arc_swap::ArcSwap;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tessel_network::Versions;
-use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK};
+use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK, Whereabouts};
 use tessel_network::transport::Transport;
 use tessel_protocol::{ValidatorId, encode};
 
@@ -49,16 +50,15 @@ struct Shared {
 }
 
 impl Greeter {
-    /// Takes up the announcements of earlier runs. Without them the peers are found again, so no damage is fatal.
+    /// Takes up what earlier runs knew. Without it the members are found again, so no damage is fatal.
     pub fn recall(&self) {
-        let read = || anyhow::Ok(borsh::from_slice::<Announcements>(&files::read(&self.file)?)?);
-        match self.file.exists().then(read) {
-            Some(Ok(saved)) => {
-                saved.into_iter().for_each(|(peer, it)| _ = self.directory.lock().adopt(peer, Some(it)))
-            }
-            Some(Err(error)) => tracing::warn!("ignoring {}: {error:#}", self.file.display()),
-            None => {}
-        }
+        let announcements: Announcements = read(&self.file);
+        announcements.into_iter().for_each(|(peer, it)| _ = self.directory.lock().adopt(peer, Some(it)));
+        self.directory.lock().list_leavers(read(&self.file_of_whereabouts()));
+    }
+
+    fn file_of_whereabouts(&self) -> PathBuf {
+        self.file.with_extension("last")
     }
 
     pub fn start(self) -> Result<Running> {
@@ -70,7 +70,8 @@ impl Greeter {
     }
 
     fn run(&self, shared: &Shared) {
-        let (mut saved, mut save_at, mut warn_at) = (self.announcements(), Instant::now(), Instant::now());
+        let mut saved = (self.announcements(), Whereabouts::new());
+        let (mut save_at, mut warn_at) = (Instant::now(), Instant::now());
         // One that is new at its address is not sent to at once.
         let settled_at = Instant::now() + WARN_EVERY / 2;
         while !shared.stopping.load(Relaxed) {
@@ -118,14 +119,10 @@ impl Greeter {
         self.directory.lock().entries().filter_map(|(peer, entry)| Some((peer, entry.announced?))).collect()
     }
 
-    fn save(&self, saved: &mut Announcements) {
-        let known = self.announcements();
-        if known != *saved {
-            match files::overwrite(&self.file, &encode(&known)) {
-                Ok(()) => *saved = known,
-                Err(error) => tracing::warn!("the peers' addresses are not saved: {error:#}"),
-            }
-        }
+    fn save(&self, (announced, whereabouts): &mut (Announcements, Whereabouts)) {
+        write_if_new(&self.file, self.announcements(), announced);
+        let known = self.directory.lock().whereabouts();
+        write_if_new(&self.file_of_whereabouts(), known, whereabouts);
     }
 
     /// Says whether there was anything to warn of.
@@ -153,6 +150,21 @@ impl Greeter {
             );
         }
         first.is_some() || elsewhere > 0
+    }
+}
+
+fn read<T: BorshDeserialize + Default>(file: &Path) -> T {
+    let read = || anyhow::Ok(borsh::from_slice(&files::read(file)?)?);
+    let warn = |error: &anyhow::Error| tracing::warn!("ignoring {}: {error:#}", file.display());
+    file.exists().then(read).and_then(|saved| saved.inspect_err(warn).ok()).unwrap_or_default()
+}
+
+fn write_if_new<T: BorshSerialize + PartialEq>(file: &Path, known: T, saved: &mut T) {
+    if known != *saved {
+        match files::overwrite(file, &encode(&known)) {
+            Ok(()) => *saved = known,
+            Err(error) => tracing::warn!("the peers' addresses are not saved: {error:#}"),
+        }
     }
 }
 

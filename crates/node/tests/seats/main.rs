@@ -343,6 +343,23 @@ fn known_b673_it_stays_behind_if_those_are_switched_off() {
     assert!(network.detail(3).contains("may have left while it was away"), "{}", network.detail(3));
 }
 
+#[test]
+fn b1063_a_leaver_that_was_no_founder_is_still_called_after_a_restart() {
+    let mut network = Network::found();
+    evidence::run(async {
+        network.claim(0).await;
+        for heir in [4, 5] {
+            network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, heir) }).await;
+            network.await_voting(heir).await;
+        }
+    });
+    network.nodes.clear();
+    let socket = UdpSocket::bind(network.addresses[4]).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    (1..FOUNDERS).for_each(|node| network.start(node));
+    evidence::run(until("it is called", async || socket.recv(&mut [0; 2_000]).ok()));
+}
+
 /// Founder 0 has changed its key, and the test has taken the place of founder 3.
 fn with_a_leaver_and_a_founders_socket() -> (Network, UdpSocket, Seals) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -224,6 +224,16 @@ fn b1050_the_slot_of_listening_begins_only_once_the_socket_is_open() {
 }
 
 #[test]
+fn b1063_a_pause_does_not_count_as_listening() {
+    let mut cluster = after_a_power_cut();
+    cluster.run(100);
+    cluster.now = cluster.now + 2 * SLOT_MS;
+    cluster.run(SLOT_MS - 100);
+    (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(ValidatorId(4)))));
+    cluster.expect_a_wait(&[0, 1, 2, 3]);
+}
+
+#[test]
 fn b1050_with_no_such_call_they_go_on_within_two_slots() {
     let mut cluster = after_a_power_cut();
     (0..4).for_each(|me| cluster.take(me, Input::Stranger(Some(ValidatorId(3)))));

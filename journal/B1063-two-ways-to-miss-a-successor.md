@@ -1,0 +1,12 @@
+# B1063. Two more ways for an image to miss its successors
+
+**Found by** a fourth independent test of [B1050](B1050-images-of-a-smaller-set.md)'s fix, by a model. Each forked the chain, with two receipts for one nonce.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An image of a lone founder was paused for two slots, just after its start | The slot of listening went by the clock, and the core woke before the socket had been read | It must be a slot with no pause. A gap of over half a slot between polls, or a step back, begins it again |
+| An image of a leaver that was no founder booted after the members had been restarted | Only the registry had its address, and that forgets leavers. So nobody called it | Each validator keeps every number's last address in `data/addresses.last`, and takes the leavers' from there |
+
+**Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. A shorter pause can still hide the one call that a leaver gets in a slot.
+
+**Tests.** `b1063_` in the replica's `cluster` and the node's `seats`.
