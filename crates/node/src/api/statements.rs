@@ -43,6 +43,10 @@ impl Search {
         let (store, began, order) = (api.node.store(), Instant::now(), self.order);
         check_kept(api)?;
         let (from, to) = heights_of(api, tip, self.period)?;
+        // The cursor may be from a node that is further on. The blocks between would be left out.
+        if let Some(cursor) = self.cursor.filter(|_| to == tip.height && self.period.to != Some(to)) {
+            check_reached(api, tip, cursor.height)?;
+        }
         let (mut first, mut last) = (Position::start_of(from), Position::end_of(to));
         match (order, self.cursor) {
             (Order::Ascending, Some(cursor)) => first = first.max(cursor),

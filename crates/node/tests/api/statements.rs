@@ -138,6 +138,26 @@ fn pages_of_any_size_join_up_from_either_end() {
 }
 
 #[test]
+fn b1114_a_node_does_not_go_on_from_a_cursor_that_it_has_not_reached() {
+    let stage = traded();
+    stage.run(async {
+        for order in ["oldest", "newest"] {
+            let page = async |height: u32, end: &str| {
+                let query = format!("order={order}&cursor={height}-0{end}");
+                stage
+                    .client
+                    .endpoint()
+                    .get::<EntryPage>(&format!("/v1/accounts/{}/transfers?{query}", address(SHOP)))
+                    .await
+            };
+            assert_eq!(code(page(BLOCKS + 1, "").await), "not_found");
+            page(BLOCKS, "").await.unwrap();
+            page(BLOCKS + 1, &format!("&to={BLOCKS}")).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_node_that_lacks_blocks_or_statements_says_so() {
     let stage = traded();
     stage.core().prune();
