@@ -7,6 +7,8 @@
 | An image of a lone founder was paused for two slots, just after its start | The slot of listening went by the clock, and the core woke before the socket had been read | It must be a slot with no pause. A gap of over half a slot between polls, or a step back, begins it again |
 | An image of a leaver that was no founder booted after the members had been restarted | Only the registry had its address, and that forgets leavers. So nobody called it | Each validator keeps every number's last address in `data/addresses.last`, and takes the leavers' from there |
 
+The forgotten address did two more harms, which the same test showed. Two honest validators that had unseated each other on two branches never met after a restart, so the fork went unproved. And members could not fetch last copies from such a leaver.
+
 **Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. A shorter pause can still hide the one call that a leaver gets in a slot.
 
 **Tests.** `b1063_` in the replica's `cluster` and the node's `seats`.

@@ -20,3 +20,5 @@ The further ⌊n/12⌋ are slack, by the same argument with that many liars who 
 **Tests.** The `known_b850_` tests in the lab and the replica, `known B850` in `Timed.tla`, and the story `slow_restarts_rebooted`. The lab's checker reports this wait apart from other breaches of promise 5, and each test fails on any other.
 
 **Found by** the review that proposed the rule, by a model.
+
+An upgrade from a release that wrote no mirror, such as 1f00fe2, counts as a reboot too. The story `upgrade_stalled` shows it.

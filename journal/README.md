@@ -42,6 +42,8 @@ So are these: [Tests that changed when nodes began to refuse early](changed-test
 So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
 So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
 So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
+So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
+So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
 
 ## Runs
 
@@ -856,3 +858,18 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Open |
 | [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |
 | [B1062](B1062-a-checkpoint-that-was-passed-over.md) | A validator with no store passed over the checkpoint that would bring it back | Fixed |
+| [B1063](B1063-two-ways-to-miss-a-successor.md) | Two more ways for an image to miss its successors | Fixed |
+| [B1070](B1070-a-second-rot-replaced-the-first.md) | A second rot in the log could destroy what the first had set aside | Fixed |
+| [B1071](B1071-zeros-in-a-fold-with-no-link.md) | Where no link reached the eras, a read that failed during a fold still cost a body | Fixed |
+| [B1072](B1072-an-earlier-copy-in-the-era.md) | A body stayed lost though its era had an earlier copy of it | Fixed |
+| [B1073](B1073-unhealthy-until-a-restart.md) | A node stayed unhealthy after its damage had gone | Fixed |
+| [B1074](B1074-an-upstream-that-is-starting.md) | A follower's advice was wrong if its upstream was up, but not yet caught up | Fixed |
+| [B1075](B1075-a-copied-store-was-not-synced.md) | A power cut just after a move or a restore destroyed the store under new receipts | Fixed |
+| [B1090](B1090-a-payroll-that-trickled.md) | A payroll that others outbid never raised its fee | Fixed |
+| [B1091](B1091-a-copied-try.md) | After a restore, a new order was shown an old receipt | Fixed |
+| [B1092](B1092-a-payroll-by-a-stale-balance.md) | One lost request made `pay` go by a stale balance | Fixed |
+| [B1110](B1110-liars-that-vouch-for-each-other.md) | A liar that was listed twice could settle a transfer with retired keys | Fixed |
+| [B1111](B1111-a-stale-answer-that-stood.md) | A client believed a second past for an epoch after its honest node had caught up | Fixed |
+| [B1112](B1112-a-history-from-a-lagging-follower.md) | `tessel history` failed beside a good node | Fixed |
+| [B1113](B1113-a-watch-at-a-bad-first-node.md) | A watch stayed with a bad node for half a minute or more | Fixed |
+| [B1130](B1130-a-refusal-that-was-read-late.md) | A drill blames a node for a refusal that its own client read late | Fixed |

@@ -87,7 +87,7 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
 [B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
-[B1061](B1061-a-lone-founder-began-anew.md).
+[B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md).
 
 ## Clocks
 
@@ -180,7 +180,8 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 [B119](B119-a-far-follower-that-dropped-transfers.md), [B138](B138-outbid-named-a-fee-that-did-not-do.md), [B151](B151-a-burst-stopped-a-slow-follower.md),
 [B191](B191-wallets-that-wander.md), [B267](B267-a-backlog-after-a-long-stretch.md),
 [B679](B679-a-starved-lane.md), [B682](B682-a-cancellation-that-stays-behind.md), [B813](B813-fee-now-behind-slow-leaders.md),
-[B942](B942-cheap-transfers-slow-a-payroll.md), [B1011](B1011-a-followers-clients-lost-their-place.md), [B1060](B1060-a-payroll-shuts-others-out.md).
+[B942](B942-cheap-transfers-slow-a-payroll.md), [B1011](B1011-a-followers-clients-lost-their-place.md), [B1060](B1060-a-payroll-shuts-others-out.md),
+[B1130](B1130-a-refusal-that-was-read-late.md).
 
 ## Execution and the state
 
@@ -279,7 +280,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B928](B928-a-backup-that-named-the-original.md), [B929](B929-an-export-that-needed-the-last-state.md), [B930](B930-bodies-whose-places-are-lost.md),
 [B931](B931-a-second-restart-after-going-back.md), [B932](B932-zeros-on-the-way-to-the-eras.md), [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md),
 [B950](B950-zeros-from-a-failed-read-in-a-fold.md), [B951](B951-an-export-with-no-state.md), [B952](B952-backups-that-had-only-a-link.md),
-[B953](B953-a-folder-in-use-called-unused.md), [B1058](B1058-zeros-from-a-disk-that-dropped-out.md), [B957](B957-old-bodies-behind-rot-in-the-log.md).
+[B953](B953-a-folder-in-use-called-unused.md), [B1058](B1058-zeros-from-a-disk-that-dropped-out.md), [B957](B957-old-bodies-behind-rot-in-the-log.md),
+[B1070](B1070-a-second-rot-replaced-the-first.md), [B1071](B1071-zeros-in-a-fold-with-no-link.md), [B1072](B1072-an-earlier-copy-in-the-era.md),
+[B1073](B1073-unhealthy-until-a-restart.md), [B1074](B1074-an-upstream-that-is-starting.md), [B1075](B1075-a-copied-store-was-not-synced.md).
 
 ## The API and proofs
 
@@ -344,7 +347,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B866](B866-a-look-up-with-no-lasting-home.md), [B867](B867-a-key-that-a-gateway-repeats.md), [B868](B868-a-first-row-taken-for-a-title.md),
 [B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md),
 [B872](B872-a-hurry-that-is-refused.md), [B990](B990-an-error-that-named-the-paid-row.md), [B991](B991-a-fork-that-a-call-kept-to-itself.md),
-[B992](B992-payments-of-a-retired-epoch.md), [B1059](B1059-a-payroll-that-outbid-itself.md).
+[B992](B992-payments-of-a-retired-epoch.md), [B1059](B1059-a-payroll-that-outbid-itself.md), [B1090](B1090-a-payroll-that-trickled.md),
+[B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md).
 
 ## The clients and the withdrawal queue
 
@@ -385,7 +389,9 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B888](B888-a-watch-that-waited-for-a-hung-node.md), [B889](B889-a-hung-spare-node.md), [B890](B890-a-cursor-with-a-wrong-height.md),
 [B891](B891-old-statements-from-several-nodes.md), [B970](B970-an-answer-beside-a-halted-node.md), [B971](B971-one-lost-request.md),
 [B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
-[B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md).
+[B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md),
+[B1110](B1110-liars-that-vouch-for-each-other.md), [B1111](B1111-a-stale-answer-that-stood.md), [B1112](B1112-a-history-from-a-lagging-follower.md),
+[B1113](B1113-a-watch-at-a-bad-first-node.md).
 
 ## The bridge
 

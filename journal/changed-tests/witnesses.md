@@ -44,3 +44,8 @@ Each test in the first table kept its name and limits, and now has operators who
 Two remarks stand. The checker takes the nodes' word on when they became sure, so only fixed tests would notice if they never did. And the exhaustive scopes of `Witnesses.tla` are so short that a validator becomes sure again only if the answers showed no certificate. The longer ones are random walks.
 
 Two more changes have had no second reader. `lopsided.json` heals at 7 s, where it was 6: by chance neither side could go on after the earlier moment, so its planted bug no longer showed. And `the_shape_is_checked` takes 8 for the first unknown version of the rules.
+
+## An upgrade in a stall, from a release with no mirror
+
+`cargo xtask operate` was first run some time after the rule landed, by an independent check, by a model. `upgrade_stalled` from 1f00fe2 then failed on seed 724822: three of four were upgraded with the fourth dead, and waited for witnesses. That release wrote no mirror, so leaving it cannot be told from a reboot.
+For such a release the story now requires that wait, vouches, and must then recover within the same limit. From any release with a mirror it must still go on unaided. The checker wrote the change, and the rule's author read it.
