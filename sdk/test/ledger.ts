@@ -22,6 +22,8 @@ export class Ledger {
   readonly fees = { least: "1", opening: "10" };
   /** The payees that have no account. */
   readonly newcomers = new Set<string>();
+  /** What others pay, and so what gets into a block. */
+  crowdFee = 0n;
   balance = 1_000_000n;
   slot = 100;
   /** How many blocks with no transfer follow each that has one, and how many blocks feeds have brought. */
@@ -55,6 +57,7 @@ export class Ledger {
         beatNow: () => 0,
       },
       chainOf: () => ({ epoch: epochNow() }),
+      chainNow: async () => ({ epoch: epochNow() }),
       whole: async (finality: unknown) => finality,
       account: async () => {
         assert.ok(++this.slot < 2000, "the queue goes round for ever");
@@ -63,7 +66,7 @@ export class Ledger {
           finality: this.#finality(),
         };
       },
-      feeNow: async () => BigInt(this.fees.least),
+      feeNow: async () => this.crowdFee || BigInt(this.fees.least),
       leastFees: async (payees: string[]) => new Map(payees.map((to) => [to, feeFor(to)])),
       receiptsAt: async () => this.#receipts,
       cursorBefore: async (_: string, nonce: bigint) => ({ height: Number(nonce) }),
@@ -92,6 +95,7 @@ export class Ledger {
     const cost = BigInt(transfer.amount) + BigInt(transfer.fee);
     const isDue = Number(transfer.nonce) === this.sent.length && transfer.last_valid_slot >= this.slot;
     if (!isDue || cost > this.balance || BigInt(transfer.fee) < BigInt(this.fees.least)) return;
+    if (BigInt(transfer.fee) < this.crowdFee) return;
     this.balance -= cost;
     this.sent.push(transfer);
     this.#receipts.push({ transfer, finality: this.#finality() } as unknown as Receipt);

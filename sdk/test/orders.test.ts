@@ -335,6 +335,25 @@ test("B621: a rise of the least fee leaves only the orders that the wallet canno
   assert.deepEqual((ends[3] as PromiseRejectedResult).reason.block, { reason: "funds", orders: ["w-3"] });
 });
 
+test("B1093: in a crowd, a wallet with nothing to spare pays what it can, and asks for funds", async () => {
+  const [ledger, journal] = stage();
+  [ledger.balance, ledger.crowdFee] = [3n * 101n + 1n, 20n];
+  const queue = await ledger.open(journal);
+  const ends = await Promise.allSettled([0, 1, 2].map((at) => queue.pay(order(`w-${at}`, "100"))));
+  assert.deepEqual(ledger.amounts, ["100", "100"]);
+  assert.deepEqual((ends[2] as PromiseRejectedResult).reason.block, { reason: "funds", orders: ["w-2"] });
+});
+
+test("B1094: maxFee must cover the present fees, if those are below the genesis's", async () => {
+  const [ledger, journal] = stage();
+  const { least, opening } = chain.genesis.fees;
+  const maxFee = BigInt(least) + BigInt(opening) - 1n;
+  Object.assign(ledger.fees, { least, opening });
+  await assert.rejects(ledger.open(journal, { maxFee }), RangeError);
+  ledger.fees.opening = "0";
+  await (await ledger.open(journal, { maxFee })).pay(order("a"));
+});
+
 test("B626: an order whose least fee is over maxFee is named, though others are paid", async () => {
   const [[ledger, journal], blocks, over] = [stage(), [] as Block[], new AbortController()];
   const newcomer = Wallet.dev(502).address;

@@ -131,9 +131,10 @@ export function payments(
   for (const [nonce, { id, terms, fee, signings }] of places) {
     if (!terms || (seal !== undefined && nonce !== seal)) continue;
     const latest = signings.at(-1);
-    // Only its seal can end a batch. If the least fee has risen, that takes its orders' money, and the last wait for funds.
-    const means = nonce === seal ? max(fee + spare, min(fees.least, balance)) : fee + spare;
-    const bid = min(max(max(2n * fee, 1n), max(fees.now, fees.least)), min(fees.most, means));
+    // Only its seal can end a batch. If fees have risen, that takes its orders' money, and the last wait for funds.
+    const going = max(fees.now, fees.least);
+    const means = nonce === seal ? max(fee + spare, min(going, balance)) : fee + spare;
+    const bid = min(max(max(2n * fee, 1n), going), min(fees.most, means));
     // A node that holds the earlier transfer takes another only for a tenth more.
     const isOutbid = latest && fees.overdue.has(latest.signature) && bid > fee && 10n * bid >= 11n * fee;
     const raises = isOutbid || (fee < fees.least && bid >= fees.least);
