@@ -17,6 +17,8 @@ use crate::home;
 
 pub const OPEN: &str = "open";
 pub const SETTLED: &str = "settled";
+/// A file among the open tries that is none, so that earlier builds fail on it.
+pub const BAR: &str = "needs-a-newer-tessel";
 const TOLD: &str = "told";
 const ORIGINAL: &str = "original";
 /// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
@@ -100,7 +102,9 @@ impl Journal {
         let mut tries = BTreeMap::new();
         for folder in &self.folders {
             for name in self.unless_optional(names_in(&folder.join(OPEN), usize::MAX))? {
-                if !self.paths(&Path::new(SETTLED).join(&name)).any(|path| path.exists()) {
+                if name != Path::new(BAR)
+                    && !self.paths(&Path::new(SETTLED).join(&name)).any(|path| path.exists())
+                {
                     let found = self.read_each::<Try>(&Path::new(OPEN).join(&name))?.pop();
                     tries.extend(found.map(|it| (name, it)));
                 }

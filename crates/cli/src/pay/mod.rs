@@ -93,6 +93,7 @@ impl Arguments {
         let planner = Planner::new(self.max_fee);
         let (earlier, began, only_checks) = (payroll.paid(), Instant::now(), self.check);
         if !only_checks {
+            journal.bar_earlier_builds(orders.iter().map(|it| (&*it.name, it.id))).context(UNSENT)?;
             format.progress(&format!(
                 "{} Paying the other {}...",
                 describe(&payroll),

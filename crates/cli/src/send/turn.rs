@@ -59,9 +59,12 @@ impl Arguments {
 
     fn owner(&self, journal: &Journal, terms: Terms) -> Result<Owner> {
         Ok(match (&self.id, self.nonce) {
-            (Some(name), _) => Owner::Id(
-                journal.identify(&[Wanted { name, terms }], &self.books.apart_from, |_| "--id".into())?[0].0,
-            ),
+            (Some(name), _) => {
+                let (id, _) = journal
+                    .identify(&[Wanted { name, terms }], &self.books.apart_from, |_| "--id".into())?[0];
+                journal.bar_earlier_builds(std::iter::once((name.as_str(), id)))?;
+                Owner::Id(id)
+            }
             (None, Some(_)) => Owner::Nonce,
             (None, None) => Owner::Plain,
         })

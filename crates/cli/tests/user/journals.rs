@@ -466,6 +466,24 @@ fn b1091_a_restored_journal_does_not_pass_an_old_receipt_off_as_a_new_orders() {
     assert_eq!(scene.payments(), 2);
 }
 
+/// Earlier builds read each file among the open tries as JSON, and pay nothing if they cannot.
+#[test]
+fn b1095_an_id_that_an_earlier_build_would_not_find_bars_it_from_the_journal() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let is_barred = |parent| {
+        let mut files = scene.place(parent).join("open").read_dir().into_iter().flatten();
+        files.any(|it| {
+            serde_json::from_slice::<serde_json::Value>(&fs::read(it.unwrap().path()).unwrap()).is_err()
+        })
+    };
+    shell.ok(&scene.pay("a", ""));
+    shell.ok(&scene.pay("Заказ-1", "--check"));
+    assert!(!is_barred(HOME));
+    (0..2).for_each(|_| _ = shell.ok(&scene.pay("Заказ-1", "")));
+    shell.ok(&scene.send("--id Заказ-2 --tag 1 --journal other"));
+    assert_eq!(([HOME, "payer.key.signed", "other"].map(is_barred), scene.payments()), ([true; 3], 3));
+}
+
 #[test]
 fn b1092_a_lost_answer_does_not_make_pay_go_by_a_stale_balance() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();

@@ -8,6 +8,7 @@ mod looks;
 mod rewrites;
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
@@ -16,6 +17,7 @@ use tessel_protocol::Hash;
 use unicode_normalization::UnicodeNormalization;
 
 use super::batches::start_of;
+use super::tries::{BAR, OPEN};
 use super::{Journal, Terms};
 use crate::table;
 pub use looks::plain;
@@ -72,6 +74,17 @@ impl Journal {
             })?;
         }
         Ok(ids)
+    }
+
+    /// For before an id is paid. bf61214a looks a name up as it is spelt, so it would pay one again that is filed otherwise.
+    pub fn bar_earlier_builds<'a>(&self, mut ids: impl Iterator<Item = (&'a str, Hash)>) -> Result<()> {
+        if ids.any(|(name, id)| hash(name) != id) {
+            self.add_bytes(
+                &Path::new(OPEN).join(BAR),
+                b"An earlier build would pay some of these ids again.\n",
+            )?;
+        }
+        Ok(())
     }
 
     fn identify_here(
