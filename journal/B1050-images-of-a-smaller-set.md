@@ -8,7 +8,7 @@
 
 **Fix.** The transport notes the highest number that speaks while nobody is known to have it. A starter listens for one slot, and "everyone" ends no wait if such a number has spoken. The same holds for late founders. The status then tells the operator to name an upstream.
 
-The hint cannot be authenticated, so it can only make a node wait. Noise does not count, since a number must bear the same run twice. Leavers do not either, since their keys stay known. A later holder of a leaver's number does, until its key is learnt. A seated number never counts, or a key that was rotated out and left running would hold up every power cut.
+The hint cannot be authenticated, so it can only make a node wait. Noise does not count, since a run must name this chain or come twice. Leavers do not either, since their keys stay known. A later holder of a leaver's number does, until its key is learnt. A seated number never counts, or a key that was rotated out and left running would hold up every power cut.
 
 **What failed.** At first all this applied only once the epoch was due to have closed. A second independent test, by a model, forked the chain again with images that kept their old clocks, and with epochs that had been shortened since. No clock is read now.
 It also let the founders be unseated as absent before their images came back. Members called each leaver too seldom to be noticed, so about six now call it twice in each slot.

@@ -9,6 +9,8 @@
 
 The forgotten address did two more harms, which the same test showed. Two honest validators that had unseated each other on two branches never met after a restart, so the fork went unproved. And members could not fetch last copies from such a leaver.
 
-**Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. A shorter pause can still hide the one call that a leaver gets in a slot.
+**What failed.** With the address kept, the image still forked at its third start. An address that has not answered gets only probes, so each call brought one datagram where a stranger needed two, and calls came once in a slot. Now one that names this chain is enough, and leavers are called in each half of a slot.
 
-**Tests.** `b1063_` in the replica's `cluster` and the node's `seats`.
+**Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. A shorter pause can still hide the calls that a leaver gets.
+
+**Tests.** `b1063_` in the network's `intake`, the replica's `cluster` and the node's `seats`.

@@ -189,7 +189,7 @@ async fn submit(nodes: &Nodes, signed: &Signed, deadline: Instant, format: Forma
             "The key is in the queue. Keep its node running, and it sits at a handover."
         }
         SeatAction::Rotate { .. } => {
-            "The new key is in the queue. Keep both nodes running until it has taken the seat."
+            "The new key is in the queue. Keep both nodes running until it has taken the seat and lacks no old block."
         }
         SeatAction::Claim { .. } => "The seat has its owner.",
         SeatAction::Leave {} => {

@@ -168,10 +168,10 @@ impl Seals {
         self.seated.read().contains(peer)
     }
 
-    /// A run that names no chain may be of any.
-    pub(super) fn is_of_another_chain(&self, run: u64) -> bool {
+    /// `None` if the run names no chain.
+    pub(super) fn is_of_this_chain(&self, run: u64) -> Option<bool> {
         let run = run.to_le_bytes();
-        run[5] == NAMES_CHAIN && run[6..] != self.run[6..]
+        (run[5] == NAMES_CHAIN).then(|| run[6..] == self.run[6..])
     }
 
     fn link<T>(&self, peer: ValidatorId, read: impl FnOnce(&Link) -> T) -> Option<T> {

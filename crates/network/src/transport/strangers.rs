@@ -20,32 +20,33 @@ struct Call {
 #[derive(Default)]
 pub(super) struct Strangers {
     last: BTreeMap<ValidatorId, Call>,
-    /// Those that bore one run twice, which noise does not.
-    repeated: BTreeMap<ValidatorId, Call>,
+    /// Those that named this chain or bore one run twice, neither of which noise does.
+    heard: BTreeMap<ValidatorId, Call>,
 }
 
 impl Strangers {
     /// This datagram did not open.
     pub fn note(&mut self, seals: &Seals, Header { from, run, version, .. }: Header) {
-        let could_be_ours = Versions::OWN.reads(version) && !seals.is_of_another_chain(run);
+        let is_ours = seals.is_of_this_chain(run);
+        let could_be_ours = Versions::OWN.reads(version) && is_ours != Some(false);
         if could_be_ours && from.index() < MAX_VALIDATORS && !seals.is_seated(from) {
             let call = Call { run, holder: seals.holder(from) };
-            if self.last.insert(from, call) == Some(call) {
-                self.repeated.insert(from, call);
+            if self.last.insert(from, call) == Some(call) || is_ours == Some(true) {
+                self.heard.insert(from, call);
             }
         }
     }
 
     /// A datagram of this run did open, so the others were damaged on their way.
     pub fn recognize(&mut self, from: ValidatorId, run: u64) {
-        if self.repeated.get(&from).is_some_and(|call| call.run == run) {
-            self.repeated.remove(&from);
+        if self.heard.get(&from).is_some_and(|call| call.run == run) {
+            self.heard.remove(&from);
         }
     }
 
     /// A caller is no stranger once its number has gone to a new key here.
     pub fn highest(&self, seals: &Seals) -> Option<ValidatorId> {
-        let mut strange = self.repeated.iter().filter(|&(&from, call)| seals.holder(from) == call.holder);
+        let mut strange = self.heard.iter().filter(|&(&from, call)| seals.holder(from) == call.holder);
         strange.next_back().map(|(&from, _)| from)
     }
 }

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_consensus::Signal;
-use tessel_protocol::{Chain, Evidence, ValidatorId};
+use tessel_protocol::{Chain, Evidence, Time, ValidatorId};
 use tessel_store::Store;
 
 use self::closed::Closed;
@@ -36,7 +36,7 @@ use crate::peers::Answer;
 use crate::tag::When;
 use crate::work::of_tip;
 
-/// About so many members call each key that has left, in each slot.
+/// About so many members call each key that has left, in each half of a slot.
 const CALLERS_OF_A_LEAVER: usize = 6;
 
 #[derive(Default)]
@@ -50,6 +50,8 @@ pub struct Epochs {
     has_hurried: bool,
     /// The members that have spoken from beyond the next epoch.
     far_ahead: BTreeSet<ValidatorId>,
+    /// When it last called those who have left.
+    called_at: Time,
 }
 
 /// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover,
@@ -68,7 +70,7 @@ fn is_of_old_bodies(message: &Message) -> bool {
 }
 
 /// Two branches may each have ejected the other's honest validators, who would then never meet and find the fork.
-/// A leaver that comes back from an old image must also hear of its successors (L12), and a stranger counts once it has spoken twice.
+/// A leaver that comes back from an old image must also hear of its successors (L12). It is asked twice, in case one is lost.
 fn look_in_on_leavers(cx: &mut Context) {
     let (peers, members) = (cx.chain.peers().numbers(), cx.chain.members());
     let leavers = Vec::from_iter(peers.iter().copied().filter(|&peer| !members.contains(peer)));
@@ -179,8 +181,15 @@ impl Epochs {
         self.has_hurried = false;
         self.early.age();
         self.closed.enter(cx);
-        look_in_on_leavers(cx);
         self.inherited.ask(cx, blocks)
+    }
+
+    /// A starter listens for one slot, and that must hold a call wherever it begins.
+    pub fn review(&mut self, cx: &mut Context) {
+        if cx.now.0.abs_diff(self.called_at.0) >= cx.chain.slot_ms() / 2 {
+            self.called_at = cx.now;
+            look_in_on_leavers(cx);
+        }
     }
 
     /// An epoch has closed with this evidence. Returns the messages that came before the next began.

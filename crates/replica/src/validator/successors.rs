@@ -13,7 +13,7 @@ use crate::context::Context;
 /// Only the short slots of tests reach this, and a busy machine would else never finish listening.
 const LEAST_PAUSE: Duration = Duration::from_millis(250);
 
-/// A slot in which the validator runs with no pause. A longer gap between polls than half a slot begins it again.
+/// A slot in which the validator runs with no pause. It is polled four times in a slot, so a gap of over half begins it again.
 pub(super) struct Watch {
     /// When it began, and the last poll. It is over once this is empty.
     span: Option<[Time; 2]>,
@@ -32,11 +32,6 @@ impl Watch {
             (now < since + chain.slot_duration()).then_some([since, now])
         });
         self.span.is_some()
-    }
-
-    /// When to poll, so that an idle validator does not seem to have been paused.
-    pub fn deadline(&self, chain: &Chain) -> Option<Time> {
-        self.span.map(|[_, polled]| polled + chain.slot_duration() / 3)
     }
 
     pub fn on_clock_set(&mut self, by_ms: i64) {
