@@ -299,6 +299,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [375](375-refusing-early.md) | When does a node refuse transfers that it has room for? | Once its own have waited a whole slot, beyond what the chain lately paid for it | Yes |
 | [380](380-a-spec-of-seats.md) | How are the rules of seats held to a specification? | Traces of the registry are replayed against it | Yes |
 | [385](385-hops-that-were-wasted.md) | Which hops can a recovery on slow links do without? | A lost vote's, a starter's wait for the stall, and a lost probe's | Yes |
+| [390](390-searching-what-was-set-aside.md) | Where does a node look for a body that no peer gives? | In every file that it has set aside, and it changes none | Yes |
+| [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | No, and the changelog advises against going back | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -458,7 +460,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B145](B145-a-relayer-replaced-its-own-payment.md) | A relayer replaced its own pending payment, and that deposit was never minted | Fixed |
 | [B146](B146-a-lost-answer-sent-a-transaction-twice.md) | A command whose answer was lost sent its transaction twice | Fixed |
 | [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md) | After a spell of HTTP 429 the watcher slept for minutes, and a forked deposit was minted | Fixed |
-| [B148](B148-a-backup-of-a-lost-history.md) | By the guide's steps, a backup from before a failover gave two equal orders one receipt | In part |
+| [B148](B148-a-backup-of-a-lost-history.md) | By the guide's steps, a backup from before a failover gave two equal orders one receipt | Fixed |
 | [B149](B149-cancel-before-pay.md) | `cancel` just before `pay` threw, and the order was paid | Fixed |
 | [B150](B150-unregistered-tags-held-up-the-relayer.md) | Deposits with unregistered tags held every true deposit up for five minutes | Fixed |
 | [B151](B151-a-burst-stopped-a-slow-follower.md) | A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass | Fixed |
@@ -850,8 +852,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B992](B992-payments-of-a-retired-epoch.md) | Once keys had changed, a journal could never learn of older payments | Fixed |
 | [B1056](B1056-headers-ahead-of-a-needed-vote.md) | A validator that presumed a block still put old headers ahead of its votes | Fixed |
 | [B1057](B1057-another-chain-at-the-same-addresses.md) | Another chain that calls the same addresses keeps a power cut from ending | Fixed |
-| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | In part |
-| [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Open |
+| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | Fixed |
+| [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Fixed |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
 | [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
@@ -872,4 +874,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1111](B1111-a-stale-answer-that-stood.md) | A client believed a second past for an epoch after its honest node had caught up | Fixed |
 | [B1112](B1112-a-history-from-a-lagging-follower.md) | `tessel history` failed beside a good node | Fixed |
 | [B1113](B1113-a-watch-at-a-bad-first-node.md) | A watch stayed with a bad node for half a minute or more | Fixed |
-| [B1130](B1130-a-refusal-that-was-read-late.md) | A drill blames a node for a refusal that its own client read late | Fixed |
+| [B1130](B1130-a-refusal-that-was-read-late.md) | A drill blames a node for a refusal that its own client read late | Open |
+| [B1093](B1093-a-seal-that-could-not-follow-a-crowd.md) | In a crowd, a queue with nothing to spare paid nothing | Fixed |
+| [B1094](B1094-max-fee-by-the-genesis.md) | The queue demanded a `maxFee` by fees that had been lowered | Fixed |
+| [B1095](B1095-an-earlier-build-paid-again.md) | An earlier build paid ids again that this one had paid | Fixed |
+| [B1114](B1114-a-cursor-above-the-last-block.md) | A paged statement had a hole if its next page came from a node that was behind | Fixed |

@@ -261,6 +261,8 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [Pruning on proof](350-pruning-on-proof.md) (350)
 - [Handing old blocks back](351-handing-old-blocks-back.md) (351)
 - [Going back on trial](360-going-back-on-trial.md) (360)
+- [One search for every body that peers do not give](390-searching-what-was-set-aside.md) (390)
+- [Nothing keeps bf61214a from opening a newer store](391-going-back-to-bf61214a.md) (391)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
@@ -348,7 +350,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B869](B869-an-id-with-a-nonce-not-hurried.md), [B870](B870-a-hurry-that-took-the-earlier-order.md), [B871](B871-a-rounded-id-that-seemed-to-count-up.md),
 [B872](B872-a-hurry-that-is-refused.md), [B990](B990-an-error-that-named-the-paid-row.md), [B991](B991-a-fork-that-a-call-kept-to-itself.md),
 [B992](B992-payments-of-a-retired-epoch.md), [B1059](B1059-a-payroll-that-outbid-itself.md), [B1090](B1090-a-payroll-that-trickled.md),
-[B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md).
+[B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md), [B1093](B1093-a-seal-that-could-not-follow-a-crowd.md),
+[B1094](B1094-max-fee-by-the-genesis.md), [B1095](B1095-an-earlier-build-paid-again.md).
 
 ## The clients and the withdrawal queue
 
@@ -391,7 +394,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
 [B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md),
 [B1110](B1110-liars-that-vouch-for-each-other.md), [B1111](B1111-a-stale-answer-that-stood.md), [B1112](B1112-a-history-from-a-lagging-follower.md),
-[B1113](B1113-a-watch-at-a-bad-first-node.md).
+[B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md).
 
 ## The bridge
 
