@@ -8,6 +8,8 @@
 
 **Fix.** An empty store starts from the node's own checkpoint if, at the genesis or the config's checkpoint, its key had no number, or nobody else of that time still has a seat. The own checkpoint must lead through the same handovers as the config's, and be of a later epoch.
 
+A second tester's founder then started from it, and still stayed behind, since only the lost registry had the others' addresses. It now takes them from [`data/addresses.last`](B1063-two-ways-to-miss-a-successor.md).
+
 **Rejected.** Always to prefer it. A founder that can reach another needs no state from peers, and so also comes back when none of them has a recent one.
 
 **Tests.** The two `b1062_` in the node's `seats`.

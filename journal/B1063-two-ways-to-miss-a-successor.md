@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | An image of a lone founder was paused for two slots, just after its start | The slot of listening went by the clock, and the core woke before the socket had been read | It must be a slot with no pause. A gap of over half a slot between polls, or a step back, begins it again |
-| An image of a leaver that was no founder booted after the members had been restarted | Only the registry had its address, and that forgets leavers. So nobody called it | Each validator keeps every number's last address in `data/addresses.last`, and takes the leavers' from there |
+| An image of a leaver that was no founder booted after the members had been restarted | Only the registry had its address, and that forgets leavers. So nobody called it | Each validator keeps every number's last address in `data/addresses.last`, and takes them from there, but for seated founders' |
 
 The forgotten address did two more harms, which the same test showed. Two honest validators that had unseated each other on two branches never met after a restart, so the fork went unproved. And members could not fetch last copies from such a leaver.
 
@@ -14,3 +14,5 @@ The forgotten address did two more harms, which the same test showed. Two honest
 **Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. A shorter pause can still hide the calls that a leaver gets.
 
 **Tests.** `b1063_` in the network's `intake`, the replica's `cluster` and the node's `seats`.
+
+**Not changed.** A validator that was unseated while cut off is now told so after a restart too. It is then a follower, and if no upstream is up it answers as any follower that is cut off does: with the height of its last block, and not ready.

@@ -160,14 +160,19 @@ impl Directory {
             .collect()
     }
 
-    /// Takes those of an earlier run. Nothing else says where a leaver is, and an old image of it must be called (L12).
-    pub fn list_leavers(&mut self, earlier: Whereabouts) {
+    /// Takes those of an earlier run, but for seated founders. Nothing else says where a leaver is, though an old image
+    /// of it must be called (L12). Nor does a node that has lost its store have the registry.
+    pub fn list_again(&mut self, earlier: Whereabouts) {
         for (id, key, address) in earlier {
             let is_same = self.chain.peers().get(id).is_some_and(|it| it.network_key == key);
-            if is_same && !self.chain.members().contains(id) {
+            if is_same && !(self.is_founder(id) && self.chain.members().contains(id)) {
                 self.list(id, address);
             }
         }
+    }
+
+    fn is_founder(&self, id: ValidatorId) -> bool {
+        self.chain.peers().get(id) == self.chain.at_genesis().members().get(id)
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -178,7 +183,7 @@ impl Directory {
     pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
         let is_known_leaver =
             !self.chain.members().contains(id) && self.peers[id.index()].entry.listed.is_some();
-        if self.chain.peers().get(id) == self.chain.at_genesis().members().get(id) && !is_known_leaver {
+        if self.is_founder(id) && !is_known_leaver {
             self.list(id, address);
         }
     }

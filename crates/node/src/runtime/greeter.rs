@@ -54,7 +54,7 @@ impl Greeter {
     pub fn recall(&self) {
         let announcements: Announcements = read(&self.file);
         announcements.into_iter().for_each(|(peer, it)| _ = self.directory.lock().adopt(peer, Some(it)));
-        self.directory.lock().list_leavers(read(&self.file_of_whereabouts()));
+        self.directory.lock().list_again(read(&self.file_of_whereabouts()));
     }
 
     fn file_of_whereabouts(&self) -> PathBuf {

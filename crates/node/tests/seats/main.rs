@@ -329,6 +329,8 @@ fn b1062_a_founder_that_has_outlasted_the_others_comes_back_with_no_store() {
     evidence::run(until("it has saved a checkpoint", async || has_saved()));
     (0..=3).for_each(|founder| drop(network.nodes.remove(&founder)));
     std::fs::remove_dir_all(config.store_path()).unwrap();
+    // A founder that saw them join has no announcement of theirs.
+    std::fs::remove_file(config.data.join("addresses")).ok();
     network.start(3);
     evidence::run(network.await_voting(3));
 }
