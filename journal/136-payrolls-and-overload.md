@@ -3,7 +3,7 @@
 **The problem.** Equal fees went by age, so a payroll of 50,000 put everyone else behind it. Among 20 simulated validators with 8 MB in a slot, the others' p99 was 3.7 to 4.0 s.
 
 **Options.** A cap on one sender's part of a block would leave room empty. A second lap in `fill` would not help, since the same order decides what is forwarded and what is checked.
-So the order itself changed: a sender's transfers count as if they had come at a quarter of the chain's capacity, once it is half a second ahead of that. A burst of 3,600 is untouched, and nothing is put back by over four slots.
+So the order itself changed: a sender's transfers count as if they had come at a quarter of the chain's capacity, once it is half a second ahead of that. A burst of 3,600 is untouched, and nothing is put back by over four slots, but for [the tail of a longer payroll](B1060-a-payroll-shuts-others-out.md).
 Four payrolls at once can still fill the blocks.
 
 | Three seeds, in s | The others' p99 | The payroll's |

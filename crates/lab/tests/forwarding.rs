@@ -100,3 +100,17 @@ fn a_leader_checks_nothing_after_its_cut_unless_it_soon_leads_again() {
     late.retain(|&(by, round)| !leads_again(by, round));
     assert_eq!(late, []);
 }
+
+/// Blocks need over 70 s for it. Its neighbours are clients of the same node, and all offer the same fee.
+#[test]
+fn b1060_on_small_blocks_others_neither_wait_for_a_payroll_of_many_slots_nor_are_refused() {
+    let payroll = json!({"client": 1, "first_wallet": 2000, "from_s": 2, "to_s": 3, "per_second": 40_000, "nodes": [3]});
+    let neighbours =
+        json!({"client": 2, "first_wallet": 2001, "wallets": 400, "per_second": 5, "nodes": [3]});
+    let figures = run(json!({"validators": 7, "duration_s": 80, "slot_bytes": 200_000, "wallets": 2401,
+        "load": {"per_second": 20, "wallets": 2000}, "crowds": [payroll, neighbours]}))
+    .figures;
+    let [others, payroll, neighbours] = [0, 1, 2].map(|client| &figures.clients[&client].wait_ms);
+    assert!(others.max < 4_000 && neighbours.max < 4_000, "{others:?} {neighbours:?}");
+    assert!(payroll.count == 40_000 && payroll.max < 76_000, "{payroll:?}");
+}

@@ -62,7 +62,7 @@ impl Pool {
         let sender = self.senders.entry(number).or_insert_with(newcomer);
         *sender.held.of(origin) += 1;
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
-        let since = sender.queue(since, self.spacing_us, self.slot_ms);
+        let since = sender.queue(transfer.nonce, since, self.spacing_us, self.slot_ms);
         // It may outbid one that runs.
         sender.is_stale |= transfer.nonce < sender.ahead.nonce;
         let rank = match sender.ahead.can_pay(&transfer) {

@@ -5,6 +5,8 @@
 //! transfers. Once one that could run has been left out of a whole slot's blocks, the node holds only as many as the chain
 //! has paid for it in the last few slots. Slots in which nothing was paid do not count, so a stall refuses nobody.
 //!
+//! A long payroll is not left out, but gives way to other payers. So it refuses only its own wallet's further transfers.
+//!
 //! A higher fee than the one that was left out still gets in, and nothing that was accepted is dropped.
 
 use std::collections::VecDeque;
@@ -138,6 +140,16 @@ impl Pool {
         Some(overdue.fee.0.min(common.fee.0))
     }
 
+    /// Whether its sender has as many waiting as the blocks of [`HELD_SLOTS`] hold, and the first of them is overdue.
+    fn is_behind_long_run(&self, sender: AccountNumber, transfer: &Transfer) -> bool {
+        let run_ms = self.senders.get(&sender).map_or(0, |it| it.run_ms(self.spacing_us));
+        let first = || self.entries.range(Key::all_of(sender)).find(|(_, entry)| entry.runnable);
+        run_ms >= HELD_SLOTS as u64 * self.slot_ms
+            && first().zip(self.backlog.slots.get(OVERDUE_SLOTS)).is_some_and(|((_, first), slot)| {
+                first.runs_from < slot.after && transfer.fee <= first.signed.transfer.fee
+            })
+    }
+
     /// Takes a client's new transfer out of the ration, if one applies to it.
     pub(super) fn take_from_ration(
         &mut self,
@@ -147,18 +159,21 @@ impl Pool {
         now: Time,
     ) -> Result<(), Refusal> {
         self.backlog.now = now;
+        // It replaces a transfer that was accepted, or one of those waits for it.
+        let later = || self.entries.range(Key::span(sender, transfer.nonce, u64::MAX));
+        let is_owed = || later().any(|(_, entry)| entry.origin == Origin::Client);
+        if self.is_behind_long_run(sender, transfer) && !is_owed() {
+            return Err(Refusal::Busy);
+        }
         let is_earned = self.backlog.ration.is_some() && self.is_earned(sender, gap, transfer);
         let Some(ration) = self.backlog.ration.as_mut().filter(|it| transfer.fee <= it.fee) else {
             return Ok(());
         };
-        // It replaces a transfer that was accepted, or one of those waits for it.
-        let mut later = self.entries.range(Key::span(sender, transfer.nonce, u64::MAX));
-        let is_owed = later.any(|(_, entry)| entry.origin == Origin::Client);
-        // So to take one behind a gap is to promise all the nonces in that gap.
+        // To take one behind a gap is to promise all the nonces in that gap.
         let missing =
             self.senders.get(&sender).map_or(gap, |it| transfer.nonce.saturating_sub(it.ahead.nonce));
         let has_room = missing < ration.left as u64 && (missing == 0 || is_earned);
-        if !is_owed && !has_room {
+        if !has_room && !is_owed() {
             return Err(Refusal::Busy);
         }
         ration.left = ration.left.saturating_sub(1);

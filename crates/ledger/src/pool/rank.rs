@@ -15,7 +15,8 @@ use crate::compact;
 
 /// Among equal fees, one sender's transfers keep their places as long as they take no more than this part of the blocks.
 const SENDERS_PART: usize = 4;
-/// By so much of a slot it may be ahead of that rate. And it is never put back by more than so many slots.
+/// By so much of a slot it may be ahead of that rate. And it is put back by so many slots at most, unless its
+/// earlier nonces that still wait need longer at that rate.
 const BURST_PART: u64 = 8;
 const MOST_DEFERRED_SLOTS: u64 = 4;
 
@@ -147,11 +148,18 @@ impl Sender {
 
     /// Since when its newest transfer counts as waiting. A payroll's count as if they had come one by one, so other payers do
     /// not wait for all of it. It still gets all the room that they leave.
-    pub fn queue(&mut self, since: Time, spacing_us: u64, slot_ms: u64) -> Time {
-        let [earliest, latest] =
-            [since, since + MOST_DEFERRED_SLOTS * slot_ms].map(|it| it.0.saturating_mul(1_000));
+    pub fn queue(&mut self, nonce: u64, since: Time, spacing_us: u64, slot_ms: u64) -> Time {
+        let held = u64::from(self.held.of_clients + self.held.of_peers);
+        let earlier = nonce.saturating_sub(self.account.nonce).min(held);
+        let most_ms = (MOST_DEFERRED_SLOTS * slot_ms).max(earlier * spacing_us / 1_000);
+        let [earliest, latest] = [since, since + most_ms].map(|it| it.0.saturating_mul(1_000));
         self.queued_us = self.queued_us.saturating_add(spacing_us).clamp(earliest, latest);
         since.max(Time(self.queued_us / 1_000) - slot_ms / BURST_PART)
+    }
+
+    /// How long whole blocks would take to pay its runnable transfers.
+    pub fn run_ms(&self, spacing_us: u64) -> u64 {
+        self.ahead.nonce.saturating_sub(self.account.nonce) * spacing_us / SENDERS_PART as u64 / 1_000
     }
 
     pub fn has_earned(&self, nonce: u64) -> bool {

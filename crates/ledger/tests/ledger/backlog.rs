@@ -138,3 +138,71 @@ fn high_fees_that_were_parked_behind_a_gap_refuse_nobody_when_it_closes() {
         assert_eq!(node.pool.fee_now(), 1);
     }
 }
+
+/// A chain whose blocks hold about 950 transfers, and a payroll of wallet 1 for twenty of them.
+const SMALL_BYTES: usize = 66_000;
+const PAYROLL: u64 = 19_000;
+
+fn with_payroll() -> (Node, Fresh) {
+    let mut node = Node::small(20_000, SMALL_BYTES as u32);
+    (0..PAYROLL).for_each(|nonce| offer(&mut node, 1, nonce, 1).unwrap());
+    (node, 2..20_000)
+}
+
+fn nonce_of(node: &Node, wallet: u32) -> u64 {
+    node.state.get(wallet).unwrap().nonce
+}
+
+#[test]
+fn b1060_other_payers_are_taken_and_paid_at_once_all_through_a_payroll_of_many_slots() {
+    let (mut node, mut fresh) = with_payroll();
+    while nonce_of(&node, 1) < PAYROLL {
+        assert_eq!(crowd(&mut node, &mut fresh, 100, 1), 100, "in {:?}", node.slot);
+        pay(&mut node, SMALL_BYTES);
+        assert_eq!(nonce_of(&node, fresh.start - 1), 1, "in {:?}", node.slot);
+    }
+}
+
+#[test]
+fn a_payroll_of_many_slots_keeps_a_quarter_of_the_blocks_however_many_others_come() {
+    let (mut node, mut fresh) = with_payroll();
+    let mut paid = 0;
+    for _ in 0..16 {
+        crowd(&mut node, &mut fresh, 1_000, 1);
+        paid += pay(&mut node, SMALL_BYTES);
+    }
+    let share = nonce_of(&node, 1) as usize * 100 / paid;
+    assert!((18..32).contains(&share), "{share}%");
+}
+
+/// One wallet sends twice what the blocks hold.
+#[test]
+fn a_wallet_is_refused_behind_a_few_slots_of_its_own_transfers_and_nobody_else_is() {
+    let (mut node, mut fresh, mut next) = (Node::small(100, SMALL_BYTES as u32), 2..100, 0);
+    let mut paid = 0;
+    for _ in 0..20 {
+        next +=
+            (next..next + 1_900).take_while(|&nonce| offer(&mut node, 1, nonce, 1).is_ok()).count() as u64;
+        assert_eq!(crowd(&mut node, &mut fresh, 1, 1), 1);
+        paid = pay(&mut node, SMALL_BYTES);
+    }
+    assert!(node.pool.client_len() < 3 * paid, "{} wait, and a block pays {paid}", node.pool.client_len());
+    next += (next..).take_while(|&nonce| offer(&mut node, 1, nonce, 1).is_ok()).count() as u64;
+    let fee_now = node.pool.fee_now();
+    assert_eq!(
+        [(next, 1), (next - 1, 2), (next, fee_now)].map(|(nonce, fee)| offer(&mut node, 1, nonce, fee)),
+        [Err(Refusal::Busy), Ok(()), Ok(())]
+    );
+}
+
+#[test]
+fn three_payrolls_of_many_slots_still_leave_room_for_others() {
+    let mut node = Node::small(2_000, SMALL_BYTES as u32);
+    let mut fresh = 4..2_000;
+    (1..=3).for_each(|wallet| (0..5_000).for_each(|nonce| offer(&mut node, wallet, nonce, 1).unwrap()));
+    for _ in 0..16 {
+        assert_eq!(crowd(&mut node, &mut fresh, 50, 1), 50, "in {:?}", node.slot);
+        pay(&mut node, SMALL_BYTES);
+        assert_eq!(nonce_of(&node, fresh.start - 1), 1, "in {:?}", node.slot);
+    }
+}

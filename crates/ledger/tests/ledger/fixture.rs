@@ -79,6 +79,12 @@ impl Node {
         Self::under(parameters, validators, wallets, balance, limits)
     }
 
+    /// On a chain whose slots have one block of at most this size.
+    pub fn small(wallets: u32, slot_bytes: u32) -> Self {
+        let parameters = Parameters { blocks_per_slot: 1, slot_bytes, fees: LEAST_FEES, ..PARAMETERS };
+        Self::under(parameters, 16, wallets, RICH_BALANCE, PoolLimits::default())
+    }
+
     /// On a chain of 20 beats and 8 MB in a slot.
     pub fn quick(wallets: u32) -> Self {
         Self::quick_among(16, wallets)
