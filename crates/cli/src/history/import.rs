@@ -64,18 +64,18 @@ impl Stopped {
             return Ok(state);
         }
         self.last = end;
-        let (saved, mut spare) = (self.store.snapshot_heights()?.first().copied(), HashMap::new());
+        let genesis = || founding::read_accounts(&self.config.accounts, chain).map_err(StoreError::damaged);
+        // A snapshot that is listed may be lost too.
+        let (saved, mut spare) =
+            (self.store.state_by(chain, genesis, Height(0), |_| None)?.0, HashMap::new());
         for path in paths {
             // The next reading reports what is wrong with a file.
             _ = self.records(path, |header, record| {
                 let body = || OldBlock::take_body(&self.chain, &header, &mut record.into());
-                spare.extend(
-                    (Some(header.height) > saved).then(body).flatten().map(|body| (header.height, body)),
-                );
+                spare.extend((header.height > saved).then(body).flatten().map(|body| (header.height, body)));
                 Ok(())
             });
         }
-        let genesis = || founding::read_accounts(&self.config.accounts, chain).map_err(StoreError::damaged);
         let (height, state) =
             self.store.state_by(chain, genesis, end, |height| spare.get(&height).cloned())?;
         self.last = height;

@@ -360,3 +360,19 @@ fn b1075_a_start_syncs_a_store_that_was_copied_into_place_and_only_such_a_one() 
         }
     }
 }
+
+#[test]
+fn b1078_an_export_brings_back_a_store_that_has_lost_its_snapshots_too() {
+    let paid = Paid::new(300);
+    let shell = &paid.shell;
+    paid.run_until(|_| fs::read_dir(shell.path("v0/data/store/log")).unwrap().count() == 1)
+        .stop(Signal::SIGTERM);
+    shell.ok("history export --home v0 --out saved");
+    for folder in ["eras/000000000000", "outgoing", "snapshots"] {
+        fs::remove_dir_all(shell.path("v0/data/store").join(folder)).unwrap();
+    }
+    let names = fs::read_dir(shell.path("saved")).unwrap().map(|it| it.unwrap().path().display().to_string());
+    let added = shell.json(&format!("history import --home v0 {}", Vec::from_iter(names).join(" ")));
+    assert!(paid.is_among(&added["added"]), "{added}");
+    paid.run_until(|_| true).stop(Signal::SIGTERM);
+}
