@@ -6,7 +6,7 @@
 
 **Cause.** The API kept a flag that nothing cleared. It also stayed set after the node had fetched lost headers or a wrong body again.
 
-**Fix.** The store says whether it knows of such damage, and every four seconds it opens anew each pack that has failed. The flag ends with the damage. Other damage, as in the balances that statements use, still counts until a restart.
+**Fix.** The store says whether it knows of such damage, and every four seconds it opens anew each pack that has failed. The flag ends with the damage. Any other read that fails, as of a snapshot or of a block that is not final, counts for 15 s. Other data that is wrong still counts until a restart.
 
 Dropping a pack from the cache at its first failure was rejected. A validator reads the oldest header in every slot, and would have stopped where the cache carries it through.
 

@@ -18,6 +18,7 @@
 
 mod address;
 mod callers;
+mod damage;
 mod desk;
 mod disk;
 mod errands;
@@ -44,7 +45,6 @@ mod timeline;
 mod turns;
 mod waits;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
@@ -77,10 +77,7 @@ struct Api {
     history: History,
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
-    /// Damage that the store knows of, and that counts until it is mended.
-    has_read_damage: AtomicBool,
-    /// Nothing tells when any other has gone.
-    has_read_other_damage: AtomicBool,
+    damage: damage::Damage,
 }
 
 enum LookUp {
@@ -107,8 +104,7 @@ impl Api {
             history: History::abridging(node.store().clone(), callers::MOST_DESCENDANTS),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
-            has_read_damage: AtomicBool::new(false),
-            has_read_other_damage: AtomicBool::new(false),
+            damage: damage::Damage::default(),
             node,
         });
         api.callers.follow(&api.node.chain());
@@ -208,16 +204,11 @@ impl Api {
     /// The node does not stop for damage that only a client has met: it would be started again, and anyone
     /// could then stop a validator at will. It stays unhealthy instead.
     fn note(&self, rejection: &Rejection) {
-        if *rejection == Rejection::Damaged {
-            let is_known = self.node.store().is_damaged();
-            (if is_known { &self.has_read_damage } else { &self.has_read_other_damage }).store(true, Relaxed);
-        }
+        self.damage.note(&self.node, rejection);
     }
 
     fn check_not_damaged(&self) -> Result<(), Rejection> {
-        let is_known = self.node.store().is_damaged();
-        let is_unmended = self.has_read_damage.fetch_and(is_known, Relaxed) && is_known;
-        if is_unmended || self.has_read_other_damage.load(Relaxed) { Err(Rejection::Damaged) } else { Ok(()) }
+        if self.damage.lasts(&self.node) { Err(Rejection::Damaged) } else { Ok(()) }
     }
 
     fn check_not_halted(&self) -> Result<(), Rejection> {

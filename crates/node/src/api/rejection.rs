@@ -65,6 +65,9 @@ pub enum Rejection {
     Internal,
     #[error("the node failed, as its store is damaged, and its log says where; try another node")]
     Damaged,
+    /// A read failed, and the next may work.
+    #[error("{}", Self::Damaged)]
+    Unreadable,
     #[error("a write to this node's store has not returned for {0} s; check its disk, and use another node")]
     WriteOverdue(u64),
 }
@@ -95,7 +98,7 @@ impl Rejection {
             Self::TooLarge(..) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow(_) => StatusCode::REQUEST_TIMEOUT,
             Self::RateLimited { .. } => StatusCode::TOO_MANY_REQUESTS,
-            Self::Internal | Self::Damaged => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Internal | Self::Damaged | Self::Unreadable => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 
@@ -119,7 +122,7 @@ impl Rejection {
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),
             Self::Paid => ("paid", false),
-            Self::Internal | Self::Damaged => ("internal", true),
+            Self::Internal | Self::Damaged | Self::Unreadable => ("internal", true),
         }
     }
 
@@ -138,7 +141,11 @@ impl From<StoreError> for Rejection {
             return Self::Busy("its disk of old blocks does not answer");
         }
         let internal = Self::internal(&error);
-        if error.is_damage() { Self::Damaged } else { internal }
+        match error {
+            StoreError::Damaged(_) => Self::Damaged,
+            error if error.is_damage() => Self::Unreadable,
+            _ => internal,
+        }
     }
 }
 

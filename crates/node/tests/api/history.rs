@@ -282,6 +282,28 @@ fn b1073_a_node_is_healthy_and_ready_again_once_the_damage_that_it_read_is_mende
 }
 
 #[test]
+fn b1073_a_node_is_healthy_and_ready_again_soon_after_a_read_that_only_failed() {
+    let stage = stage();
+    pay_each(&stage, [stage.payment(0, 0), stage.payment(0, 1)]);
+    let (store, mut batch) = (stage.handle.store(), tessel_store::Batch::default());
+    let old = OldBlock::read(store, &stage.chain, Height(2), &stage.handle.tip().state).unwrap().unwrap();
+    let unfinalized = tessel_protocol::Header { round: old.header.round + 1, ..(*old.header).clone() };
+    let source = Source::Shards { block: unfinalized.checkpoint(), body: unfinalized.body };
+    batch.block(unfinalized.into(), old.body, old.transfers);
+    store.write(batch).unwrap();
+    stage.core().disk.set_hook(|_, _| Err(std::io::Error::from_raw_os_error(5)));
+    let request = Request::Pieces { source, indices: vec![0] };
+    let upstream = tessel_client::Upstream::new(&stage.url).unwrap();
+    assert!(stage.run(upstream.sync(tessel_protocol::encode(&request), 1 << 20)).is_err());
+    let timer = stage.core().timer.clone();
+    for (seconds, expected) in [(14, "internal"), (2, "ok")] {
+        *timer.lock().unwrap() += std::time::Duration::from_secs(seconds);
+        let health = stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>("/health"));
+        assert_eq!(code(health), expected);
+    }
+}
+
+#[test]
 fn b186_a_node_is_unhealthy_while_a_write_is_overdue() {
     let stage = stage();
     let health = || code(stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>("/health")));
