@@ -77,10 +77,15 @@ impl Manifest {
         let path = folder.path.join(MANIFEST);
         let is_empty = |name| folder.inner(name).numbers().map(|numbers| numbers.is_empty());
         let damaged = |how| StoreError::damaged(format!("{} is {how}", path.display()));
-        match read_copies(&*folder.fs, &path, VERSION, chain)? {
+        match read_copies(&*folder.fs, &path, VERSION, chain)?.map(|mut copies| copies.pop()) {
             None if is_empty(LOG)? && is_empty(PACKS)? => Ok(None),
             None => Err(damaged("missing")),
-            Some(mut copies) => copies.pop().map(Some).ok_or_else(|| damaged("broken")),
+            Some(None) => {
+                // A read that fails says nothing of the file.
+                let reader = folder.open(path.clone())?;
+                reader.read(0, reader.file.size()? as usize).and(Err(damaged("broken")))
+            }
+            Some(manifest) => Ok(manifest),
         }
     }
 
@@ -140,4 +145,33 @@ where
 
 fn read_ranges<T: BorshDeserialize + Ord + Clone>(reader: &mut impl io::Read) -> io::Result<RangeSet<T>> {
     Ok(Vec::<Range<T>>::deserialize_reader(reader)?.into_iter().filter(|it| !it.is_empty()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryFs;
+    use crate::fs::Call;
+
+    const CHAIN: ChainId = ChainId([7; 32]);
+
+    fn of_version_4(disk: &Arc<MemoryFs>) -> Folder {
+        let folder = Folder { fs: disk.clone(), path: "store".into() };
+        let content = half(4, CHAIN, &Manifest::at_genesis(CHAIN, 9, 4)).repeat(2);
+        folder.fs.create_folder(&folder.path).unwrap();
+        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), content.into()).unwrap();
+        folder
+    }
+
+    #[test]
+    fn b1077_a_manifest_that_cannot_be_read_is_not_called_broken() {
+        let disk = Arc::default();
+        let folder = of_version_4(&disk);
+        disk.set_hook(|call, _| match call {
+            Call::Read(_) => Err(io::Error::from_raw_os_error(5)),
+            _ => Ok(()),
+        });
+        let error = Manifest::read(&folder, CHAIN).err().unwrap();
+        assert!(matches!(error, StoreError::Io(_)) && error.is_damage(), "{error}");
+    }
 }
