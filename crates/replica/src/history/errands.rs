@@ -94,7 +94,7 @@ impl History {
             return Ok(None);
         }
         if height > blocks.reported().height() || blocks.store().final_header(height)?.is_none() {
-            let is_coming = blocks.store().last_hole().is_some_and(|hole| height < hole.end);
+            let is_coming = blocks.store().holes().contains(&height);
             return Ok(Some(if is_coming { Found::Busy } else { Found::Nothing }));
         }
         if self.stock.held_now(blocks.store()).contains(&height) {

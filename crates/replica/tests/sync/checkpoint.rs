@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tessel_protocol::{
     Chain, Header, Height, Parameters, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture,
 };
-use tessel_replica::{Best, Doubt, Limits, Machine, Phase, Request, Source};
+use tessel_replica::{Best, Doubt, Errand, Found, Limits, Machine, Phase, Request, Source};
 use tessel_store::Batch;
 
 use crate::follower::{Follower, PRUNING};
@@ -62,6 +62,21 @@ fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window
         assert_eq!(node.store.final_header(header.height).unwrap().as_ref(), Some(header));
         assert!(node.store.certificate_for(header.link()).unwrap().is_some());
     }
+}
+
+#[test]
+fn b1080_a_block_whose_header_is_yet_to_be_filled_in_is_not_called_unavailable() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut node, upstream) = (Follower::new(&history, 1, Some(2)), history.store());
+    trust(&mut node, &history, 90);
+    let only_later =
+        |_, request: &_| history.answer(&upstream, request).filter(|_| !asks_before(request, 90));
+    node.run(MINUTE_MS, only_later);
+    assert!(node.height() == 100 && headers_start(&node) > 5);
+    assert!(matches!(node.seek(Errand::Block(Height(5)), only_later), Found::Busy));
+    let all = |_, request: &_| history.answer(&upstream, request);
+    node.run(MINUTE_MS, all);
+    assert!(matches!(node.seek(Errand::Block(Height(5)), all), Found::Block(_)));
 }
 
 /// A skipped round has no header, so it is asked for until the hole has closed past it.
