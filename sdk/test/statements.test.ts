@@ -219,3 +219,29 @@ test("B1113: a watch goes on at the node that gave its start", async (t) => {
   assert.ok((await watch.next()).value.postings.length > 0);
   assert.ok(!paths.some((path) => path.startsWith("/v1/feed/accounts")));
 });
+
+test("B1115: one lost request does not make a stale node's word the answer", async (t) => {
+  const unpaid = { code: "not_found", message: "", retry: true };
+  const stale = await listen(t, (_, response) => response.writeHead(404).end(JSON.stringify(unpaid)));
+  let [asked, lost] = [0, 0];
+  const lossy = await listen(t, async ({ url }, response) => {
+    if (url!.endsWith("/proof") && ++asked === lost) return void response.writeHead(502).end("Bad Gateway");
+    response.end(await (await fetch(nodes[0] + url!)).text());
+  });
+  lost = 1;
+  await new Client(chain, [stale, lossy], quiet).account(addressOf(100), { signal });
+
+  const path = `/v1/accounts/${addressOf(7)}/proof`;
+  // A starved machine may miss the other node's answer.
+  for (let tries = 1; ; tries++) {
+    const old = await (await fetch(nodes[0] + path)).text();
+    const cutOff = await listen(t, async ({ url }, response) =>
+      response.end(url === path ? old : await (await fetch(nodes[0] + url!)).text()),
+    );
+    const { height } = (await pay(7, 8, [tries])).finality.header;
+    lost = asked + 1;
+    const { closing } = await new Client(chain, [cutOff, lossy], quiet).history(addressOf(7), { signal });
+    if (closing.height >= height) break;
+    assert.ok(tries < 5, "the last payment is always left out");
+  }
+});
