@@ -272,7 +272,8 @@ fn every_founder_is_replaced_and_the_chain_goes_on_without_them() {
     network.nodes.remove(&5);
     runtime.block_on(network.order(8, SeatAction::Withdraw { amount: DEPOSIT - 1 }));
     assert_eq!(network.account(Wallet::dev(8).address()).0, devnet::FIRST_BALANCE - 12);
-    first_receipt.verify(&network.devnet.chain).unwrap();
+    // On a slow machine even this one is paid after a handover.
+    first_receipt.verify(&network.gate().handle().chain().of(&first_receipt.finality.header)).unwrap();
 }
 
 /// The follower's only upstream has stopped, so it can tell nobody.
