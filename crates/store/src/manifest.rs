@@ -18,8 +18,10 @@ use crate::snapshot::Shelf;
 use crate::twice::{half, read_copies};
 use crate::{Heights, StoreError};
 
+/// It has the layout of version 4, and keeps out the releases that wrote that: they would prune what the store must keep.
+const VERSION: u32 = 5;
 /// Versions 1 to 3 were kept in a database, and are read by the migration.
-const VERSION: u32 = 4;
+const LAYOUT: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
@@ -77,7 +79,11 @@ impl Manifest {
         let path = folder.path.join(MANIFEST);
         let is_empty = |name| folder.inner(name).numbers().map(|numbers| numbers.is_empty());
         let damaged = |how| StoreError::damaged(format!("{} is {how}", path.display()));
-        match read_copies(&*folder.fs, &path, VERSION, chain)?.map(|mut copies| copies.pop()) {
+        let copies = match read_copies(&*folder.fs, &path, VERSION, chain) {
+            Err(StoreError::Version(LAYOUT)) => read_copies(&*folder.fs, &path, LAYOUT, chain),
+            copies => copies,
+        };
+        match copies?.map(|mut copies| copies.pop()) {
             None if is_empty(LOG)? && is_empty(PACKS)? => Ok(None),
             None => Err(damaged("missing")),
             Some(None) => {
@@ -93,7 +99,7 @@ impl Manifest {
     pub fn put_evidence_away(&mut self, folder: &Folder, chain: ChainId) -> Result<(), StoreError> {
         if !self.epochs.evidence.is_empty() {
             self.take_evidence_back(folder, chain)?;
-            let content = half(VERSION, chain, &std::mem::take(&mut self.epochs.evidence));
+            let content = half(LAYOUT, chain, &std::mem::take(&mut self.epochs.evidence));
             Draft::replace(&*folder.fs, &folder.path.join(OLD_EVIDENCE), content.repeat(2).into())?;
         }
         Ok(())
@@ -101,7 +107,7 @@ impl Manifest {
 
     /// If the file is lost or broken, a node's start fills it again from the guard `evidence`.
     pub fn take_evidence_back(&mut self, folder: &Folder, chain: ChainId) -> Result<(), StoreError> {
-        let copies = read_copies(&*folder.fs, &folder.path.join(OLD_EVIDENCE), VERSION, chain)?;
+        let copies = read_copies(&*folder.fs, &folder.path.join(OLD_EVIDENCE), LAYOUT, chain)?;
         let mut all: BTreeMap<_, _> = copies.into_iter().flatten().next().unwrap_or_default();
         all.append(&mut self.epochs.evidence);
         self.epochs.evidence = all;
@@ -161,6 +167,15 @@ mod tests {
         folder.fs.create_folder(&folder.path).unwrap();
         Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), content.into()).unwrap();
         folder
+    }
+
+    #[test]
+    fn b1076_a_manifest_of_version_4_is_read_and_is_written_so_that_its_releases_refuse_it() {
+        let folder = of_version_4(&Arc::default());
+        Manifest::read(&folder, CHAIN).unwrap().unwrap().write(&folder, CHAIN).unwrap();
+        let earlier = read_copies::<Manifest>(&*folder.fs, &folder.path.join(MANIFEST), 4, CHAIN);
+        assert!(matches!(earlier, Err(StoreError::Version(5))));
+        assert_eq!(Manifest::read(&folder, CHAIN).unwrap().unwrap().salt, 9);
     }
 
     #[test]
