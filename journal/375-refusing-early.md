@@ -22,6 +22,8 @@ It answers `busy` to any other that offers no more than the one left out, and `f
 The rest were refused for good, about 2,600 in each. Clients sent refused transfers again 2.4 million times, and receipts then reached them up to 38 s after the node had reported the block, with a p99 of 28 s for 1.8 before.
 The broken check is 115 refusals for want of funds that were heard over a slot after those funds were final. They were right when they were given, and the lab's starved clients [read them late](B1130-a-refusal-that-was-read-late.md).
 
+At 65afbc39 that drill was run five times more, on cores that other work kept fuller. One run had nothing expire. Four broke `not_lost`, with 56,000 to 203,000 expired, and three of those `inclusion` too. So [B520](B520-overload-that-is-not-crowded.md) remains on such hosts.
+
 An earlier run, before the limit outlasted its cause, was offered nine times what it paid, and left 693,000 unanswered.
 
 **What failed.**

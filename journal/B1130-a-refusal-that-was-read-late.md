@@ -7,15 +7,16 @@
 **What the check saw.** The load sweeps each new wallet 15 s after it has sent that wallet's deposit. In an overload the deposit is not final by then, so the sweep is rightly refused, and its client tries three times.
 The check takes the time at which the client heard the last refusal. It calls that false if the funds were final at that node a slot earlier.
 
-**Cause.** The lab's clients read their answers many slots late. A build that logged each step of every such refusal was run twice with the same load, for 18,765 refusals. Neither run broke this check, which needs the funds to come while a third refusal lies unread.
+**Cause.** The lab's clients read their answers many slots late. A build that logged each step of every such refusal was run four times with the same load, for 34,353 refusals.
+The last run broke the check 9 times. **Each of those verdicts came before the funds were final at its node,** by 0.02 to 3.9 s. It was written to the socket within 0.2 s, and read 7 to 8 s later.
 
-| Median / longest, in s | First run | Second run |
+| In s, over the four runs | Medians | Longest |
 |---|---|---|
-| From the pool's verdict to the API | 0.01 / 0.3 | 0.02 / 0.3 |
-| From there to the socket | 0.05 / 0.6 | 0.1 / 0.6 |
-| From there until the client read it | 2.3 / 31 | 4.3 / 19 |
+| From the pool's verdict to the API | 0.01 to 0.02 | 0.4 |
+| From there to the socket | 0.01 to 0.12 | 0.6 |
+| From there until the client read it | 1.3 to 8.6 | 31 |
 
-A node thus passed every verdict on within a second. The answers then lay in the clients' own sockets, up to 11 MB in one, since each of their three threads got an eighth of a core, for a million calls. The same explains the receipts that were 38 s late.
+A node thus passed every verdict on within about a second. The answers then lay in the clients' own sockets, up to 11 MB in one, since each of their three threads got an eighth of a core, for a million calls. The same explains the receipts that were 38 s late.
 
 **No answer was wrong.** The pool gives this refusal only as it admits a transfer, from the state of the last block that it has reported, and never for one that it holds. So none follows that node's `pending`.
 A sweep that is sent again once its funds are final is paid, as the manual says.
