@@ -37,8 +37,10 @@ The guess cannot be avoided. Take 2,000 equal open orders, of which a lost batch
 2. A guess begins a recovery, and receipts wait for its seal. So every backup of the lost history lacks a transfer, even if the guess only swapped two paid orders.
 3. Such a backup therefore blocks on `nonce`. `reconcile` first asks the books about the transfer of each order that is held back. If it closed another order, `reconcile` throws and enters nothing, and the guide says to take an older backup.
 
+An independent test found that a backup from the middle of a batch got past that, and left an order unpaid: its order was not paid yet, but had the nonce. `reconcile` now asks the books about those transfers too.
+
 **Cost.** After a start, a paid order's `pay` waits for a recent block. So it waits through a stall, and throws `Blocked` while a stray transfer blocks the queue. A guess costs one seal, and a pause of eight slots before the next batch.
 
 **What is believed.** `skip` and `closedBy` are the caller's word. A caller that restores by `skip` alone must first learn which orders the backup has paid, so its first `skip` frees the receipts.
 
-**Tests.** Four named B148 in `sdk/test/orders.test.ts`, seen to fail without their fixes. The last two also fail without the second step alone.
+**Tests.** Five named B148 in `sdk/test/orders.test.ts`, seen to fail without their fixes. Two of them also fail without the second step alone.

@@ -1,6 +1,6 @@
 # Tests that changed with the fixes of B148, B706 and B1090
 
-Nobody else has checked these yet.
+A second reader found them as strict, but for some points. For those, the first B148 counts the payments early again, B511 allows only one seal, and two tests are new: of a backup in the middle of a batch, and of the fee between two plans of one run. No test has a payroll's fee fall.
 
 | Test | Before | Now | Why |
 |---|---|---|---|

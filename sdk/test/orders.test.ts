@@ -31,11 +31,12 @@ const patient = { onBlocked() {} };
  * These orders are paid, among them `a`, and a backup is made. The journal then goes back, and is reconciled with an
  * equal order `b` open too. The payer stops as soon as it has heard that `b` is paid, and the backup is restored.
  */
-async function restoreALostHistory(orders: Order[]) {
+async function restoreALostHistory(orders: Order[], lostEntries = 0) {
   const [ledger, journal] = stage();
   const first = await ledger.open(journal);
   const failOver = journal.backUp();
   await Promise.all(orders.map((each) => first.pay(each)));
+  for (; lostEntries > 0; lostEntries--) journal.entries.delete(journal.entries.size - 1);
   const restore = journal.backUp();
   failOver();
 
@@ -66,7 +67,8 @@ const many = Array.from({ length: 20 }, (_, at) => order(`other-${at}`, `${100 +
 
 test("B148: reconcile gives a lost transfer to the order that its seal names", async () => {
   for (const others of [[], many.slice(0, 1)]) {
-    const { ledger, b, goOn } = await restoreALostHistory([...others, order("a")]);
+    const { ledger, paid, b, goOn } = await restoreALostHistory([...others, order("a")]);
+    assert.equal(paid, 2);
     assert.notEqual(await goOn(), b);
     assert.equal(ledger.amounts.length, others.length + 2);
   }
@@ -87,6 +89,14 @@ test("B148: a backup of a lost history gives no receipt that has closed another 
     failOver();
     assert.notEqual(await goOn(), b);
     assert.equal(ledger.amounts.length, many.length + 2);
+  }
+});
+
+test("B148: nor does one that was made in the middle of that batch", async () => {
+  // It lacks the receipts, then the signings too, and then the seal's receipt and signing.
+  for (const lostEntries of [1, 2, 3, 4]) {
+    const { goOn } = await restoreALostHistory([...many, order("a")], lostEntries);
+    await assert.rejects(goOn(), /gives order a the transfer that closed b/, `${lostEntries}`);
   }
 });
 

@@ -55,6 +55,14 @@ export function skipping(
   return [...ordered, { kind: "paid", id: paid.id, ...dated }];
 }
 
+/** For a transfer that the journal gives to this order, and with which the caller's books have `closed` one. */
+export function checkClosed(books: Books, id: string, closed: Order | undefined): void {
+  ensure(
+    !closed || books.spellingOf(closed.id) === id,
+    `this journal gives order ${id} the transfer that closed ${closed?.id}: begin again with an older backup or none`,
+  );
+}
+
 /** A transfer of the wallet's, and the order that the caller's books closed with it, if any. */
 export interface Lost {
   receipt: Receipt;
@@ -84,8 +92,9 @@ export function reconciling(books: Books, lost: Lost[], asked: Set<string>): Fac
   const enter = ({ receipt, closed }: Lost, nonce: bigint): Fact[] => {
     const { transfer } = receipt;
     ensure(BigInt(transfer.nonce) === nonce, `the cursor is from after the transfer with nonce ${nonce}`);
-    if (closed || books.isMark(transfer) || books.factOf(receipt))
-      return skipping(books, receipt, closed, nonce);
+    const own = books.factOf(receipt);
+    if (own?.kind === "paid") checkClosed(books, own.id, closed);
+    if (closed || books.isMark(transfer) || own) return skipping(books, receipt, closed, nonce);
     const equal = unpaid.get(termsOf(transfer)) ?? [];
     while (equal.length > 0 && taken.has(equal.at(-1)!.id)) equal.pop();
     ensure(
