@@ -641,6 +641,23 @@ fn b1059_a_payroll_keeps_its_fee_through_a_kill_and_offers_more_once_a_try_has_f
 }
 
 #[test]
+fn b1059_a_payroll_keeps_its_fee_from_one_plan_to_the_next() {
+    let Scene { shell, node, gateway, .. } = &Scene::with_payer();
+    // The second row is signed only once the first has opened the account.
+    shell.write("rows", "a,dev:9,1\nb,dev:9,2\n");
+    gateway.state().transfers = Transfers::Lost;
+    let mut pay = shell.start(&format!("pay rows --node {}/a --from payer.key --receipts paid", gateway.url));
+    pay.wait_until(|| gateway.state().heads.iter().any(|it| it.starts_with("POST /a/v1/transfers")));
+    let mut status = shell.status(node).1;
+    status["fee_now"] = "7".into();
+    gateway.state().old_answer = Some(("/v1/status".into(), status.to_string()));
+    gateway.state().transfers = Transfers::Passed;
+    assert!(pay.end().success());
+    let last: serde_json::Value = serde_json::from_str(shell.read("paid").lines().last().unwrap()).unwrap();
+    assert_eq!((&last["id"], &last["receipt"]["transfer"]["fee"]), (&"b".into(), &"1".into()));
+}
+
+#[test]
 fn b708_an_id_that_was_used_on_another_chain_waits_for_its_users_word() {
     let [old, new] = [2, 3].map(Scene::with_wallets);
     std::os::unix::fs::symlink(old.shell.path("journal"), new.shell.path("journal")).unwrap();
