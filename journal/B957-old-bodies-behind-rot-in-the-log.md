@@ -8,4 +8,6 @@
 
 **Fix.** The node [searches all that it has set aside](390-searching-what-was-set-aside.md) for any body that its peers do not give, and denies no transfer before that is done. The bodies in the rotten frame itself come back too.
 
-**Tests.** The `b957_` tests in `crates/store/tests/set_aside.rs` and `crates/node/tests/last_copies.rs`.
+At first a follower that is no archive did not seek what it had imported, as an independent test by a model showed. It now seeks every height in `store/imported`.
+
+**Tests.** The `b957_` tests in `crates/replica/tests/sync/backfill.rs`, `crates/store/tests/set_aside.rs` and `crates/node/tests/last_copies.rs`.

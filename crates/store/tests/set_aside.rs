@@ -231,3 +231,19 @@ fn a_search_writes_nothing_again_that_only_could_not_be_read_for_a_while() {
     Search::begin(&store).step(&store, &old(), &node);
     assert_eq!(files_in(&node.disk, "data/store"), before);
 }
+
+/// The search takes no body above the applied tip.
+#[test]
+fn known_b1058_a_body_since_the_newest_snapshot_is_not_taken_from_the_old_folder() {
+    let mut node = Node::keeping(TIP);
+    node.blocks.push(node.world.block(node.blocks.last(), 2 * TIP + 2, 2));
+    node.world.commit(&node.open(), node.block(TIP + 1), TIP).unwrap();
+    write(&node.open(), |_| ()).unwrap();
+    node.move_badly("data/store.eras-1f", TIP + 1);
+    for _ in 0..2 {
+        let store = node.open();
+        node.world.load(&store).unwrap();
+        Search::begin(&store).step(&store, &[Height(1)..Height(TIP + 2)].into(), &node);
+        assert_eq!(store.applied().unwrap().unwrap().height, Height(TIP), "B1058 seems to be mended");
+    }
+}

@@ -27,6 +27,8 @@ pub(super) struct Stock {
     drawn: Height,
     /// Where the window began at the last refresh.
     young: Height,
+    /// The very heights that were imported. A store that goes back forgets that it held them.
+    given: Heights,
     key: Option<bls::PublicKey>,
     /// Its key had no seat from this height on. Found with the lots.
     unseated: Option<Height>,
@@ -73,6 +75,7 @@ impl Stock {
         let mut stock = Self { window, floor, drawn: floor, key, ..Self::default() };
         let imported = settings.imported.iter().flat_map(|run| Era::covering(&cx.limits, run.clone()));
         stock.imported = imported.filter(|era| era.start() >= floor).map(Era::heights).collect();
+        stock.given = within(&settings.imported, floor..Height(u32::MAX));
         if window.is_none() {
             stock.drawn = Height(u32::MAX);
             stock.kept.extend(Some(floor..stock.drawn).filter(|all| !all.is_empty()));
@@ -123,7 +126,7 @@ impl Stock {
         let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
         // What it is about to prune with no proof is not worth fetching.
         let unwanted = within(&self.spare, Height(1)..self.floor);
-        let wanted = &(&self.kept | &self.lost) | &Heights::from_iter(self.recent());
+        let wanted = &(&(&self.kept | &self.given) | &self.lost) | &Heights::from_iter(self.recent());
         let lacking = without(&within(&wanted, first..end), &(&(&self.held | &unwanted) | &store.holes()));
         let new = without(&lacking, &self.lacking);
         self.lacking = lacking;
@@ -166,7 +169,7 @@ impl Stock {
     pub fn kept(&self, cx: &Context) -> Heights {
         let undrawn =
             Some(self.drawn..Height(u32::MAX)).filter(|it| cx.peers.me().is_some() && !it.is_empty());
-        self.kept.iter().cloned().chain(undrawn).chain(self.recent()).collect()
+        self.kept.iter().chain(self.given.iter()).cloned().chain(undrawn).chain(self.recent()).collect()
     }
 
     pub fn floor(&self) -> Height {

@@ -618,3 +618,16 @@ fn b924_nor_while_that_peer_rests_after_failing_to_give_another_era() {
     }
     assert!(archive.lacks.iter().any(|lack| lack.heights.end().0 > 11));
 }
+
+#[test]
+fn b957_a_follower_seeks_the_bodies_that_were_imported_if_its_store_has_forgotten_them() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut node, upstream) = (Follower::new(&history, 1, Some(2)), history.store());
+    let answer = |_, request: &_| history.answer(&upstream, request);
+    node.run(MINUTE_MS, answer);
+    assert!(!node.store.held().unwrap().contains(&Height(3)));
+    node.settings.imported = [Height(3)..Height(5)].into();
+    node.restart();
+    node.run(MINUTE_MS, answer);
+    assert_eq!(node.store.held().unwrap().first(), Some(&(Height(3)..Height(5))));
+}
