@@ -10,6 +10,8 @@
 
 `syncfs` was rejected, since it also waits for every other program's writes. So was syncing at every start, which would slow a validator's return.
 
+At first it also waited for a disk of eras without limit, so one folder there that hung kept the node from ever starting. An independent test by a model showed that. It now waits three seconds, and syncs the rest of that disk while it runs. Only that tester's script checks this.
+
 **Cost.** The first start of a copy, and the first after this upgrade, lists every file of the store. Single files that are put into a store by hand are not noticed.
 
 **Test.** `b1075_` in `crates/cli/tests/user/backups.rs`, and the tester's script on a real disk.

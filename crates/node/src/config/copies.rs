@@ -7,7 +7,9 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tessel_store::ErasDisk;
@@ -19,21 +21,30 @@ use crate::{Config, files};
 const NOTE: &str = "synced";
 /// The kernel has long written whatever was changed before that.
 const RECENT_SECONDS: u64 = 3_600;
+/// For a disk of eras, which may be slow or may hang.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 impl Config {
     pub(super) fn sync_if_copied(&self, disk: ErasDisk) -> Result<()> {
-        self.unsynced(disk).iter().try_for_each(|path| {
-            // Whoever needs a file that cannot be opened says so.
-            match File::open(path).map(|file| file.sync_all()) {
-                Ok(Err(error))
-                    if ![ErrorKind::InvalidInput, ErrorKind::ReadOnlyFilesystem].contains(&error.kind()) =>
-                {
-                    Err(error).with_context(|| {
-                        format!("cannot sync {}: check its disk, and copy it again", path.display())
-                    })
-                }
-                _ => Ok(()),
-            }
+        let store = self.store_path();
+        if is_noted(&store) || entries(&store).next().is_none() {
+            return Ok(());
+        }
+        let mut paths = Vec::from_iter(entries(&self.data).filter(|path| path.is_file()));
+        paths.extend([files::folder_of(&self.data), &self.data, &store].map(Path::to_owned));
+        let (links, own): (Vec<_>, Vec<_>) = entries(&store).partition(|path| path.is_symlink());
+        own.into_iter().for_each(|path| gather(path, &mut paths));
+        sync(&paths)?;
+        let (sender, synced) = mpsc::channel();
+        thread::Builder::new().name("eras".into()).spawn(move || {
+            let mut paths = Vec::new();
+            links.into_iter().for_each(|path| gather(path, &mut paths));
+            sender.send(sync(&paths))
+        })?;
+        let longest = if disk == ErasDisk::Unchecked { Duration::ZERO } else { LONGEST_WAIT };
+        synced.recv_timeout(longest).unwrap_or_else(|_| {
+            tracing::warn!("the disk of eras is still being synced, and the node starts meanwhile");
+            Ok(())
         })
     }
 
@@ -44,21 +55,19 @@ impl Config {
             files::overwrite(&store.join(NOTE), stamp.as_bytes()).ok();
         }
     }
+}
 
-    fn unsynced(&self, disk: ErasDisk) -> Vec<PathBuf> {
-        let store = self.store_path();
-        if is_noted(&store) || entries(&store).next().is_none() {
-            return Vec::new();
+/// Whoever needs a file that cannot be opened says so.
+fn sync(paths: &[PathBuf]) -> Result<()> {
+    paths.iter().try_for_each(|path| match File::open(path).map(|file| file.sync_all()) {
+        Ok(Err(error))
+            if ![ErrorKind::InvalidInput, ErrorKind::ReadOnlyFilesystem].contains(&error.kind()) =>
+        {
+            Err(error)
+                .with_context(|| format!("cannot sync {}: check its disk, and copy it again", path.display()))
         }
-        let mut paths = Vec::from_iter(entries(&self.data).filter(|path| path.is_file()));
-        paths.extend([files::folder_of(&self.data), &self.data, &store].map(Path::to_owned));
-        for path in entries(&store) {
-            if disk != ErasDisk::Unchecked || !path.is_symlink() {
-                gather(path, &mut paths);
-            }
-        }
-        paths
-    }
+        _ => Ok(()),
+    })
 }
 
 /// No copy has the same, even one that is made over the store. The file never changes, and `cp -p` cannot set this time.
