@@ -55,3 +55,23 @@ The drills were then run again, at 65afbc39. They took 3% more processor time in
 | p99 | 859 to 893 ms | 867 to 879 ms |
 | Cores for each validator | 0.60 to 0.64 | 0.63 to 0.66 |
 | Most memory | 113 to 116 MB | 128 to 130 MB |
+
+## After the last fixes
+
+The method of the first table, with two payrolls from one wallet. `send` and `pay` now fetch each block that paid them.
+
+| | bf61214a | 11d831b7 |
+|---|---|---|
+| Median wait at 3,000 a second | 567 to 575 ms | 565 to 582 ms |
+| p99 | 807 to 834 ms | 812 to 840 ms |
+| Cores for each validator | 0.31 to 0.33 | 0.32 to 0.33 |
+| Most memory | 89 to 90 MB | 99 to 100 MB |
+| Median wait at 10,000 a second | 592 to 624 ms | 613 to 626 ms |
+| p99 | 866 to 975 ms | 876 to 887 ms |
+| Cores for each validator | 0.59 to 0.61 | 0.62 to 0.65 |
+| Most memory | 114 MB | 129 to 130 MB |
+| `tessel pay`, 50,000 rows | 2.42 to 2.46 s | 2.64 to 2.65 s |
+| 50,000 more | 2.19 to 2.38 s | 2.21 to 2.38 s |
+| Twenty of `tessel send --id`, in turn | 3.95 to 3.97 s | 3.93 to 3.97 s |
+
+The waits overlap. The whole run takes 6% more processor time, and the first payroll 0.2 s longer.

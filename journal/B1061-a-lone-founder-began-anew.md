@@ -6,7 +6,9 @@
 
 **Cause.** [A late founder](B193-late-founders.md) begins once every other founder has answered, and here there was none. It [listens for later validators](B1050-images-of-a-smaller-set.md), but they called the old address.
 
-**Fix.** `init` takes a lone founder for a late one only while nothing says that the chain may have gone on: the first epoch is not over, and there is no `--address` and no `--follow`. Otherwise it has no record, and catches up or waits.
+**Fix.** `init` takes a lone founder for a late one only while nothing says that the chain may have gone on: neither an hour nor the first epoch is over, and there is no `--address` and no `--follow`. Otherwise it has no record, and catches up or waits.
+
+**What failed.** At first only the epoch counted. A second tester shortened the epochs by a vote, and forked the chain on its first day. Within the first hour that still works, if the new machine's address is put in `peers.txt` and nobody reaches it. That cannot be told from a late launch, and stays under B811.
 
 **Cost.** A lone founder who is really that late must run `tessel signer init --accept-risk`, or make a new genesis.
 

@@ -8,6 +8,6 @@
 
 **Why it stays.** Every validator's disk, memory and messages are the same in both cases, so no rule among them keeps one and refuses the other. It is the case of [B1](B01-a-third-of-old-disks.md) in which a whole quorum forgets at once. The only way out is to let no late founders begin without their operators' word, which would break the documented launch.
 
-A lone founder could do it with one lost disk, beside validators who had joined since. [B1061](B1061-a-lone-founder-began-anew.md) closes that.
+A lone founder could do it with one lost disk, beside validators who had joined since. [B1061](B1061-a-lone-founder-began-anew.md) closes that, but for the chain's first hour.
 
 **Test.** `known_b811` in `crates/replica/tests/cluster/empty_disks.rs`.

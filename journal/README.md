@@ -44,6 +44,7 @@ So are these: [Tests that changed with the timers of entry 385](changed-tests/wa
 So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
 So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
 So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
+So are these: [A test that needed its first payment within 1.8 s](changed-tests/a-first-receipt-after-a-handover.md).
 
 ## Runs
 
@@ -300,7 +301,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [380](380-a-spec-of-seats.md) | How are the rules of seats held to a specification? | Traces of the registry are replayed against it | Yes |
 | [385](385-hops-that-were-wasted.md) | Which hops can a recovery on slow links do without? | A lost vote's, a starter's wait for the stall, and a lost probe's | Yes |
 | [390](390-searching-what-was-set-aside.md) | Where does a node look for a body that no peer gives? | In every file that it has set aside, and it changes none | Yes |
-| [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | No, and the changelog advises against going back | Yes |
+| [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -857,7 +858,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
 | [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
-| [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Open |
+| [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Fixed |
 | [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |
 | [B1062](B1062-a-checkpoint-that-was-passed-over.md) | A validator with no store passed over the checkpoint that would bring it back | Fixed |
 | [B1063](B1063-two-ways-to-miss-a-successor.md) | Two more ways for an image to miss its successors | Fixed |
@@ -879,3 +880,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1094](B1094-max-fee-by-the-genesis.md) | The queue demanded a `maxFee` by fees that had been lowered | Fixed |
 | [B1095](B1095-an-earlier-build-paid-again.md) | An earlier build paid ids again that this one had paid | Fixed |
 | [B1114](B1114-a-cursor-above-the-last-block.md) | A paged statement had a hole if its next page came from a node that was behind | Fixed |
+| [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md) | A forgotten validator can pass for a successor | Open |
+| [B1076](B1076-going-back-to-bf61214a.md) | bf61214a took a newer store back, and pruned its last copies | Fixed |
+| [B1077](B1077-a-manifest-that-was-not-broken.md) | A manifest that could not be read was called broken | Fixed |
+| [B1078](B1078-an-import-with-no-snapshot.md) | An import refused a whole history if the snapshots were lost too | Fixed |
+| [B1079](B1079-a-rotation-that-ended-too-soon.md) | The manual let a rotated node go while it had the last copies of old blocks | Fixed |
+| [B1080](B1080-unavailable-before-a-checkpoint.md) | A node that started from a checkpoint answered 410 for blocks that it was about to fetch | Fixed |
+| [B1115](B1115-one-lost-request-in-the-sdk.md) | One lost request made the SDK go by a stale node | Fixed |

@@ -87,7 +87,7 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
 [B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
-[B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md).
+[B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md), [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md).
 
 ## Clocks
 
@@ -284,7 +284,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B950](B950-zeros-from-a-failed-read-in-a-fold.md), [B951](B951-an-export-with-no-state.md), [B952](B952-backups-that-had-only-a-link.md),
 [B953](B953-a-folder-in-use-called-unused.md), [B1058](B1058-zeros-from-a-disk-that-dropped-out.md), [B957](B957-old-bodies-behind-rot-in-the-log.md),
 [B1070](B1070-a-second-rot-replaced-the-first.md), [B1071](B1071-zeros-in-a-fold-with-no-link.md), [B1072](B1072-an-earlier-copy-in-the-era.md),
-[B1073](B1073-unhealthy-until-a-restart.md), [B1074](B1074-an-upstream-that-is-starting.md), [B1075](B1075-a-copied-store-was-not-synced.md).
+[B1073](B1073-unhealthy-until-a-restart.md), [B1074](B1074-an-upstream-that-is-starting.md), [B1075](B1075-a-copied-store-was-not-synced.md),
+[B1076](B1076-going-back-to-bf61214a.md), [B1077](B1077-a-manifest-that-was-not-broken.md), [B1078](B1078-an-import-with-no-snapshot.md),
+[B1079](B1079-a-rotation-that-ended-too-soon.md), [B1080](B1080-unavailable-before-a-checkpoint.md).
 
 ## The API and proofs
 
@@ -394,7 +396,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
 [B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md),
 [B1110](B1110-liars-that-vouch-for-each-other.md), [B1111](B1111-a-stale-answer-that-stood.md), [B1112](B1112-a-history-from-a-lagging-follower.md),
-[B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md).
+[B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md), [B1115](B1115-one-lost-request-in-the-sdk.md).
 
 ## The bridge
 

@@ -6,7 +6,6 @@ import shutil
 from asyncio import sleep
 from pathlib import Path
 
-import machine
 from harness.stage import RETURN_S, story, until
 from stories.exchanges import SDK, Depositor, Payer, deposit, urls
 from stories.history import served
@@ -126,10 +125,9 @@ async def upgrade(s, how="killed", then=None):
         for name in going:
             await net.terminate(name)
     net.kill(*going)
-    has_mirrors = any(machine.memory(net.nodes["v0"].home).glob("*"))
     take_over(s, present)
     net.start(*going)
-    if how == "stalled" and not has_mirrors:
+    if how == "stalled" and "1f00fe2" in str(release("earlier")):
         # To leave a release that wrote no mirror is like a reboot (B850).
         await s.recover("an upgrade with no mirrors", least=15, most=15, promised=False)
         await expect_a_wait(s, s.all[:3], ["v3"])

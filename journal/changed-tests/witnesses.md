@@ -48,4 +48,4 @@ Two more changes have had no second reader. `lopsided.json` heals at 7 s, where 
 ## An upgrade in a stall, from a release with no mirror
 
 `cargo xtask operate` was first run some time after the rule landed, by an independent check, by a model. `upgrade_stalled` from 1f00fe2 then failed on seed 724822: three of four were upgraded with the fourth dead, and waited for witnesses. That release wrote no mirror, so leaving it cannot be told from a reboot.
-For such a release the story now requires that wait, vouches, and must then recover within the same limit. From any release with a mirror it must still go on unaided. The checker wrote the change, and the rule's author read it.
+For that release the story now requires that wait, vouches, and must then recover within the same limit. From any release with a mirror it must still go on unaided. The checker wrote the change, and a second model read it. The story first chose by whether it found a mirror, which would have hidden a release that lost its own, so it now goes by the name.

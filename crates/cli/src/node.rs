@@ -17,6 +17,8 @@ use crate::printout::{Format, Printout};
 
 /// A week. After that, a set of validators with nothing on their disks has more likely lost a chain than never begun one.
 const LATEST_FOUNDING_MS: u64 = 7 * 86_400_000;
+/// An hour, since a change of parameters can close the first epoch early.
+const LATEST_LONE_FOUNDING_MS: u64 = 3_600_000;
 
 /// Write the config.toml of a validator, or of a follower, which verifies and serves but does not vote.
 #[derive(clap::Args)]
@@ -76,6 +78,7 @@ impl Init {
         let may_have_gone_on = chain.size() == 1
             && (!self.follow.is_empty()
                 || self.address.is_some()
+                || now().since(chain.genesis().start) > LATEST_LONE_FOUNDING_MS
                 || chain.closing_slot().is_some_and(|slot| chain.start_of(slot) <= now()));
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);

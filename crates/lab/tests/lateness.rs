@@ -198,7 +198,7 @@ fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
     }
 }
 
-/// With no operator they first listen for a slot, and may be late by no more than that.
+/// With no operator they first listen for a slot, and two seeds are late by less than half of that.
 #[test]
 fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
     let scenario = needed_just_after_a_reboot();
@@ -209,9 +209,11 @@ fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
             "{:?}",
             report.violations
         );
-        assert!(report.recoveries_ms.iter().all(|&ms| ms <= 24_000), "{:?}", report.recoveries_ms);
+        assert!(report.recoveries_ms.iter().all(|&ms| ms <= 22_000), "{:?}", report.recoveries_ms);
     }
-    assert!(reports.iter().any(|report| !report.violations.is_empty()), "B852 seems to be mended here");
+    let late = reports.iter().filter(|report| !report.violations.is_empty()).count();
+    assert!(late <= 2, "{late} seeds are late");
+    assert!(late > 0, "B852 seems to be mended here");
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.

@@ -352,3 +352,18 @@ fn b01_a_later_holder_of_a_leavers_number_is_a_stranger_until_its_key_is_known()
     [1, 1].into_iter().for_each(|damage| send(&leaver, damage));
     assert_eq!(stranger(), None);
 }
+
+#[test]
+fn known_b1064_an_earlier_holder_of_a_leavers_number_passes_for_a_later_one() {
+    let [first, _, third] = reseating();
+    let terms = fixture::terms(&third, fixture::PARAMETERS, &[2], &[]);
+    let fourth = third.after(&fixture::handover(&third, fixture::header(&third, None, 3), terms, 0)).unwrap();
+    let end = End::start(&fourth, 0, 0);
+    for (chain, number) in [(&first, 2), (&fourth, 1)] {
+        let seals = Seals::new(chain, ValidatorId(number), &secret(number), 1);
+        let datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"call")[0]).unwrap();
+        end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
+    }
+    assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(1));
+    assert!(end.transport.highest_stranger().is_some(), "B1064 seems to be mended");
+}

@@ -59,16 +59,17 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
 fn b1061_a_lone_founder_does_not_begin_a_chain_that_may_have_gone_on_without_it() {
     let [here, there] = free_addresses(2).unwrap()[..] else { panic!() };
     let cases = [
-        (1_000, String::new(), true),
-        (1_000, format!("--address {there}"), false),
-        (1_000, format!("--follow http://{there}"), false),
-        (2, String::new(), false),
+        (1_000, 60, String::new(), true),
+        (1_000, 3_700, String::new(), false),
+        (1_000, 60, format!("--address {there}"), false),
+        (1_000, 60, format!("--follow http://{there}"), false),
+        (2, 60, String::new(), false),
     ];
-    for (epoch_slots, options, may_begin) in cases {
+    for (epoch_slots, late_s, options, may_begin) in cases {
         let shell = Shell::new();
         shell.ok(&format!("keys new --home v0 --name v0 --address {here}"));
         shell.write("balances.csv", format!("{}, 500\n", shell.ok("wallet new treasury.key")));
-        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - 60;
+        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - late_s;
         shell.ok(&format!(
             "genesis --name test --balances balances.csv --start {start} --epoch-slots {epoch_slots} --out net v0/entry.json"
         ));

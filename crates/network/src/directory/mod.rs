@@ -160,12 +160,12 @@ impl Directory {
             .collect()
     }
 
-    /// Takes those of an earlier run, but for seated founders. Nothing else says where a leaver is, though an old image
+    /// Takes those of an earlier run, but for founders. Nothing else says where a leaver is, though an old image
     /// of it must be called (L12). Nor does a node that has lost its store have the registry.
     pub fn list_again(&mut self, earlier: Whereabouts) {
         for (id, key, address) in earlier {
             let is_same = self.chain.peers().get(id).is_some_and(|it| it.network_key == key);
-            if is_same && !(self.is_founder(id) && self.chain.members().contains(id)) {
+            if is_same && !self.is_founder(id) {
                 self.list(id, address);
             }
         }
@@ -179,11 +179,9 @@ impl Directory {
         std::mem::take(&mut self.effects)
     }
 
-    /// The same as [`Self::list`], unless that founder's number has gone to another, or it has left from a known address.
+    /// The same as [`Self::list`], unless that founder's number has gone to another.
     pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
-        let is_known_leaver =
-            !self.chain.members().contains(id) && self.peers[id.index()].entry.listed.is_some();
-        if self.is_founder(id) && !is_known_leaver {
+        if self.is_founder(id) {
             self.list(id, address);
         }
     }

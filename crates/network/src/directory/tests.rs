@@ -249,6 +249,18 @@ fn the_longest_greeting_fits_and_a_name_that_could_mislead_is_refused() {
 }
 
 #[test]
+fn b1063_a_founder_that_has_moved_and_left_is_called_where_its_old_images_are() {
+    let chain = fixture::credulous_chain(4);
+    let terms = fixture::terms(&chain, fixture::PARAMETERS, &[3], &[]);
+    let later = chain.after(&fixture::handover(&chain, fixture::header(&chain, None, 1), terms, 0)).unwrap();
+    let (leaver, key) = (ValidatorId(3), fixture::entry(3).network_key);
+    let mut node = Directory::new(later.into(), ValidatorId(0), release("a"), None, Instant::now());
+    node.list_again(vec![(leaver, key, at(99))]);
+    node.list_founder(leaver, at(4));
+    assert_eq!(node.whereabouts(), [(leaver, key, at(4))]);
+}
+
+#[test]
 fn b184_a_validator_whose_seat_a_copy_has_taken_learns_where_that_is() {
     let mut network = Network::of_four();
     assert!(network.nodes.values().all(|node| node.displaced_to().is_none()));
