@@ -10,11 +10,11 @@ If they do agree, their signatures still differ. `send` and `pay` salt each sign
 The command that does not find it exits 1, or holds the row back, as when any other equal transfer takes its nonce. Its journal notes that. Two commands with one id sign alike, so both rightly show the receipt.
 The salt is hashed into the key's secret prefix, so the signature is plain Ed25519, and a known salt reveals nothing. Tries of earlier builds are found by their signatures too.
 
-**Cost.** One more request after each receipt, or for each block of a payroll, of up to 2 MB. Nodes that hang on it cost 10 s, once a minute at most. Earlier builds cannot read a journal that has noted such a transfer.
+**Cost.** One more request after each receipt, or for each block of a payroll, of up to 2 MB. Nodes that hang on it cost 10 s, once a minute at most. A gateway that refuses it costs 0.4 s for each block. Earlier builds cannot read a journal that has noted such a transfer.
 
 **Left, with no fix.** There are two parts.
 
-*One transfer for two orders, if no node gives the body.* A gateway may hide `/v1/sync`, or the body may be lost. The receipt then stands, as it does for `tessel receipt`, which speaks of a transfer and not of an order.
+*One transfer for two orders, if no node gives the body.* A gateway may hide `/v1/sync`, or fail on it for about a second, or the body may be lost. Asking for longer after such a failure was not tried. The receipt then stands, as it does for `tessel receipt`, which speaks of a transfer and not of an order.
 Each command can choose only a fee, a nonce and a last valid slot, from finitely many, so two choose alike with some chance. Without the body each sees just what it would see alone. Refusing that receipt would refuse every payment through such a node.
 
 *An id twice.* A command is to pay the id `x`, and the wallet's next nonce is 5. In one case nothing else is going on. In the other, a payroll elsewhere has signed `x` with the nonce 6, and that transfer is on its way to a node.

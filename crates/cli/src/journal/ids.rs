@@ -82,6 +82,15 @@ impl Journal {
         Ok(found)
     }
 
+    /// Whether an id is tied to its terms, and nothing that was signed for it is paid or open.
+    pub(super) fn has_only_terms(&self, id: Hash) -> Result<bool> {
+        Ok(!self.terms(id)?.is_empty()
+            && self.receipt(id)?.is_none()
+            && self.open_tries()?.iter().all(|it| it.owner != Owner::Id(id))
+            && self.batched_tries(&[id].into())?.is_empty()
+            && self.search_spent(&[id].into())?.0.is_empty())
+    }
+
     /// What each place says that such an id pays.
     pub fn terms(&self, id: Hash) -> Result<Vec<Terms>> {
         self.read_each(&terms_name(id))

@@ -485,6 +485,19 @@ fn b1095_an_id_that_an_earlier_build_would_not_find_bars_it_from_the_journal() {
 }
 
 #[test]
+fn b1095_the_terms_that_a_barred_build_has_left_do_not_make_an_id_new() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    shell.ok(&scene.send("--id Заказ-1"));
+    let ids = scene.place(HOME).join("ids");
+    let terms = ids.read_dir().unwrap().map(|it| it.unwrap().path()).find(|it| it.extension().is_none());
+    let as_spelt = tessel_protocol::Hash::of("tessel/payment-id", &"Заказ-1");
+    fs::copy(terms.unwrap(), ids.join(as_spelt.to_string())).unwrap();
+    shell.ok(&scene.send("--id Заказ-1"));
+    shell.ok(&scene.pay("Заказ-1,b", ""));
+    assert_eq!(scene.payments(), 2);
+}
+
+#[test]
 fn b1092_a_lost_answer_does_not_make_pay_go_by_a_stale_balance() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
     scene.freeze_the_payers_proof();

@@ -52,7 +52,16 @@ impl Journal {
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         let rows = Rows::from_iter(all.iter().enumerate().map(|(index, it)| (plain(it.name), index)));
-        let ids = self.identify_here(all, &rows, &at)?;
+        let mut ids = self.identify_here(all, &rows, &at)?;
+        for (wanted, (id, _)) in
+            all.iter().zip(&mut ids).filter(|(it, (id, known))| *known && *id == hash(it.name))
+        {
+            let plain = hash(&plain(wanted.name));
+            // An earlier build ties the name as it is spelt to its terms before it finds that it is barred.
+            if plain != *id && self.has_only_terms(*id)? && !self.terms_of(&[plain].into())?.is_empty() {
+                *id = plain;
+            }
+        }
         check_apart(all, &rows, &ids, &at)?;
         let new = ids.iter().positions(|(_, is_known)| !is_known).collect_vec();
         for (chain, folders) in self.places.on_other_chains(&self.folders)? {
