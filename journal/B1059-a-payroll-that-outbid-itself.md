@@ -13,6 +13,6 @@
 **Cost.** A payroll that others begin to outbid waits for its tries to expire, which takes a minute, as it did at bf61214a. Another file that starts within two slots of a full payroll takes the raised fee, and its `--check` says so.
 
 **Left.** Where the chain takes under 333 rows a second, a lone payroll's own window outlives its minute. Those tries expire, and it takes the fee that it raised itself: 29,574 burned for 20,000 rows, or a stop for funds with 5% to spare. The first fix did not have that fault.
-A window that follows the chain's rate should mend it. That was not tried, and no test shows it.
+A window that follows the chain's rate should mend it. That was not tried. `cargo test -p tessel-cli known_b1059 -- --ignored` shows it.
 
 **Tests.** `b1059_…` in the command line's `journals`, and the testers' scripts on real nodes.
