@@ -853,7 +853,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B992](B992-payments-of-a-retired-epoch.md) | Once keys had changed, a journal could never learn of older payments | Fixed |
 | [B1056](B1056-headers-ahead-of-a-needed-vote.md) | A validator that presumed a block still put old headers ahead of its votes | Fixed |
 | [B1057](B1057-another-chain-at-the-same-addresses.md) | Another chain that calls the same addresses keeps a power cut from ending | Fixed |
-| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | Fixed |
+| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | In part |
 | [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Fixed |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |

@@ -110,6 +110,8 @@ impl Init {
                      itself.\nIf you are moving it, run `tessel signer import` first.";
             if signer.loss() == Some(Loss::FoundedLate) {
                 text += " If nothing has been signed on the chain yet, it begins once every validator is up.";
+            } else if may_have_gone_on {
+                text += " If this chain has never run, begin it with `tessel signer init`.";
             }
         }
         Ok(Printout::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
