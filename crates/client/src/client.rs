@@ -157,7 +157,10 @@ impl Client {
         }
         let chain = self.complete(&mut proof.finality).await?;
         proof.verify(&chain)?;
-        self.verifier.check_unretired(proof.finality.header.epoch())?;
+        // The handover names its closing block by hash, whoever has left with it.
+        if self.verifier.latest().origin() != proof.finality.header.checkpoint() {
+            self.verifier.check_unretired(proof.finality.header.epoch())?;
+        }
         Ok(Some(proof))
     }
 

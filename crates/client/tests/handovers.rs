@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tessel_client::{Client, Error, Feed, FeedUpdate, Nodes, Problem, Utc, Verifier};
+use tessel_protocol::{Account, AccountProof, StateSummary};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Height, Offence, ProofError, fixture};
 use tessel_protocol::{
     Checkpoint, FailureProof, FailureReason, Header, Receipt, Slot, Transfer, Wallet, merkle,
@@ -548,4 +549,24 @@ async fn b1110_nodes_that_all_vouch_for_a_block_of_retired_keys_settle_no_lastin
     let nodes = Nodes::new(&[&liar, &liar], &forgetful(chain)).unwrap();
     let answer = nodes.home().transfer(paid.id(), Duration::ZERO).await;
     assert!(matches!(answer, Err(Error::Proof(_))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn b1065_a_balance_by_keys_that_have_left_counts_only_in_the_block_that_closed_their_epoch() {
+    let (chain, account) = (chain(), Account { address: Wallet::dev(0).address(), balance: 5, nonce: 0 });
+    let state = StateSummary { root: account.leaf(), accounts: 1, burned: 0 };
+    let header = Header { state, ..fixture::header(&chain, None, 1) };
+    let terms = fixture::terms(&chain, *chain.parameters(), &[0, 1, 2], &[]);
+    let handover = fixture::handover(&chain, fixture::header(&chain, Some(&header), 2), terms, 0);
+    let earlier = fixture::feed_block(&chain, &[header]).finality;
+    for (finality, counts) in [(handover.finality.clone(), true), (earlier, false)] {
+        let (proof, handover) = (AccountProof::new(account, 0, Vec::new(), finality), handover.clone());
+        let url = serve(move |path, stream| {
+            let handovers = json!({ "handovers": Vec::from_iter(path.ends_with("=0").then_some(&handover)) });
+            say(&stream, &if path.contains("handovers") { handovers } else { json!(proof) }.to_string());
+        });
+        let client = Nodes::new(&[&url], &forgetful(Arc::clone(&chain))).unwrap().home().clone();
+        client.chain_in(1).await.unwrap();
+        assert_eq!(client.account_proof(account.address).await.is_ok(), counts);
+    }
 }
