@@ -1,6 +1,6 @@
 # B1059. A payroll outbid itself
 
-**Open, and fixed in part.** Found by an independent test of [early refusals](375-refusing-early.md), by a model. Those caused it.
+**Found by** an independent test of [early refusals](375-refusing-early.md), by a model. Those caused it.
 
 **How it showed.** On a chain with small blocks, a lone `tessel pay` of 100,000 rows burned 42% more than `--check` had said. With 5% to spare, it stopped for lack of funds after 37,345 rows.
 
@@ -12,7 +12,6 @@
 
 **Cost.** A payroll that others begin to outbid waits for its tries to expire, which takes a minute, as it did at bf61214a. Another file that starts within two slots of a full payroll takes the raised fee, and its `--check` says so.
 
-**Left.** Where the chain takes under 333 rows a second, a lone payroll's own window outlives its minute. Those tries expire, and it takes the fee that it raised itself: 29,574 burned for 20,000 rows, or a stop for funds with 5% to spare. The first fix did not have that fault.
-A window that follows the chain's rate should mend it. That was not tried. `cargo test -p tessel-cli known_b1059 -- --ignored` shows it.
+The second fix failed too, where the chain takes under 333 rows a second. A lone payroll's own window outlived its minute, those tries expired, and it burned 29,574 for 20,000 rows. The window is now at most what the chain's bytes can pay in half a minute. A chain that is far slower than its bytes allow can still make a payroll raise its fee, up to `--max-fee`.
 
-**Tests.** `b1059_…` in the command line's `journals`, and the testers' scripts on real nodes.
+**Tests.** `b1059_…` in the command line's `journals`, `sending` and `payroll`, of which the last is slow and ignored, and the testers' scripts on real nodes.

@@ -887,3 +887,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1079](B1079-a-rotation-that-ended-too-soon.md) | The manual let a rotated node go while it had the last copies of old blocks | Fixed |
 | [B1080](B1080-unavailable-before-a-checkpoint.md) | A node that started from a checkpoint answered 410 for blocks that it was about to fetch | Fixed |
 | [B1115](B1115-one-lost-request-in-the-sdk.md) | One lost request made the SDK go by a stale node | Fixed |
+| [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | Fixed |

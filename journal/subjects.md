@@ -396,7 +396,8 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B973](B973-a-watch-and-a-far-node.md), [B974](B974-true-proofs-of-retired-epochs.md), [B976](B976-a-node-that-fails-slowly.md),
 [B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md),
 [B1110](B1110-liars-that-vouch-for-each-other.md), [B1111](B1111-a-stale-answer-that-stood.md), [B1112](B1112-a-history-from-a-lagging-follower.md),
-[B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md), [B1115](B1115-one-lost-request-in-the-sdk.md).
+[B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md), [B1115](B1115-one-lost-request-in-the-sdk.md),
+[B1065](B1065-a-true-proof-after-a-rotation.md).
 
 ## The bridge
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use tessel_client::{Client, Error, Nodes, Outcome, Settlement, Ticket};
-use tessel_protocol::{SignedTransfer, Transfer, Wallet};
+use tessel_protocol::{Chain, SignedTransfer, Transfer, Wallet};
 use tokio::time::{sleep, timeout};
 
 use super::books;
@@ -172,7 +172,8 @@ impl Sender<'_> {
     ) -> Result<()> {
         let (pipeline, mut sent, mut signed) = (node.pipeline(), VecDeque::new(), VecDeque::new());
         // The first goes alone. Until it is paid, the proof may be stale, and later rows may have been paid from outside.
-        let mut window = 1;
+        let (mut window, widest) = (1, widest_window(&payer.chain));
+        let batch = BATCH.min(widest.div_ceil(2));
         // An earlier run's try may have been paid long ago, so new ones wait for a pass that begins with one.
         if let Some(first_new @ 1..) = steps.iter().position(|(_, step)| matches!(step, Step::New { .. })) {
             steps.truncate(first_new);
@@ -180,13 +181,13 @@ impl Sender<'_> {
         loop {
             while sent.len() < window {
                 if signed.is_empty() {
-                    signed = self.sign(payer, steps.drain(..steps.len().min(BATCH)))?.into();
+                    signed = self.sign(payer, steps.drain(..steps.len().min(batch)))?.into();
                 }
                 let Some((row, next)) = signed.pop_front() else { break };
                 sent.push_back((row, next.transfer, pipeline.submit(next)));
             }
             // From then on they go a batch at a time.
-            window = if sent.len() + BATCH <= WINDOW { WINDOW } else { 0 };
+            window = if sent.len() + batch <= widest { widest } else { 0 };
             let Some((row, transfer, ticket)) = sent.pop_front() else { return Ok(()) };
             let answer = within(patience, answer(node, transfer, ticket)).await??;
             let is_paid = matches!(answer.outcome, Outcome::Finalized { .. });
@@ -271,4 +272,30 @@ async fn within<T>(patience: Duration, work: impl Future<Output = T>) -> Result<
 
 fn not_yet(why: &str) -> Error {
     Error::Undecided(why.into())
+}
+
+/// No more than the chain can pay in half of a try's life. Else its own tries would expire, and it would outbid itself.
+fn widest_window(chain: &Chain) -> usize {
+    const ROW_BYTES: u64 = 100;
+    let slots = LIFE.as_millis() as u64 / chain.slot_ms() / 2;
+    ((slots.max(1) * u64::from(chain.parameters().slot_bytes) / ROW_BYTES) as usize).clamp(1, WINDOW)
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Parameters, fixture};
+
+    use super::*;
+
+    #[test]
+    fn b1059_the_window_is_narrow_only_where_a_full_one_would_expire() {
+        let widest = |slot_bytes| {
+            let genesis = fixture::genesis_with(
+                4,
+                Parameters { slot_bytes, blocks_per_slot: 4, ..Parameters::DEFAULT },
+            );
+            widest_window(&Chain::new(genesis).unwrap())
+        };
+        assert_eq!([50_000, 2_000_000].map(widest), [3_500, WINDOW]);
+    }
 }

@@ -222,8 +222,8 @@ fn rows_are_paid_once_through_kills_at_any_moment() {
 }
 
 #[test]
-#[ignore = "takes 90 s, since its transfers must expire: run it with --ignored"]
-fn known_b1059_a_lone_payroll_outbids_itself_once_its_own_transfers_expire() {
+#[ignore = "takes 90 s, since it must outlast a transfer: run it with --ignored"]
+fn b1059_a_lone_payroll_that_outlasts_a_transfers_life_keeps_its_fee() {
     const ROWS: u64 = 13_000;
     let scene @ Scene { shell, node, .. } =
         &Scene::on_devnet("--wallets 2 --slot-ms 4000 --blocks-per-slot 4 --slot-bytes 50000");
@@ -231,8 +231,5 @@ fn known_b1059_a_lone_payroll_outbids_itself_once_its_own_transfers_expire() {
     shell.ok(&scene.line("pay rows"));
     let balance = shell.json(&format!("balance dev:0 --node {node}"));
     let spent = 1_000_000_000 - balance["balance"].as_str().unwrap().parse::<u64>().unwrap();
-    assert!(
-        spent > 2 * ROWS,
-        "B1059 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+    assert_eq!(spent, 2 * ROWS);
 }
