@@ -888,3 +888,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1080](B1080-unavailable-before-a-checkpoint.md) | A node that started from a checkpoint answered 410 for blocks that it was about to fetch | Fixed |
 | [B1115](B1115-one-lost-request-in-the-sdk.md) | One lost request made the SDK go by a stale node | Fixed |
 | [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | Fixed |
+| [B1066](B1066-bodies-that-the-search-misses.md) | The search can miss a body that is still on the disk | Open |
+| [B1067](B1067-an-exit-that-blames-itself.md) | Damage to a block that is just becoming final ends the node, with the wrong reason | Open |

@@ -286,7 +286,8 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B1070](B1070-a-second-rot-replaced-the-first.md), [B1071](B1071-zeros-in-a-fold-with-no-link.md), [B1072](B1072-an-earlier-copy-in-the-era.md),
 [B1073](B1073-unhealthy-until-a-restart.md), [B1074](B1074-an-upstream-that-is-starting.md), [B1075](B1075-a-copied-store-was-not-synced.md),
 [B1076](B1076-going-back-to-bf61214a.md), [B1077](B1077-a-manifest-that-was-not-broken.md), [B1078](B1078-an-import-with-no-snapshot.md),
-[B1079](B1079-a-rotation-that-ended-too-soon.md), [B1080](B1080-unavailable-before-a-checkpoint.md).
+[B1079](B1079-a-rotation-that-ended-too-soon.md), [B1080](B1080-unavailable-before-a-checkpoint.md), [B1066](B1066-bodies-that-the-search-misses.md),
+[B1067](B1067-an-exit-that-blames-itself.md).
 
 ## The API and proofs
 
