@@ -24,6 +24,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 14 | ee9f56e8 | 41 stories and 0 named tests, on 32 cores | 180633 | 16 broken, 49 held, 1 not checked, 46 not run. The check itself: lost_block-180633, story_took_hold. Also failed: returns-180633, was_met_while_behind. The check itself: returns-180633, forgeries_are_noticed |
 | 15 | ae0ab061 | 124 stories and 0 named tests, on 28 cores | 301240, `upgrade_with_epochs-282827` | 26 broken, 68 held, 1 not checked, 17 not run. Also failed: checkpoints-301240, was_asked_with_a_hole. The check itself: checkpoints-301240, forgeries_are_noticed. The check itself: plain-301240, forgeries_are_noticed. The check itself: torn_write-301240, story_took_hold. The check itself: upstream_in_the_past-301240, story_took_hold |
 | 16 | 0a196678 | 134 stories and 17 named tests, on 28 cores | 565483, `nemesis-565484`, `nemesis-565485`, `nemesis_quick-565484`, `nemesis_quick-565485`, `nemesis_small-565484`, `nemesis_small-565485`, `slow_restarts-565484`, `slow_restarts-565485` | 25 broken, 75 held, 1 not checked, 2 not run, 9 tests pass |
+| 17 | e1aa0efd | 147 stories and 0 named tests, on 28 cores | 327568, `nemesis-327569`, `nemesis-327570`, `nemesis_quick-327569`, `nemesis_quick-327570`, `nemesis_small-327569`, `nemesis_small-327570`, `slow_restarts-327569`, `slow_restarts-327570` | 4 broken, 47 held, 122 not checked, 84 not run, 46 open bug. Also failed: store_soak-327568, reboots_lose_nothing_shown |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -488,3 +489,27 @@ At 1690a129 with seed 316120, for 15 minutes, by an author of the code. Of 134 s
 | `any_bit` | Some receipts got 503 after a bit of the log was flipped. Its check failed 43 times |
 | `peak` | A feed's stream brought nothing for 5 s, four times |
 | `slow_restarts_rebooted` | Finality was late twice, first by 1.4 s, which fits [B79](B79-a-quick-reboot-on-slow-links.md) |
+
+## Run 17, traced
+
+This was an independent check, by a model that wrote none of the product's code. It ran once at e1aa0efd, on a release build, with the fresh seed 327568, and took 23 minutes on 28 cores. Another build was running as it began, and other work used the machine's other four cores.
+No story, limit or seed was changed, and nothing was played again. **Changes after that commit were not checked.**
+
+Of the 147 stories, 143 were clean. None broke down or missed its fault, and every forgery was noticed. No check found a lost payment or an honest validator's conflicting vote. `old_disks_imaged`, which forked the chain in run 16, held.
+The upgrades from bf61214a held, and so did `new_wire` and `new_rules`. The clients were at most 3.1 s late.
+
+| Story | Promises | What failed | Cause |
+|---|---|---|---|
+| `empty_disks` | P11 | The chain stopped after three disks came back empty | It is [B62](B62-a-third-of-empty-disks.md), which the story is written to show |
+| `slow_restarts_rebooted` | P8 | Seven times, nothing was final for the 61 s that the story waits | It is [B850](B850-a-wait-for-witnesses.md), which the story is written to show. Each time three or five validators had rebooted while two of the seven were down. The chain went on within 12 s of the operators' vouching |
+| `checkpoints` | P53, P67 | Two nodes that started from a checkpoint answered `busy` 2,514 times, for blocks and paid transfers from before it | **The check is out of date, and is not mended.** `a_hole_hides_no_payment` allows only `history_unavailable` and `catching_up`. Since [B1080's fix](B1080-unavailable-before-a-checkpoint.md) a node says `busy` for what it is about to fetch, as [the manual](../docs/use/api.md) describes. Every breach was that answer, and the last came 1.1 s after the story let the withheld headers through |
+| `store_soak` | None names this check in this story | Five times, a validator's status was below the height that it had shown before a power cut | **The check is wrong here, and is not mended.** The validator came back from the power cut at that height, 808. It went back only after the story later deleted a file of headers, and again after it flipped a bit in an era. It said `catching_up`, and was past its earlier height about a second later. The story allows that of a damaged store, but `reboots_lose_nothing_shown` keeps the floor of the last power cut even so |
+
+The verdicts stand as they fell, so a whole run will fail in those two checks until they are replaced. In `store_soak` that depends on the order of its faults.
+
+**Not run:** the named tests, quick and slow, which are all that checks 84 of the promises. CI runs the quick ones, and its results are not counted here. Another 122 promises have no check in the black box. The run upgraded only from bf61214a, and its soak lasted ten minutes.
+
+**Earlier, at 65afbc39,** an independent check, by a model, ran `cargo xtask operate` on six shared cores, and it failed in two of its five groups. `upgrade_stalled` from 1f00fe2 waited for witnesses, and [that story now expects the wait](changed-tests/witnesses.md#an-upgrade-in-a-stall-from-a-release-with-no-mirror).
+In `upgrade_stopped` from bc055182 the old build did not catch up in 61 s, before any upgrade, on cores that were 0% idle. That was not traced further, and the same seed held on two cores of its own. `operate` was not run again as a whole.
+That check also ran the 88 scripts that had reproduced the bugs of an earlier review, B540 and most of B600 to B682, and none showed its bug. Of those, 84 ran unchanged, though four gave a verdict only on a later run with less crowded cores.
+The other four can no longer set up their forks, since their culprits wait for witnesses. They showed no bug once those culprits vouched. The scripts' controls were not run.

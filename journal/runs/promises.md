@@ -5,29 +5,88 @@ This is the last run of [the black-box check](../../blackbox/README.md), on [the
 **Held** means that no record showed a breach, among 1 to 31 real validators on one machine. It says nothing of 1,200. **Tests pass** means that no record can show the promise, and that
 its [named tests](../../blackbox/also.toml) passed. **Not run** means that the run left out its stories or tests. **Open** names the known bugs that break it, whatever the run showed.
 
-Commit 0a196678, 2027-01-09: 134 stories and 17 named tests, on 28 cores. 25 broken, 75 held, 1 not checked, 2 not run, 9 tests pass.
+Commit e1aa0efd, 2027-01-09: 147 stories and 0 named tests, on 28 cores. 4 broken, 47 held, 122 not checked, 84 not run, 46 open bug. Also failed: store_soak-327568, reboots_lose_nothing_shown.
 
-**Changes after that commit were not checked,** and the named tests' results are those of CI at the earlier 29aa4c1d. [The journal](../109-the-promises-run-by-run.md#run-16-traced) says what is known of each breach.
+**Open bug** means that no record of this run showed a breach, though a known bug breaks the promise. **Not checked** means that the black box names no story or test for it.
+
+This was an independent check, by a model, with seed 327568. **The named tests were not run, and changes after that commit were not checked.** Four stories failed. Two show the known bugs B62 and B850.
+In `checkpoints` and `store_soak` the checks refuse what a node may rightly do, and they are not mended. [The report](../109-the-promises-run-by-run.md#run-17-traced) traces each.
 
 | Verdict | Promises |
 |---|---|
-| **Broken:** `any_call-565483` | P73 |
-| **Broken:** `any_cut-565483` | P21, P27, P47, P53, P66 |
-| **Broken:** `empty_disks-565483`. Open: B62 | P11 |
-| **Broken:** `nemesis_small-565483` | P36, P64, P65, P67, P80 |
-| **Broken:** `nemesis_small-565483`, `old_disks_imaged-565483`. Open: B1 | P24 |
-| **Broken:** `old_disks_imaged-565483`. Open: B1 | P6, P23, P26, P35 |
-| **Broken:** `slow_restarts_rebooted-565483`. Open: B54, B79, B162 | P8 |
-| **Broken:** `test_bridge-1` | P89, P90, P100 |
-| **Broken:** `test_spec-1` | P20 |
-| **Broken:** `unfinalized-565483` | P49, P50, P55 |
-| Held | P1, P2, P3, P4, P5, P13, P14, P15, P16, P22, P25, P28, P29, P30, P31, P32, P33, P34, P37, P38, P39, P40, P41, P42, P43, P44, P45, P46, P48, P51, P52, P54, P56, P57, P58, P59, P60, P62, P63, P68, P69, P70, P71, P72, P74, P76, P77, P83, P86, P87, P88, P91, P92, P93, P94, P95, P96, P97, P98, P99, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111 |
-| Held. Open: B37 | P7 |
-| Held. Open: B58 | P9 |
-| Held. Open: B59, B540 | P10 |
-| Held. Open: B60 | P82 |
-| Not checked | P112 |
-| Not run | P78 |
-| Not run. Open: B63 | P17 |
-| Tests pass | P18, P19, P61, P75, P79, P81, P84, P85 |
-| Tests pass. Open: B61 | P12 |
+| **Broken:** `checkpoints-327568` | P67 |
+| **Broken:** `checkpoints-327568`. Open: B745 | P53 |
+| **Broken:** `empty_disks-327568`. Open: B62, B242, B392, B850 | P11 |
+| **Broken:** `slow_restarts_rebooted-327568`. Open: B54, B79, B162, B850, B852 | P8 |
+| Held | P1, P3, P4, P16, P21, P28, P29, P30, P31, P32, P33, P34, P36, P40, P42, P43, P44, P45, P46, P47, P48, P51, P52, P54, P57, P58, P59, P60, P62, P66, P68, P69, P70, P71, P72, P74, P76, P80, P88, P94, P96, P97, P98, P99, P101, P102, P105 |
+| Not checked | P115, P117, P119, P121, P123, P124, P125, P136, P137, P138, P141, P142, P143, P144, P145, P150, P151, P152, P154, P156, P157, P159, P163, P164, P166, P168, P169, P171, P172, P173, P176, P177, P178, P179, P181, P182, P183, P184, P185, P186, P187, P188, P199, P200, P201, P202, P203, P204, P205, P206, P207, P208, P210, P211, P215, P221, P223, P224, P226, P227, P228, P229, P230, P232, P234, P235, P236, P241, P242, P243, P247, P248, P249, P250, P251, P252, P253, P262, P263, P265, P266, P267, P270, P272, P274, P275, P276, P278, P279, P280, P281, P282, P283, P284, P285, P286, P287, P288, P289, P290, P291, P292, P293, P294, P295, P296, P297, P298, P299, P303 |
+| Not checked. Open: B1 | P268, P269 |
+| Not checked. Open: B190, B801 | P301 |
+| Not checked. Open: B492 | P302 |
+| Not checked. Open: B59, B520 | P300 |
+| Not checked. Open: B62, B850 | P273 |
+| Not checked. Open: B760 | P261 |
+| Not checked. Open: B774 | P271 |
+| Not checked. Open: B814 | P225 |
+| Not checked. Open: B822 | P139 |
+| Not checked. Open: B830 | P233 |
+| Not checked. Open: B941 | P180 |
+| Not run | P75, P78, P79, P85, P100, P113, P114, P116, P118, P120, P122, P127, P128, P129, P131, P132, P133, P135, P140, P146, P147, P148, P149, P153, P155, P158, P160, P162, P167, P170, P174, P175, P189, P191, P192, P194, P195, P196, P197, P198, P209, P212, P214, P216, P218, P219, P220, P222, P231, P238, P240, P244, P245, P246, P256, P257, P258, P259, P260, P264, P277 |
+| Not run. Open: B390 | P90, P213 |
+| Not run. Open: B390, B892 | P89 |
+| Not run. Open: B61, B187, B656, B669, B850 | P12 |
+| Not run. Open: B63, B187, B520, B823, B844 | P17 |
+| Not run. Open: B656, B842, B843 | P19 |
+| Not run. Open: B665 | P237, P239 |
+| Not run. Open: B667, B820 | P81 |
+| Not run. Open: B703, B727 | P134 |
+| Not run. Open: B705, B706 | P84 |
+| Not run. Open: B706 | P161 |
+| Not run. Open: B714 | P126 |
+| Not run. Open: B720, B780, B880 | P190 |
+| Not run. Open: B731 | P217 |
+| Not run. Open: B737, B864 | P193 |
+| Not run. Open: B768 | P255 |
+| Not run. Open: B810 | P254 |
+| Not run. Open: B812 | P165 |
+| Not run. Open: B813 | P61 |
+| Not run. Open: B841 | P20 |
+| Not run. Open: B844 | P18 |
+| Not run. Open: B872 | P130 |
+| Open bug. Open: B1 | P5, P6, P35, P37, P93 |
+| Open bug. Open: B1, B242 | P24 |
+| Open bug. Open: B1, B811 | P23, P26 |
+| Open bug. Open: B1030 | P56 |
+| Open bug. Open: B122, B774 | P65 |
+| Open bug. Open: B187 | P13 |
+| Open bug. Open: B267, B268, B520 | P50 |
+| Open bug. Open: B268, B520 | P15 |
+| Open bug. Open: B37, B122, B245, B392, B850, B1064 | P7 |
+| Open bug. Open: B390 | P22, P83, P86 |
+| Open bug. Open: B390, B656 | P110 |
+| Open bug. Open: B390, B720, B721, B780, B781, B880 | P87 |
+| Open bug. Open: B390, B817 | P109 |
+| Open bug. Open: B492, B815, B816 | P2 |
+| Open bug. Open: B511 | P107 |
+| Open bug. Open: B58, B275, B503, B842 | P9 |
+| Open bug. Open: B59, B267, B520 | P49 |
+| Open bug. Open: B59, B63, B245, B520, B801, B828, B842 | P10 |
+| Open bug. Open: B60, B842 | P82 |
+| Open bug. Open: B669, B817 | P111 |
+| Open bug. Open: B673, B823 | P64 |
+| Open bug. Open: B700, B706, B714 | P103 |
+| Open bug. Open: B719, B832 | P106 |
+| Open bug. Open: B745, B842 | P73 |
+| Open bug. Open: B768 | P63 |
+| Open bug. Open: B810 | P91, P92 |
+| Open bug. Open: B810, B1058 | P27 |
+| Open bug. Open: B811 | P25 |
+| Open bug. Open: B812 | P104 |
+| Open bug. Open: B814 | P38, P39 |
+| Open bug. Open: B815 | P112 |
+| Open bug. Open: B818 | P41 |
+| Open bug. Open: B822 | P95 |
+| Open bug. Open: B827 | P14 |
+| Open bug. Open: B829 | P77 |
+| Open bug. Open: B830 | P108 |
+| Open bug. Open: B833 | P55 |
