@@ -1,11 +1,13 @@
 # B1065. Just after a rotation, a true balance was called false
 
-**Found by** an independent test of the core, by a model.
+**Fixed in part.** Found by an independent test of the core, by a model.
 
 **How it showed.** One of three validators rotated its key, which retires the epoch. Until the next had a final block, `tessel validator leave` said that an honest node's proof was false.
 
 **Cause.** The Rust client refused every balance from a retired epoch, though the latest state was still that of the block that closed it.
 
 **Fix.** That block counts, since the verified handover names it by its hash.
+
+**Left.** A second independent test, by a model, showed that the SDK's `accountOf` still refuses that block. No test shows this.
 
 **Test.** `b1065_` in the client's `handovers`.

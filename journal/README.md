@@ -857,7 +857,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Fixed |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
-| [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
+| [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | In part |
 | [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Fixed |
 | [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |
 | [B1062](B1062-a-checkpoint-that-was-passed-over.md) | A validator with no store passed over the checkpoint that would bring it back | Fixed |
@@ -887,6 +887,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1079](B1079-a-rotation-that-ended-too-soon.md) | The manual let a rotated node go while it had the last copies of old blocks | Fixed |
 | [B1080](B1080-unavailable-before-a-checkpoint.md) | A node that started from a checkpoint answered 410 for blocks that it was about to fetch | Fixed |
 | [B1115](B1115-one-lost-request-in-the-sdk.md) | One lost request made the SDK go by a stale node | Fixed |
-| [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | Fixed |
+| [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | In part |
 | [B1066](B1066-bodies-that-the-search-misses.md) | The search can miss a body that is still on the disk | Open |
 | [B1067](B1067-an-exit-that-blames-itself.md) | Damage to a block that is just becoming final ends the node, with the wrong reason | Open |
+| [B1068](B1068-two-stale-checks.md) | Two checks of the black box blame nodes that are right | Open |

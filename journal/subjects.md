@@ -459,7 +459,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [A spec of seats](380-a-spec-of-seats.md) (380)
 
 Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
-[B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md).
+[B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md), [B1068](B1068-two-stale-checks.md).
 
 ## Testing and audits
 
