@@ -133,7 +133,7 @@ fn the_guides_move_carries_the_peers_addresses_and_merges_no_stores() {
         shell.path(machine).display().to_string()
     });
     let kept = ["data/store/1.jnl", "data/addresses", "data/confirmed", "validator.key", "history.json"];
-    let kept = [&kept[..], &["data/checkpoint.json", "data/forget-below"]].concat();
+    let kept = [&kept[..], &["data/addresses.last", "data/checkpoint.json", "data/forget-below"]].concat();
     kept.iter().chain(&["config.toml"]).for_each(|file| shell.write(&format!("old/{file}"), file));
     shell.write("new/data/store/0.jnl", "stale");
     let on_machine = |line: &str| match line.starts_with("ssh") {
