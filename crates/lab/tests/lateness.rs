@@ -192,28 +192,34 @@ fn needed_just_after_a_reboot() -> Scenario {
 #[test]
 fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
     for scenario in with_operators(needed_just_after_a_reboot()) {
-        let late: Vec<_> =
-            (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
-        assert_eq!(late, []);
+        (0..8).into_par_iter().for_each(|seed| {
+            let report = simulate(&scenario, seed);
+            assert_eq!(report.violations, [], "seed {seed}");
+            assert!(matches!(report.recoveries_ms[..], [..=FIVE_SLOTS_MS]), "{:?}", report.recoveries_ms);
+        });
     }
 }
 
 /// With no operator they first listen for a slot, and two seeds are late by less than half of that.
 #[test]
 fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
+    const LATE_SEEDS: [u64; 2] = [6, 7];
     let scenario = needed_just_after_a_reboot();
-    let reports: Vec<_> = (0..8).into_par_iter().map(|seed| simulate(&scenario, seed)).collect();
-    for report in &reports {
+    let is_late = |&seed: &u64| {
+        let report = simulate(&scenario, seed);
+        let [ms] = report.recoveries_ms[..] else { panic!("seed {seed}: {:?}", report.recoveries_ms) };
+        let limit_ms = if LATE_SEEDS.contains(&seed) { 22_000 } else { FIVE_SLOTS_MS };
+        assert!(ms <= limit_ms, "seed {seed}: {ms} ms");
+        // A later stall, or a validator that stays behind, breaks the same promise.
+        let known = format!("finality resumed only after {ms} ms");
         assert!(
-            report.violations.iter().all(|it| it.promise == Promise::Recovery),
-            "{:?}",
+            report.violations.iter().all(|it| it.detail.ends_with(&known)),
+            "seed {seed}: {:?}",
             report.violations
         );
-        assert!(report.recoveries_ms.iter().all(|&ms| ms <= 22_000), "{:?}", report.recoveries_ms);
-    }
-    let late = reports.iter().filter(|report| !report.violations.is_empty()).count();
-    assert!(late <= 2, "{late} seeds are late");
-    assert!(late > 0, "B852 seems to be mended here");
+        ms > FIVE_SLOTS_MS
+    };
+    assert!((0..8).into_par_iter().filter(is_late).count() > 0, "B852 seems to be mended here");
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.
