@@ -6,10 +6,14 @@ import shutil
 from asyncio import sleep
 from pathlib import Path
 
+import machine
 from harness.stage import RETURN_S, story, until
 from stories.exchanges import SDK, Depositor, Payer, deposit, urls
 from stories.history import served
 from stories.witnesses import expect_a_wait
+
+# The name of the one earlier program that wrote no mirror of its signing record.
+NO_MIRROR = "earlier-1f00fe2"
 
 
 def release(name):
@@ -125,9 +129,13 @@ async def upgrade(s, how="killed", then=None):
         for name in going:
             await net.terminate(name)
     net.kill(*going)
+    writes_mirrors = release("earlier").name != NO_MIRROR
+    for name in s.all:
+        has_mirror = any(machine.memory(net.nodes[name].home).glob("*"))
+        s.expect(has_mirror == writes_mirrors, f"the mirror of {name} does not fit {release('earlier').name}")
     take_over(s, present)
     net.start(*going)
-    if how == "stalled" and "1f00fe2" in str(release("earlier")):
+    if how == "stalled" and not writes_mirrors:
         # To leave a release that wrote no mirror is like a reboot (B850).
         await s.recover("an upgrade with no mirrors", least=15, most=15, promised=False)
         await expect_a_wait(s, s.all[:3], ["v3"])

@@ -49,3 +49,8 @@ Two more changes have had no second reader. `lopsided.json` heals at 7 s, where 
 
 `cargo xtask operate` was first run some time after the rule landed, by an independent check, by a model. `upgrade_stalled` from 1f00fe2 then failed on seed 724822: three of four were upgraded with the fourth dead, and waited for witnesses. That release wrote no mirror, so leaving it cannot be told from a reboot.
 For that release the story now requires that wait, vouches, and must then recover within the same limit. From any release with a mirror it must still go on unaided. The checker wrote the change, and a second model read it. The story first chose by whether it found a mirror, which would have hidden a release that lost its own, so it now goes by the name.
+
+**A third reader, a model that wrote none of it, found that this did not work under `cargo xtask operate`.** The story looked for `1f00fe2` in the program's path, and `operate` called every such program `earlier`. So the story would have failed as before, while any program in a folder of that name was excused.
+Now `operate` names each program by its commit, the story requires that exact name, and a unit test holds the two together. Every upgrade also requires that each validator has a mirror, unless the release is 1f00fe2, and then that none has.
+
+The rest is as strict as it can be while [B850](../B850-a-wait-for-witnesses.md) is open. The load, the faults and the seed are unchanged. Only the 15 s of the wait are not held to promise 5, and every check of safety covers them. Each of the three must name the absent validator, so a stall for another cause fails. Their operators vouch without `--accept-risk`, and the old limits apply from then on.

@@ -36,7 +36,7 @@ impl Builds {
         fs::create_dir(&self.source)?;
         // With the time of now, or Cargo would take the files for unchanged.
         shell::run(Command::new("tar").current_dir(&self.source).arg("-xmf").arg(archive))?;
-        self.build("earlier")
+        self.build(&name_of(commit))
     }
 
     /// Builds the SDK of the commit that was built last.
@@ -75,6 +75,11 @@ impl Builds {
     }
 }
 
+/// The story `upgrade_stalled` tells by this name which release it leaves.
+fn name_of(commit: &str) -> String {
+    format!("earlier-{}", commit.replace('/', "-"))
+}
+
 fn edits(writes: bool) -> [Edit; 5] {
     let edit = |file: &str, replace: &str, with: &str| Edit {
         file: file.into(),
@@ -108,6 +113,13 @@ fn edits(writes: bool) -> [Edit; 5] {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn the_stories_know_the_release_with_no_mirror_by_its_name() {
+        let stories = std::fs::read_to_string(crate::shell::root().join("blackbox/stories/upgrades.py"));
+        let line = format!("NO_MIRROR = {:?}\n", super::name_of(crate::operate::EARLIER[0].0));
+        assert!(stories.unwrap().contains(&line), "the stories lack {line}");
+    }
+
     #[test]
     fn the_next_releases_still_fit_the_source() {
         super::edits(true).iter().for_each(|edit| drop(edit.apply(&crate::shell::root()).unwrap()));
