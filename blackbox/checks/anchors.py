@@ -1,10 +1,15 @@
 """The promises about trusted checkpoints, moves and `tessel status`. Each check yields every breach in a Record."""
 
+from math import inf
+
 import formats as f
 from checks.calls import outcomes, proofs
 from checks.restraint import signed, statuses
 from checks.safety import where
 from proofs import Invalid
+
+# How long a node that has got its last old header may take to fetch the bodies too.
+FETCHING_S = 10
 
 
 def checkpoints_are_final(record):
@@ -21,16 +26,48 @@ def checkpoints_are_final(record):
             yield f"the checkpoint from {mark['source']} is in no feed"
 
 
+def fetching_until(record, node):
+    """When a node must have the blocks from before its checkpoint. One whose hole was never closed has no such time."""
+    filled = min((mark["at"] for mark in record["filled"] if mark["node"] == node), default=-inf)
+    holed = [call["at"] for call in statuses(record, node, until=filled) if call["answer"]["headers_start"] > 1]
+    if not holed:
+        return -inf
+    return min(filled, max(holed[-1], record.last(node, "start", filled)) + FETCHING_S)
+
+
+def holds(reports, call):
+    """Whether the node's statuses on both sides of a call for an old block claim that block."""
+    before = [each for each in reports if each["at"] < call["sent"]][-1:]
+    after = [each for each in reports if each["sent"] > call["at"]][:1]
+    claims = [
+        each["answer"]["history_start"] <= call["old_height"] <= each["answer"]["height"] for each in before + after
+    ]
+    return claims == [True, True]
+
+
 def a_hole_hides_no_payment(record):
-    """Of a paid transfer, a node gives the receipt or says that it cannot tell. Of a block, that block or the same."""
-    unable = ("history_unavailable", "catching_up")
-    for call in (call for call in record.calls if call["status"]):
-        answer = call["answer"]
-        if call.get("paid") and "receipt" not in answer and answer.get("code") not in (*unable, "paid"):
-            yield f"{where(call)}: {answer}, of a transfer that was paid before the checkpoint"
-        shown = answer.get("finality", {}).get("header", {}).get("height")
-        if "old_height" in call and shown != call["old_height"] and answer.get("code") not in unable:
-            yield f"{where(call)}: {answer}, of a block before the checkpoint"
+    """Of a paid transfer, a node gives the receipt or says that it cannot tell. Of a block, that block or the same.
+
+    It may say `busy` only while it fetches what came before its checkpoint, and must give both kinds of proof later."""
+    asked = [call for call in record.calls if call["status"] and (call.get("paid") or "old_height" in call)]
+    for node in sorted({call["node"] for call in asked}):
+        until, reports, owed = fetching_until(record, node), statuses(record, node), set()
+        for call in (call for call in asked if call["node"] == node):
+            answer, kind = call["answer"], "receipt" if call.get("paid") else "block"
+            code, shown = answer.get("code"), answer.get("finality", {}).get("header", {}).get("height")
+            if "receipt" in answer if kind == "receipt" else shown == call["old_height"]:
+                owed.discard(kind)
+            elif code == "busy":
+                owed.add(kind)
+                if (call["status"], answer.get("retry"), answer.get("status", "refused")) != (503, True, "refused"):
+                    yield f"{where(call)}: {call['status']} {answer}, which does not say to ask again"
+                elif record.last(node, "checkpoint", call["at"]) == -inf or call["sent"] > until:
+                    yield f"{where(call)}: busy, though it should not be fetching old blocks"
+                elif kind == "block" and holds(reports, call):
+                    yield f"{where(call)}: busy, though its status claims that block"
+            elif code not in ("history_unavailable", "catching_up") and (kind, code) != ("receipt", "paid"):
+                yield f"{where(call)}: {answer}, in place of a {kind} from before the checkpoint"
+        yield from (f"{node} gave no {kind} from before the checkpoint after it was last busy" for kind in sorted(owed))
 
 
 def holes_close(record):

@@ -386,10 +386,16 @@ def damage_is_explained(record):
 
 
 def reboots_lose_nothing_shown(record):
-    """In any phase, a node has each block that it had shown before it lost its page cache."""
+    """In any phase, a node has each block that it had shown before it lost its page cache.
+
+    If its store is spoilt or replaced after that, it may be lower until it is mended, while it says that it is behind."""
     for event in record["status"]:
-        moment = record.last(event["node"], "lose_cache", event["sent"])
-        if event["height"] < (floor := record.own_floor(event["node"], moment)):
+        node = event["node"]
+        moment, spoilt = record.last(node, "lose_cache", event["sent"]), record.last(node, "replace_disk", event["at"])
+        is_mending = spoilt > max(moment, record.last(node, "repair", event["sent"]))
+        if is_mending and event["phase"] in ("starting", "catching_up"):
+            continue
+        if event["height"] < (floor := record.own_floor(node, moment)):
             yield f"{record.where(event)}: back at height {event['height']}, though it had shown {floor}"
 
 

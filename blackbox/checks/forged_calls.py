@@ -277,6 +277,10 @@ FORGERIES = {
             anchors.a_hole_hides_no_payment,
             edit(lambda e: e.get("old_height") and e["status"], put("answer", value={"code": "not_found"})),
         ),
+        (
+            anchors.a_hole_hides_no_payment,
+            edit(about_the_past, lambda e: e.update(status=503, answer={"code": "busy", "retry": True})),
+        ),
         (anchors.holes_close, edit(kind("filled"), shift("at", by=-25))),
         (anchors.was_asked_with_a_hole, drop(of("truster", has("kind", "balance")))),
         (anchors.was_asked_with_a_hole, drop(of("v0", lambda event: event.get("action") == "kill"))),

@@ -1,0 +1,33 @@
+# Two checks of the black box that blamed nodes that were right
+
+See [B1068](../B1068-two-stale-checks.md). No story's faults, timing, load or seed changed. `blackbox/checks/tests.py` shows each rule below on small records, in CI.
+
+## `a_hole_hides_no_payment`
+
+It refused `busy` for a block or a paid transfer from before a node's checkpoint.
+
+**The nodes were right.** [The manual](../../docs/use/api.md#old-blocks) says that a node answers `busy` while it fetches such blocks, and so do P174 and P175. P53 promises only the blocks that a node has. To say `history_unavailable` there, which the check allowed, was [B1080](../B1080-unavailable-before-a-checkpoint.md).
+
+Every other answer is judged as before. `busy` is still a breach unless all of these hold:
+
+- It is a 503 with `retry`, and gives the transfer no status but `refused`.
+- The node started from a checkpoint, and has shown a hole in its headers.
+- It comes at most 10 s after the node last showed that hole, or was last started, and before the moment at which `holes_close` requires the hole to be closed. The last has come about a second after the hole closed or the node started.
+- For a block, the node's statuses just before and after do not both claim it.
+- The node later gives an old block, if it was busy for one, and an old receipt likewise.
+
+## `reboots_lose_nothing_shown`
+
+It held a node to the height that it had shown before a power cut, even after `store_soak` had deleted or spoilt a file of that store.
+
+**The nodes were right.** [A start goes back](../../docs/develop/storage.md#damage) to before a damaged pack, and catches up (P255, P256). P30 is of a node that keeps its disk, and P28 is of the power cut alone.
+
+A lower height is still a breach unless all of these hold:
+
+- That node's store was spoilt or replaced after its last power cut. So every status between the two is judged as before.
+- The story has not yet found the node whole again, for which `store_soak` allows 300 s.
+- The node says `starting` or `catching_up`. It may never serve from below that height.
+
+## Second reading
+
+None yet.
