@@ -23,5 +23,6 @@ A sweep that is sent again once its funds are final is paid, as the manual says.
 
 **Left.** The check is unchanged, so a drill whose clients are starved can break it with no fault of a node. Judging by the time of sending would also excuse a node that holds a transfer and then answers from an old state.
 To be both right and as strict, the record would need each verdict's time from the node.
+The drill's recorder sees only when the pool decides. That time would excuse an API that holds a refusal back until it is false, so it must be the time of the write to the socket, which the lab has no hook for.
 
 **Tests.** `known_b1130_…` in `crates/lab/tests/planted/losses.rs` delays one right refusal. `b1130_…` in `crates/lab/tests/starved.rs` is an overload whose clients hear at once: about 750 such refusals, and none is false.

@@ -28,6 +28,11 @@ A lower height is still a breach unless all of these hold:
 - The story has not yet found the node whole again, for which `store_soak` allows 300 s.
 - The node says `starting` or `catching_up`. It may never serve from below that height.
 
+## On real records
+
+`checkpoints` broke the old check 1,309 times on seed 411728. That record passes the new one, and so does a run on seed 800516, in which every forgery was noticed.
+`store_soak` on seed 327568 broke the old check five times, all within 1.4 s, after a file was deleted. That record passes the new one.
+
 ## Second reading
 
 None yet.
