@@ -1,6 +1,6 @@
 # B1065. Just after a rotation, a true balance was called false
 
-**Fixed in part.** Found by an independent test of the core, by a model.
+**Fixed.** Found by an independent test of the core, by a model.
 
 **How it showed.** One of three validators rotated its key, which retires the epoch. Until the next had a final block, `tessel validator leave` said that an honest node's proof was false.
 
@@ -8,6 +8,6 @@
 
 **Fix.** That block counts, since the verified handover names it by its hash.
 
-**Left.** A second independent test, by a model, showed that the SDK's `accountOf` still refuses that block. No test shows this.
+A second independent test, by a model, showed that the SDK still refused that block, and it did so in a proof of expiry too. Both now go through one check with the same exception. The pages, statements and the bridge have no such check of their own.
 
-**Test.** `b1065_` in the client's `handovers`.
+**Test.** `b1065_` in the client's `handovers`, and `B1065` in the SDK's.

@@ -47,8 +47,8 @@ export async function receiptOf(
 export async function accountOf(address: string, ask: Ask): Promise<AccountProof> {
   const json = await ask(`/v1/accounts/${address}/proof`);
   const chain = await ask.complete(json.finality);
-  ask.epochs.checkLive(chain);
   const proof = verifyAccount(chain, json);
+  ask.epochs.checkLive(proof.finality.header);
   ensure(proof.account.address === address, "the proof is about another account");
   return withHandovers(chain, proof);
 }

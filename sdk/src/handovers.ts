@@ -103,8 +103,11 @@ export class Epochs {
     return number - epoch >= OLD_AFTER_HANDOVERS || isOutlived(then.size, staying.length, now.size);
   }
 
-  /** Throws unless this epoch's keys can still speak for the present. */
-  checkLive(chain: Chain): void {
+  /** Throws unless this verified block can still speak for the present. */
+  checkLive(header: Header): void {
+    // The handover names its closing block by hash, whoever has left with it.
+    if (checkpointOf(header).hash === this.latest.origin.hash) return;
+    const chain = this.chainIn(epochOf(header));
     ensure(!chain.isRetiredBy(this.latest), `the keys of epoch ${chain.epoch.number} are retired`);
   }
 

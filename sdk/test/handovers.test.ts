@@ -767,3 +767,41 @@ test("forks are spent just when the vectors say", () => {
       assert.equal(isSpent(epochs.slice(0, at + 1), culprits), at >= (spent_from ?? Infinity), about);
   }
 });
+
+test("B1065: keys that have left prove a balance or an expiry only in the block that closed their epoch", async (t) => {
+  trustSignatures(t);
+  const old = new Chain(first.genesis);
+  const { blocks, handovers } = branch(old, [899, 900], 900, [1, 2, 3]);
+  const transfer = { ...blocks[0]!.transfers[0]!, last_valid_slot: 5 };
+  const account = { address: transfer.from, balance: "7", nonce: transfer.nonce };
+  const root = createHash("sha256")
+    .update(Uint8Array.of(0, ...encode(Account, account)))
+    .digest("hex");
+  for (const { finality } of blocks) {
+    finality.header.state = { root, accounts: 1, burned: "0" };
+    finality.certificate.vote.target = checkpointOf(finality.header);
+  }
+  for (const { version, finality } of blocks) {
+    const sender = { kind: "balance", version, account, number: 0, path: [], finality };
+    const reason = { kind: "expired", sender };
+    const failure = { kind: "failure", version, id: transferId(transfer), transfer, reason };
+    const url = await nodeWith(t, handovers, {
+      "/v1/transfers": { status: "expired" },
+      "/v1/failures": failure,
+      "/v1/accounts": sender,
+    });
+    const asking = (call: (client: Client, refused: AbortController) => Promise<unknown>) => {
+      const refused = new AbortController();
+      const onTrouble = (_: string, why: any) => why.name === "Invalid" && refused.abort(why);
+      const client = new Client(chainOf(old, { handovers }), [url], { onTrouble });
+      return call(client, refused).catch((why) => why.message);
+    };
+    const answers = [
+      await asking((client, { signal }) => client.account(account.address, { signal })),
+      await asking((client, refused) => client.send({ transfer, signature: "" }, refused)),
+    ];
+    if (finality === handovers[0]!.finality)
+      assert.deepEqual(answers, [sender, { paid: false, proof: failure }]);
+    else assert.deepEqual(answers, Array(2).fill("the keys of epoch 0 are retired"));
+  }
+});
