@@ -178,6 +178,14 @@ test("B718: an id that a spreadsheet may have made of another is refused, whiche
     }
 });
 
+test("B1161: an id that has lost a letter is refused, and one with a URL's query is not", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  for (const id of ["Зарплата-3", "shop/order?id=4"]) await queue.pay(order(id));
+  for (const id of ["????????-3", "L?hne-1"]) await assert.rejects(queue.pay(order(id)), /has lost a letter/);
+  assert.equal(ledger.amounts.length, 2);
+});
+
 test("B864: of two such ids that are asked for together, the second is refused", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);

@@ -130,7 +130,7 @@ export class Books {
   /** The id of an order that this one may be, with an id that was changed in typing or saving. */
   namesakeOf(order: Order): string | undefined {
     const recent = this.#spellings.namesakeOf(order, (id) => this.orderOf(id));
-    return recent?.id ?? this.closed.foldedLike(plain(order.id), this.#spellings.goesByCase);
+    return recent?.id ?? this.closed.foldedLike(order.id, this.#spellings.goesByCase);
   }
 
   /** The open orders that another history of the journal may show as paid by the transfer of this one, or of an equal. */

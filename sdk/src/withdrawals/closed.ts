@@ -82,15 +82,15 @@ export class ClosedOrders {
   }
 
   /**
-   * A folded id that this plain form may be a changed copy of. Its payee is gone, so any such id counts. But where ids
+   * A folded id that this one may be a changed copy of. Its payee is gone, so any such id counts. But where ids
    * go by their capitals, most new ones would have such a twin.
    */
-  foldedLike(form: string, goesByCase: boolean): string | undefined {
+  foldedLike(changed: string, goesByCase: boolean): string | undefined {
     const both = [this.#folded.paid.spellings, this.#folded.cancelled.spellings];
     const isCaseMeant = goesByCase || both.some((each) => each.goesByCase);
     return both
-      .flatMap((each) => each.alike(form))
-      .find((id) => !(isCaseMeant && differInCase(plain(id), form)));
+      .flatMap((each) => each.alike(changed))
+      .find((id) => !(isCaseMeant && differInCase(plain(id), plain(changed))));
   }
 
   add(closed: Closed): void {

@@ -1,8 +1,8 @@
 // An exact set of ids, in which those that count up take no room: `w-17` to `w-90000` are a few runs.
 
-import { plain } from "./looks.js";
+import { loose, plain } from "./looks.js";
 import { SERIALS, valuesOf } from "./rewrites.js";
-import { Spellings, loose } from "./spellings.js";
+import { Spellings } from "./spellings.js";
 
 /** One id, or the first of a run and how many it has. */
 export type Packed = (string | [first: string, count: number])[];

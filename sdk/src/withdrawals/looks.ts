@@ -19,6 +19,9 @@ export function plain(id: string): string {
     .trim();
 }
 
+/** A plain form without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
+export const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
+
 /** What editors and keyboards put in the place of plain characters. */
 const STAND_INS = {
   "-": [..."\u2010\u2011\u2012\u2013\u2014\u2212\uFF0D"],

@@ -1,7 +1,7 @@
 // The numbers, dates and times that a spreadsheet may take an id for. It saves those in a form of its own, such as
 // `Jan-27` for `2027-01`, so ids with one value may be one order. The command line has the same rule.
 
-import { plain } from "./looks.js";
+import { loose, plain } from "./looks.js";
 
 /** An id is filed under `own`, and may be a rewritten form of any that is filed under, or spelled as, one of `sought`. */
 export interface Values {
@@ -35,7 +35,9 @@ const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0
 
 /** `form` is an id's plain form. */
 export function valuesOf(form: string): Values {
-  const same = [...numbersOf(form), ...timesOf(form)];
+  // As a formula, an id keeps its zeros until the file is next saved.
+  const text = /^="(.*)"$/.exec(form)?.[1];
+  const same = [...numbersOf(form), ...timesOf(form), ...(text ? [loose(text)] : [])];
   const values = { own: same, sought: [...same] };
   if (form.length > KEPT_DIGITS && /^[1-9][0-9]{1,19}$/.test(form)) {
     const [number, unit] = [BigInt(form), 10n ** BigInt(form.length - KEPT_DIGITS)];
@@ -49,6 +51,12 @@ export function valuesOf(form: string): Values {
     values.sought.push(date(year, day));
     // A spreadsheet fills in the month's first day, or the present year.
     if (year && (day ?? 1) === 1) values.sought.push(date(year, 1), date(year));
+    // It saves `3017-01` as `Jan-17`, as it does that month of any century.
+    const hasCentury = /[0-9]{4}/.test(form);
+    if (year && !day && hasCentury !== partsOf(form).some((part) => /\p{L}/u.test(part))) {
+      values.own.push(`month ${year % 100} ${month} ${hasCentury}`);
+      values.sought.push(`month ${year % 100} ${month} ${!hasCentury}`);
+    }
     if (year && day) values.own.push(`${date(undefined, day)} of a year`);
     if (day) values.sought.push(year ? date(undefined, day) : `${date(undefined, day)} of a year`);
   }

@@ -1,11 +1,9 @@
 // Finding the ids that may be another one, changed in typing or saving.
 
-import { plain } from "./looks.js";
+import { loose, plain } from "./looks.js";
 import { type Terms, termsOf } from "./marks.js";
+import { recodingsOf } from "./recodings.js";
 import { areSwapped, valuesOf } from "./rewrites.js";
-
-/** A plain form without capitals, or a number's leading zeros. Two ids that share only this may well be two orders. */
-export const loose = (form: string): string => form.toLowerCase().replace(/^0+(?=[0-9]+$)/, "");
 
 export const differInCase = (one: string, other: string): boolean =>
   one !== other && one.toLowerCase() === other.toLowerCase();
@@ -34,9 +32,12 @@ export class Spellings {
     return this.#under(loose(form)).find((id) => plain(id) === form);
   }
 
-  /** The ids that may have been changed into this plain form, or made from it. */
-  alike(form: string): string[] {
-    const ids = [loose(form), ...valuesOf(form).sought].flatMap((key) => this.#under(key));
+  /** The ids that may have been changed into this one, or made from it. */
+  alike(changed: string): string[] {
+    const form = plain(changed);
+    const ids = [loose(form), ...valuesOf(form).sought, ...recodingsOf(changed).map(loose)].flatMap((key) =>
+      this.#under(key),
+    );
     return ids.filter((id) => !areSwapped(form, plain(id)));
   }
 
@@ -50,7 +51,7 @@ export class Spellings {
       /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
         ? other.to === order.to
         : termsOf(other) === termsOf(order);
-    return this.alike(form)
+    return this.alike(order.id)
       .flatMap((id) => orderOf(id) ?? [])
       .find(isLikely);
   }

@@ -12,11 +12,12 @@ pub struct Columns {
     pub to: usize,
     pub amount: usize,
     pub tag: Option<usize>,
+    pub from: Option<usize>,
     pub all: usize,
 }
 
 impl Columns {
-    pub const USUAL: Self = Self { id: 0, to: 1, amount: 2, tag: Some(3), all: 4 };
+    pub const USUAL: Self = Self { id: 0, to: 1, amount: 2, tag: Some(3), from: None, all: 4 };
 
     pub fn named_in(header: &StringRecord) -> Result<Option<Self>> {
         let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
@@ -28,13 +29,19 @@ impl Columns {
         };
         let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
         let (Some(id), Some(to), Some(amount), tag) = (id?, to?, amount?, tag?) else { return Ok(None) };
+        ensure!(
+            !["height", "nonce"].iter().all(|name| names.iter().any(|it| it == name)),
+            "this is a statement of transfers that are paid already, by its columns `height` and `nonce`; name the file \
+             of payments"
+        );
         // A deposit that lacks its tag may be lost.
         ensure!(
             tag.is_some() || !names.iter().any(|name| name.contains("tag") || name.contains("memo")),
             "a column may hold tags; name it `tag` if it does, and otherwise without `tag` or `memo`"
         );
         let all = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        Ok(Some(Self { id, to, amount, tag, all }))
+        let from = names.iter().position(|name| name == "from");
+        Ok(Some(Self { id, to, amount, tag, from, all }))
     }
 
     /// Whether a comment or a title is a list of columns that has the amount or the tag elsewhere.

@@ -79,7 +79,7 @@ impl Arguments {
         let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
         let prepare = async {
             from.check_on(chain)?;
-            let entries = orders::read(&self.file, chain)?;
+            let entries = orders::read(&self.file, chain, payer.address())?;
             self.receipts.as_deref().map(begin_receipts).transpose()?;
             let places = Places { chain: chain.id(), wallet: payer.address() };
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;

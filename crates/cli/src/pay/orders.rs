@@ -10,7 +10,7 @@ use csv::StringRecord;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tessel_node::files;
-use tessel_protocol::{Chain, Hash};
+use tessel_protocol::{Address, Chain, Hash};
 
 use super::columns::Columns;
 use crate::journal::{self, Journal, Terms, Wanted};
@@ -45,6 +45,8 @@ pub struct Entries {
 struct Row {
     line: usize,
     name: String,
+    /// The wallet in a column `from`, if that names one.
+    from: Option<Named>,
     to: Named,
     amount: u64,
     tag: Option<u64>,
@@ -78,7 +80,7 @@ fn at(path: &Path, line: usize) -> String {
     format!("{}, line {line}", path.display())
 }
 
-pub fn read(path: &Path, chain: &Chain) -> Result<Entries> {
+pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<Entries> {
     let text = files::read_up_to(path, files::LARGE)?;
     let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
     let Some(last) = rows.last() else {
@@ -96,7 +98,12 @@ pub fn read(path: &Path, chain: &Chain) -> Result<Entries> {
     let Columns { id, amount, tag, .. } = columns.unwrap_or(Columns::USUAL);
     let whole_cells = last.cells - usize::from(last.end == End::Open);
     let is_open_ended = last.end != End::Line && id.max(amount).max(tag.unwrap_or(0)) >= whole_cells;
-    let order = |Row { line, name, to, amount, tag, .. }| {
+    let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
+        ensure!(
+            from.and_then(|it| it.address().ok()).is_none_or(|it| it == payer),
+            "{}: its column `from` names another wallet than --from; give each wallet its own file, or rename that column",
+            at(path, line)
+        );
         let checked = to.address_on(chain).and_then(|to| wallet::check_payee(to, chain).map(|()| to));
         let to = checked.with_context(|| at(path, line))?;
         ensure!(
@@ -252,7 +259,8 @@ impl Table for Rows {
             Some('"') => End::Quote,
             _ => End::Open,
         };
-        self.rows.push(Row { line, name: name.into(), to, amount, tag, cells: row.len(), split, end });
+        let from = columns.from.and_then(|column| Named::parse(cell(column)).ok());
+        self.rows.push(Row { line, name: name.into(), from, to, amount, tag, cells: row.len(), split, end });
         Ok(())
     }
 

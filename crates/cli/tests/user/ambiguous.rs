@@ -216,6 +216,50 @@ fn b718_an_id_that_a_spreadsheet_rewrote_is_refused_whichever_form_was_paid_firs
 }
 
 #[test]
+fn b1161_an_id_that_was_saved_in_another_encoding_is_refused_whichever_form_was_paid_first() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let rows = |ids: &[&str]| String::from_iter(ids.iter().map(|id| format!("{id},dev:1,5\n")));
+    shell.ok(&scene.pay_file(&rows(&["Löhne-1", "LÃ¶hne-2", "Зарплата-3", "shop/order?id=4"])));
+    for (ids, words) in [
+        (&["LÃ¶hne-1"][..], "this id may be"),
+        (&["Löhne-2"], "this id may be"),
+        (&["Р—Р°СЂРїР»Р°С‚Р°-3"], "this id may be"),
+        (&["Löhne-1", "LÃ¶hne-1"], "line 2: this id may be"),
+        (&["LÃ¶hne-2", "Löhne-2"], "line 2: this id may be"),
+        (&["Löhne-5", "LÃ¶hne-5"], "line 2: this id may be"),
+        (&["????????-3"], "has lost a letter"),
+        (&["L?hne-1"], "has lost a letter"),
+    ] {
+        shell.fails(&scene.pay_file(&rows(ids)), words);
+    }
+    shell.fails(&scene.line("send --to dev:1 --amount 5 --id LÃ¶hne-1"), "this id may be");
+    shell.ok(&scene.pay_file(&rows(&["Löhne-1", "LÃ¶hne-2", "Löhne-6"])));
+    assert_eq!(scene.paid(), [(5, 5)].into());
+}
+
+#[test]
+fn known_b1161_an_id_whose_letter_became_the_nearest_of_ascii_is_paid_again() {
+    let scene = Scene::with_wallets(2);
+    for id in ["Wypłata-1", "Wyplata-1"] {
+        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
+    }
+    assert_eq!(scene.paid(), [(5, 2)].into(), "B1161 is mended: take it out of docs/known-issues.md");
+}
+
+#[test]
+fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
+    let scene = Scene::with_wallets(2);
+    let statement =
+        "height,time,id,from,to,amount,fee,nonce,tag\n7,2027-01-09T10:00:00Z,ab,dev:0,dev:1,5,1,0,\n";
+    scene.refuses(&[
+        (statement, "this is a statement"),
+        ("id,from,to,amount\na,dev:0,dev:1,5\nb,dev:2,dev:1,5\n", "line 3: its column `from` names another"),
+    ]);
+    assert_eq!(scene.reads("id,from,to,amount\na,dev:0,dev:1,4\nb,Accounts,dev:1,5\n"), "5");
+    assert!(scene.paid().is_empty());
+}
+
+#[test]
 fn b718_ids_that_count_up_or_all_end_in_zeros_are_paid_though_a_run_stops_among_them() {
     let scene = &Scene::with_wallets(2);
     let series: [fn(u64) -> String; 5] = [

@@ -45,6 +45,7 @@ pub fn other_forms(name: &str) -> Vec<String> {
     let mut forms =
         readings(name).into_iter().flat_map(Date::relatives).unique().flat_map(Date::spellings).collect_vec();
     forms.extend(stamps);
+    forms.extend(in_other_centuries(name));
     // 01/02/2027 and 02/01/2027 are two days to whoever writes both.
     let start = |text: &str| parts(text).map_while(|it| it.parse::<i8>().ok()).next_tuple::<(_, _)>();
     if let Some((first, second)) = start(name).filter(|(first, second)| first != second) {
@@ -52,6 +53,25 @@ pub fn other_forms(name: &str) -> Vec<String> {
         forms.retain(|it| start(it) != Some((second, first)) || is_dated(name) || is_dated(it));
     }
     forms.extend(other_times(name).unwrap_or_default());
+    forms
+}
+
+/// A spreadsheet saves `3017-01` as `Jan-17`, as it does that month of any century.
+fn in_other_centuries(name: &str) -> Vec<String> {
+    let has_century = parts(name).any(|it| number(it, 4..5).is_some());
+    let is_named = |text: &str| parts(text).any(|it| it.contains(char::is_alphabetic));
+    let mut forms = Vec::new();
+    for date in readings(name).into_iter().filter(|it| it.day.is_none() && has_century != is_named(name)) {
+        let Some(year) = date.year.map(|it| it % 100) else { continue };
+        if has_century {
+            let (near, spelt) = (Date { year: Some(2000 + year), ..date }, (2000 + year).to_string());
+            forms.extend(near.spellings().into_iter().filter(|it| is_named(it) && !it.contains(&spelt)));
+            continue;
+        }
+        for (y, m, by) in iproduct!((1900 + year..10_000).step_by(100), widths(date.month), ['-', '/']) {
+            forms.extend([format!("{y}{by}{m}"), format!("{m}{by}{y}")]);
+        }
+    }
     forms
 }
 

@@ -5,6 +5,7 @@
 
 mod dates;
 mod looks;
+mod recodings;
 mod rewrites;
 
 use std::collections::{HashMap, HashSet};
@@ -138,7 +139,10 @@ impl Journal {
             let disguises = if has_others { looks::disguises(&name) } else { Vec::new() };
             let own = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee));
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
-            let others = has_others.then(|| rewrites::other_forms(&name));
+            let others = has_others.then(|| {
+                let recoded = recodings::other_forms(wanted.name).flat_map(|it| [plain(&it), it]);
+                rewrites::other_forms(&name).chain(recoded.map(|it| (it, Shared::Payee)))
+            });
             let all = own
                 .chain(others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0)))
                 .dedup()
@@ -162,7 +166,8 @@ fn check_apart(
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
     let pair = |(name, &index): (&String, &usize)| {
-        rewrites::forward_forms(name).find_map(|(form, shared)| {
+        let recoded = recodings::forward_forms(all[index].name).map(|it| (plain(&it), Shared::Payee));
+        rewrites::forward_forms(name).chain(recoded).find_map(|(form, shared)| {
             let other =
                 *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;
             // An id that the journal has would be paid again if it were changed, so the other is the one to name.
@@ -200,8 +205,9 @@ fn identify(
         );
     }
     ensure!(
-        !name.contains('\u{fffd}'),
-        "the id has lost a letter, which was not in UTF-8; save its file as UTF-8"
+        !recodings::has_lost_a_letter(wanted.name),
+        "the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and save its file \
+         as UTF-8. If the ? is meant, take it out"
     );
     ensure!(!name.contains(char::is_control), "the id has a control character; take that out");
     ensure!(

@@ -38,11 +38,15 @@ pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
 pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
-    let mut sure = vec![unmarked.into(), format!("#{name}")];
+    // As a formula, an id keeps its zeros until the file is next saved.
+    let formula = |text: &str| format!("=\"{text}\"");
+    let text = name.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).unwrap_or(name);
+    let mut sure = vec![unmarked.into(), format!("#{name}"), text.into(), formula(name)];
     let mut weak = other_cases(name);
-    if table::is_digits(name) && name.len() <= LONGEST_NUMBER {
-        let number = name.trim_start_matches('0');
-        sure.extend((number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}")));
+    if table::is_digits(text) && text.len() <= LONGEST_NUMBER {
+        let number = text.trim_start_matches('0');
+        let padded = (number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}"));
+        sure.extend(padded.flat_map(|it| [formula(&it), it]));
         sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
         weak.extend(rounded(number));
         weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
@@ -128,7 +132,7 @@ fn other_numbers(name: &str) -> Vec<String> {
 mod tests {
     use std::collections::HashMap;
 
-    use super::super::plain;
+    use super::super::{plain, recodings};
     use super::*;
 
     #[test]
@@ -138,7 +142,8 @@ mod tests {
         for (kind, is_alike) in [("alike", true), ("apart", false)] {
             for [one, other] in pairs[kind].iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
                 assert_eq!(
-                    other_forms(&plain(one)).any(|it| it.0 == plain(other)),
+                    other_forms(&plain(one)).any(|it| it.0 == plain(other))
+                        || recodings::other_forms(one).any(|it| it == *other),
                     is_alike,
                     "{one} and {other}"
                 );

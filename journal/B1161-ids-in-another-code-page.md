@@ -1,0 +1,15 @@
+# B1161. A payroll was paid again once it was saved in another code page
+
+**Fixed in part.** Found by an independent test of the command line and the SDK, by a model.
+
+**How it showed.** A paid file was opened, saved and run again, and `tessel pay` and the queue paid every row twice. `Зарплата-17` had become `????????-17`, or `Löhne-17` had become `LÃ¶hne-17`. The same happened when `="0017"` became `0017`, and `3017-01` became `Jan-17`.
+
+**Cause.** A lost letter was known only as U+FFFD, but encoders write `?`, and text that was misread is valid UTF-8. The forms of [B718](B718-a-month-rewritten.md) lacked formulas, and other centuries.
+
+**Fix.** A new id with a `?` is refused, unless that begins a URL's query. So is one that differs from an earlier order's by being misread, once or twice, in any of fifteen code pages, or by its lost letters. That holds whichever form came first. The two other forms were added. Nothing new is stored, so it works on earlier journals, and an id that a journal has is never refused.
+
+**Cost.** A new id in which the `?` is meant must be spelt without it.
+
+**Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. No spreadsheet was run.
+
+**Tests.** `b1161_…` and `known_b1161_…` in the command line's `ambiguous`, `B1161` in the SDK's `orders`, and the pairs in `sdk/test/rewritten-ids.json`.

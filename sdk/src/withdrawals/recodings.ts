@@ -1,0 +1,67 @@
+// What becomes of an id with letters beyond ASCII if it is read, or saved, in another encoding than UTF-8.
+// The command line has the same rule.
+
+import { createMultibyteDecoder, createMultibyteEncoder } from "@exodus/bytes/multi-byte.js";
+import { createSinglebyteDecoder, createSinglebyteEncoder } from "@exodus/bytes/single-byte.js";
+import { utf8fromStringLoose, utf8toString } from "@exodus/bytes/utf8.js";
+
+import { plain } from "./looks.js";
+
+/** What spreadsheets and databases take text for, by the system and its language. */
+const SINGLE_BYTE = [874, 1250, 1251, 1252, 1253, 1254, 1255, 1256, 1257, 1258]
+  .map((number) => `windows-${number}`)
+  .concat("macintosh", "iso-8859-1");
+const MULTI_BYTE = ["shift_jis", "gbk", "big5", "euc-kr"];
+
+type Change = (id: string) => string;
+
+const both = (decode: (bytes: Uint8Array) => string, encode: (text: string) => Uint8Array): Change[] => [
+  (id) => decode(utf8fromStringLoose(id)),
+  (id) => utf8toString(encode(id)),
+];
+
+/** Their tables take memory, which most queues never need. */
+let changes: Change[] | undefined;
+const encodeWestern = createSinglebyteEncoder("windows-1252");
+
+/** Encoders write `?` for a letter that they lack. One that begins a URL's query, as in `?id=5`, is meant. */
+export const hasLostALetter = (id: string): boolean => /\uFFFD|\?(?!\w+=)/.test(id);
+
+/** Most ids differ only in a number at their end, which no encoding changes. */
+const byStart = new Map<string, string[]>();
+const REMEMBERED_STARTS = 1000;
+
+/** The plain forms of the ids that this one, as it is spelt, may have been made from or into. */
+export function recodingsOf(id: string): string[] {
+  // A misreading can join the next character to a letter.
+  const start = /^.*\P{ASCII}.{0,2}/su.exec(id)?.[0];
+  if (start === undefined) return [];
+  if (byStart.size >= REMEMBERED_STARTS) byStart.clear();
+  // The dot keeps a space at the end.
+  const forms = byStart.get(start) ?? recode(start).map((each) => plain(`${each}.`).slice(0, -1));
+  byStart.set(start, forms);
+  return forms.map((each) => (each + id.slice(start.length)).replace(/\s+/g, " ").trim());
+}
+
+/** It may have been misread twice. */
+function recode(id: string): string[] {
+  changes ??= [
+    ...SINGLE_BYTE.flatMap((it) => both(createSinglebyteDecoder(it, true), createSinglebyteEncoder(it))),
+    ...MULTI_BYTE.flatMap((it) => both(createMultibyteDecoder(it, true), createMultibyteEncoder(it))),
+  ];
+  const forms = changes.flatMap((change) => {
+    const once = attempt(change, id);
+    return [...once, ...once.flatMap((each) => attempt(change, each))];
+  });
+  const western = (letter: string) => (attempt(encodeWestern, letter).length > 0 ? letter : "?");
+  return [...new Set([...forms, id.replace(/\P{ASCII}/gu, "?"), id.replace(/\P{ASCII}/gu, western)])];
+}
+
+/** Nothing, if the text has no form in that encoding. */
+function attempt<T>(change: (text: string) => T, text: string): T[] {
+  try {
+    return [change(text)];
+  } catch {
+    return [];
+  }
+}
