@@ -10,7 +10,10 @@ const SCHEME = "tessel:";
 const MAX_LENGTH = 1024;
 const CUT = "the request does not end with `chain=` and a chain's whole id, so it may have been cut short";
 
-/** These fields go as they are into `client.sign` and `verifyReceipt`. Without an amount, the payer chooses. */
+/**
+ * These fields go as they are into `client.sign`. Without an amount, the payer chooses. To check a receipt, give
+ * `verifyReceipt` `{ tag: null, ...request }`, since it takes any tag where none is named.
+ */
 export interface PaymentRequest {
   to: string;
   amount?: string;

@@ -163,6 +163,10 @@ impl Arguments {
                 bail!("the proof's {name} is {found}, and {asked} was asked for");
             }
         }
+        // Whoever pays a request adds no tag, so this paid for something else.
+        if let (Some(_), None, Some(tag)) = (&self.request, self.tag, transfer["tag"].as_str()) {
+            bail!("the proof's tag is {tag}, and the request has none");
+        }
         Ok(())
     }
 }

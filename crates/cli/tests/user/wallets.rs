@@ -97,6 +97,21 @@ fn the_guide_works_as_it_is_written_and_nothing_else_gets_paid() {
 }
 
 #[test]
+fn b1160_a_request_with_no_tag_is_not_met_by_a_payment_with_one() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let [plain, tagged] = [("plain", ""), ("tagged", "--tag 0")].map(|(name, tag)| {
+        let request = shell.ok(&format!("request --to dev:1 --genesis net/genesis.json --amount 5 {tag}"));
+        shell.ok(&format!("send --node {} --from dev:0 --request {request} --receipt {name}", nodes[0]));
+        shell.ok(&format!("verify {name} --genesis net/genesis.json --request {request}"));
+        request
+    });
+    shell.fails(&format!("verify tagged --genesis net/genesis.json --request {plain}"), "tag is 0");
+    shell.fails(&format!("verify plain --genesis net/genesis.json --request {tagged}"), "tag is missing");
+    shell.ok("verify tagged --genesis net/genesis.json --to dev:1 --amount 5");
+}
+
+#[test]
 fn a_key_under_a_password_signs_as_before_and_only_with_that_password() {
     let shell = Shell::new();
     let address = shell.ok("wallet new key");
