@@ -10,11 +10,13 @@ If they do agree, their signatures still differ. `send` and `pay` salt each sign
 The command that does not find it exits 1, or holds the row back, as when any other equal transfer takes its nonce. Its journal notes that. Two commands with one id sign alike, so both rightly show the receipt.
 The salt is hashed into the key's secret prefix, so the signature is plain Ed25519, and a known salt reveals nothing. Tries of earlier builds are found by their signatures too.
 
-**Cost.** One more request after each receipt, or for each block of a payroll, of up to 2 MB. Nodes that hang on it cost 10 s, once a minute at most. A gateway that refuses it costs 0.4 s for each block. Earlier builds cannot read a journal that has noted such a transfer.
+At first a few failures ended the asking, so one second of 502s let a twin pass, as an independent test by a model showed. A node is now asked for the whole 10 s, unless it refuses with a 4xx other than 408 or 429.
+
+**Cost.** One more request after each receipt, or for each block of a payroll, of up to 2 MB. Nodes that hang or fail on it cost 10 s, once a minute at most. A gateway that refuses it costs one request for each block. Earlier builds cannot read a journal that has noted such a transfer.
 
 **Left, with no fix.** There are two parts.
 
-*One transfer for two orders, if no node gives the body.* A gateway may hide `/v1/sync`, or fail on it for about a second, or the body may be lost. Asking for longer after such a failure was not tried. The receipt then stands, as it does for `tessel receipt`, which speaks of a transfer and not of an order.
+*One transfer for two orders, if no node gives the body.* A gateway may hide `/v1/sync`, or the body may be lost. Or all nodes may fail on it for 10 s, after which a payroll does not ask for a minute. The receipt then stands, as it does for `tessel receipt`, which speaks of a transfer and not of an order.
 Each command can choose only a fee, a nonce and a last valid slot, from finitely many, so two choose alike with some chance. Without the body each sees just what it would see alone. Refusing that receipt would refuse every payment through such a node.
 
 *An id twice.* A command is to pay the id `x`, and the wallet's next nonce is 5. In one case nothing else is going on. In the other, a payroll elsewhere has signed `x` with the nonce 6, and that transfer is on its way to a node.
@@ -23,6 +25,6 @@ Only the payroll could prevent it, by signing no row before the last is final. T
 
 Both need commands that share no journal, which the manual rules out unless each has a `--nonce` of its own.
 
-**Test.** Five named `b706_…` in the command line's `journals`, and one in the protocol's `receipts`. Two named `known_b706_…` show the rest.
+**Test.** Seven named `b706_…` in the command line's `journals`, and one in the protocol's `receipts`. Two named `known_b706_…` show the rest.
 
 **Found by** a model that read the project's journal for faults that were left.

@@ -7,6 +7,8 @@ use tessel_protocol::{Address, ChainId, Evidence, EvidenceError, GenesisError, P
 use crate::Problem;
 
 const MAX_QUOTED_CHARS: usize = 1_000;
+/// How [`Error::Unreachable`] begins if it was a gateway that answered. The status follows.
+pub(crate) const HTTP_STATUS: &str = "HTTP ";
 
 /// None of these says anything about a transfer's fate: it may yet become final.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +81,19 @@ impl Error {
                 | Self::Undecided(_)
                 | Self::Node(Problem { retry: true, .. })
         )
+    }
+
+    /// Whether the node, or a gateway before it, has said that it does not serve such a request.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Node(problem) => !problem.retry,
+            Self::Unreachable(why) => {
+                let has_status =
+                    |start| why.strip_prefix(HTTP_STATUS).is_some_and(|it| it.starts_with(start));
+                has_status("4") && !has_status("408") && !has_status("429")
+            }
+            _ => false,
+        }
     }
 
     pub(crate) fn nonsense(reason: impl ToString) -> Self {

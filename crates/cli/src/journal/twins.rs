@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::TryFutureExt;
 use tessel_client::{Client, Error, Nodes, Problem, Upstream};
 use tessel_protocol::{Header, Height, WalletSignature};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, OldBlock, Piece, Question, Request, Source};
@@ -65,7 +66,9 @@ impl Bodies {
                 return None;
             }
             let deadline = deadline.min(Instant::now() + PATIENCE);
-            let found = nodes.ask(deadline, |node| fetch(node, header)).await.ok();
+            // A node is asked until the deadline, unless it has refused.
+            let judged = |error: Error| Error::Node(Problem::new("no_body", &error, !error.is_refusal()));
+            let found = nodes.ask(deadline, |node| fetch(node, header).map_err(judged)).await.ok();
             self.resting_until = (found.is_none() && Instant::now() >= deadline).then(|| deadline + REST);
             self.latest = Some((header.height, found));
         }

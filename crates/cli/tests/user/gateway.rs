@@ -31,6 +31,8 @@ pub struct State {
     pub is_pruned: bool,
     /// Whether it is to refuse the followers' route.
     pub hides_bodies: bool,
+    /// What it says to the next requests on that route. After an empty one it only hangs up.
+    pub body_failures: Vec<&'static str>,
     /// Whether it is to refuse `prefix`, as the nodes of bf61214a do.
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
@@ -134,6 +136,11 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     }
     if path == "/v1/sync" && state.lock().unwrap().hides_bodies {
         return write!(client, "HTTP/1.1 403 Forbidden\r\nconnection: close\r\n\r\n");
+    }
+    if path == "/v1/sync"
+        && let Some(head) = state.lock().unwrap().body_failures.pop()
+    {
+        return write!(client, "{head}");
     }
     if let Some((_, answer)) = state.lock().unwrap().old_answer.as_ref().filter(|(at, _)| at == path) {
         return write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}");
