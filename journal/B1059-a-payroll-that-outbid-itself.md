@@ -1,6 +1,6 @@
 # B1059. A payroll outbid itself
 
-**Fixed in part.** Found by an independent test of [early refusals](375-refusing-early.md), by a model. Those caused it.
+**Fixed.** Found by an independent test of [early refusals](375-refusing-early.md), by a model. Those caused it.
 
 **How it showed.** On a chain with small blocks, a lone `tessel pay` of 100,000 rows burned 42% more than `--check` had said. With 5% to spare, it stopped for lack of funds after 37,345 rows.
 
@@ -12,8 +12,13 @@
 
 **Cost.** A payroll that others begin to outbid waits for its tries to expire, which takes a minute, as it did at bf61214a. Another file that starts within two slots of a full payroll takes the raised fee, and its `--check` says so.
 
-The second fix failed too, where the chain takes under 333 rows a second. A lone payroll's own window outlived its minute, those tries expired, and it burned 29,574 for 20,000 rows. The window is now at most what the chain's bytes can pay in half a minute. A chain that is far slower than its bytes allow can still make a payroll raise its fee, up to `--max-fee`.
+The second fix failed too, where the chain takes under 333 rows a second. A lone payroll's own window outlived its minute, those tries expired, and it burned 29,574 for 20,000 rows. The window is now at most what the chain's bytes can pay in half a minute.
 
-**Left.** An independent test, by a model, showed that rows of 115 bytes still expire where a slot has 20,000 bytes: 240 of 3,000 burned one unit more. Half a window more is signed ahead, and headers are not counted. A window of half the size was not tried, and no test shows this.
+That failed as well, as an independent test by a model showed. Rows of 115 bytes still expired where a slot has 20,000, and 240 of 3,000 burned one unit more. No window can rule out an expiry, since a chain may be slower than its bytes allow.
+
+**The last fix** is at the cause, which is that the payroll read the advice while its own rows still raised it. Before it takes a fee above the least, it now waits until that advice has fallen, or five slots have closed since its last row was paid. Nodes remember a crowd for two slots, and a backlog for three. The journal's receipts date that row, so this holds through a kill.
+With this change alone the tester's payroll still had tries expire, and all 3,000 rows burned what `--check` had said. A payroll that is truly outbid, and still gets a few rows in, waits up to five slots longer for its higher fee.
+
+Also, no row is now signed before the window has room for it. Half a window used to wait, while its life ran.
 
 **Tests.** `b1059_…` in the command line's `journals`, `sending` and `payroll`, of which the last is slow and ignored, and the testers' scripts on real nodes.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessel_client::{Nodes, Settlement};
-use tessel_protocol::{Hash, Receipt, SignedTransfer, Slot, Transfer};
+use tessel_protocol::{Beat, Hash, Header, Receipt, SignedTransfer, Slot, Transfer};
 
 use super::orders::Order;
 use crate::journal::{Fate, Journal, Owner, Terms, Try};
@@ -28,6 +28,12 @@ pub struct Payroll<'a> {
     /// The fee that its rows have offered since a try last failed. Its own backlog raises what nodes advise, so only a
     /// failure is a reason to offer more.
     pub bid: Option<u64>,
+    /// The epoch and beat of the latest block that has paid a row.
+    pub last_paid: Option<(u32, Beat)>,
+}
+
+fn date(header: &Header) -> Option<(u32, Beat)> {
+    Some((header.epoch(), header.beat))
 }
 
 enum State {
@@ -53,9 +59,10 @@ impl<'a> Payroll<'a> {
             journal.terms(*id)?.into_iter().try_for_each(|noted| agree(id, noted))?;
             paid.extend(journal.receipt(*id)?.map(|_| *id));
         }
-        let mut next_nonce = 0;
+        let (mut next_nonce, mut last_paid) = (0, None);
         journal.batched_receipts(&ids, |id, receipt| {
             next_nonce = next_nonce.max(receipt.transfer.nonce + 1);
+            last_paid = last_paid.max(date(&receipt.finality.header));
             paid.insert(id);
             agree(&id, Terms::of(&receipt.transfer))
         })?;
@@ -75,8 +82,9 @@ impl<'a> Payroll<'a> {
             false => State::Unpaid(tries.remove(&order.id).unwrap_or_default()),
         };
         let states = orders.iter().map(state).collect();
+        let (unnoted, paid) = (Vec::new(), paid.len());
         let mut payroll =
-            Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce, bid };
+            Self { orders, journal, states, singles, unnoted, paid, next_nonce, bid, last_paid };
         payroll.take_up_tries().map(|()| payroll)
     }
 
@@ -153,6 +161,7 @@ impl<'a> Payroll<'a> {
         match fate {
             Fate::Paid(receipt) => {
                 self.next_nonce = self.next_nonce.max(receipt.transfer.nonce + 1);
+                self.last_paid = self.last_paid.max(date(&receipt.finality.header));
                 if self.singles.contains(id) {
                     self.journal.keep(&receipt, &Owner::Id(*id))?;
                     tries.iter().try_for_each(|it| self.journal.settle(&it.signed.transfer))?;

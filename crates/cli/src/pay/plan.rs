@@ -11,6 +11,9 @@ use tessel_protocol::{Account, Address, Chain, Header, Height, SignedTransfer, S
 use super::payroll::Payroll;
 use crate::fees;
 
+/// For so long after a payroll has filled a block, a node may advise a higher fee for that reason alone.
+const ECHO_SLOTS: u32 = 5;
+
 /// The payer's account, as a node has proved it.
 pub struct Proved {
     pub account: Account,
@@ -85,6 +88,14 @@ impl Planner {
         self.look_up(node, fresh.iter().map(|&row| terms(row).to).collect()).await?;
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
         let asked = node.endpoint().status().await?.fee_now.min(payroll.bid.unwrap_or(most)).min(most);
+        if payroll.bid.is_none()
+            && asked > least.least
+            && let Some((epoch, beat)) = payroll.last_paid
+            && payer.closed < node.chain_in(epoch).await?.slot_of(beat) + ECHO_SLOTS
+        {
+            let why = "waiting a few slots, since it may be this file's own rows that have raised the fee";
+            return Err(Error::Undecided(why.into()).into());
+        }
         payroll.bid = Some(asked);
 
         let (mut live, mut cost) = (Vec::new(), 0);

@@ -181,7 +181,9 @@ impl Sender<'_> {
         loop {
             while sent.len() < window {
                 if signed.is_empty() {
-                    signed = self.sign(payer, steps.drain(..steps.len().min(batch)))?.into();
+                    // A try's life begins when it is signed, so none is signed for which the window has no room.
+                    let count = steps.len().min(batch).min(widest - sent.len());
+                    signed = self.sign(payer, steps.drain(..count))?.into();
                 }
                 let Some((row, next)) = signed.pop_front() else { break };
                 sent.push_back((row, next.transfer, pipeline.submit(next)));
@@ -274,7 +276,7 @@ fn not_yet(why: &str) -> Error {
     Error::Undecided(why.into())
 }
 
-/// No more than the chain can pay in half of a try's life. Else its own tries would expire, and it would outbid itself.
+/// About what the chain can pay in half of a try's life. Else its own tries would expire, and be signed again.
 fn widest_window(chain: &Chain) -> usize {
     const ROW_BYTES: u64 = 100;
     let slots = LIFE.as_millis() as u64 / chain.slot_ms() / 2;

@@ -590,6 +590,28 @@ fn b706_a_node_that_hangs_on_the_body_keeps_no_payment_from_ending() {
 }
 
 #[test]
+fn b706_a_body_is_asked_for_again_after_passing_failures() {
+    let scene = Scene::with_payer();
+    let send = scene.pay_a_twin_first("--id b", "--id a");
+    let failures = ["HTTP/1.1 502 Bad Gateway\r\n\r\n", "HTTP/1.1 429 Too Many Requests\r\n\r\n", ""];
+    scene.gateway.state().body_failures = failures.repeat(3);
+    scene.shell.fails(&send, "signed the same transfer");
+}
+
+#[test]
+fn b706_a_lasting_failure_keeps_no_payment_from_ending_and_a_refusal_is_asked_for_once() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
+    gateway.state().hides_bodies = true;
+    shell.ok(&scene.send(""));
+    assert_eq!(gateway.state().heads.iter().filter(|it| it.contains("/v1/sync")).count(), 1);
+    gateway.state().hides_bodies = false;
+    gateway.state().body_failures = vec!["HTTP/1.1 502 Bad Gateway\r\n\r\n"; 10_000];
+    shell.ok(&scene.send("--id a"));
+    shell.ok(&scene.pay("b,c,d", ""));
+    assert_eq!(scene.payments(), 5);
+}
+
+#[test]
 fn known_b706_an_id_is_paid_twice_if_another_machines_try_is_on_its_way() {
     let scene = Scene::with_payer();
     let elsewhere = scene.send("--id a --nonce 1 --journal elsewhere");
@@ -650,6 +672,37 @@ fn b1059_a_payroll_keeps_its_fee_through_a_kill_and_offers_more_once_a_try_has_f
         let last: serde_json::Value =
             serde_json::from_str(shell.read("paid").lines().last().unwrap()).unwrap();
         assert_eq!((&last["id"], &last["receipt"]["transfer"]["fee"]), (&"c".into(), &fee.into()));
+    }
+}
+
+#[test]
+fn b1059_after_a_failure_a_higher_fee_counts_only_if_it_outlasts_the_payrolls_own_blocks() {
+    for (slots, lasts, fee) in [("16000 --blocks-per-slot 40", false, "1"), ("400", true, "7")] {
+        let Scene { shell, node, gateway, .. } = &Scene::on_devnet(&format!("--wallets 2 --slot-ms {slots}"));
+        let pay = format!("pay rows --node {}/a --from dev:0 --journal journal", gateway.url);
+        let count = |text: &str| gateway.state().heads.iter().filter(|it| it.contains(text)).count();
+        shell.write("rows", "a,dev:1,1\n");
+        shell.ok(&pay);
+        shell.write("rows", "a,dev:1,1\nb,dev:1,2\n");
+        gateway.state().transfers = Transfers::Lost;
+        gateway.state().heads.clear();
+        let mut command = shell.start(&format!("{pay} --receipts paid"));
+        command.wait_until(|| count("POST /a/v1/transfers") > 0);
+        let mut status = shell.status(node).1;
+        status["fee_now"] = "7".into();
+        gateway.state().old_answer = Some(("/v1/status".into(), status.to_string()));
+        // This takes the second row's nonce.
+        shell.ok(&format!("send --node {node} --from dev:0 --to dev:1 --amount 3 --nonce 1 --journal other"));
+        gateway.state().transfers = Transfers::Passed;
+        if !lasts {
+            gateway.state().heads.clear();
+            command.wait_until(|| count("/v1/status") > 3);
+            gateway.state().old_answer = None;
+        }
+        assert!(command.end().success());
+        let last: serde_json::Value =
+            serde_json::from_str(shell.read("paid").lines().last().unwrap()).unwrap();
+        assert_eq!((&last["id"], &last["receipt"]["transfer"]["fee"]), (&"b".into(), &fee.into()));
     }
 }
 
