@@ -44,6 +44,7 @@ pub fn other_forms(name: &str) -> Vec<String> {
     let name = MIDNIGHTS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name);
     let mut forms =
         readings(name).into_iter().flat_map(Date::relatives).unique().flat_map(Date::spellings).collect_vec();
+    forms.extend(readings(name).into_iter().flat_map(Date::in_any_year));
     forms.extend(stamps);
     forms.extend(in_other_centuries(name));
     // 01/02/2027 and 02/01/2027 are two days to whoever writes both.
@@ -132,6 +133,15 @@ impl Date {
         }
     }
 
+    /// A spreadsheet gives a date with no year the one in which it is run.
+    fn in_any_year(self) -> impl Iterator<Item = String> {
+        let days = self.day.map_or(Vec::new(), widths);
+        let years = YEARS.filter(move |_| self.year.is_none());
+        iproduct!(years, widths(self.month), days, "-/.".chars()).flat_map(|(y, m, d, by)| {
+            [format!("{m}{by}{d}{by}{y}"), format!("{d}{by}{m}{by}{y}"), format!("{y}{by}{m}{by}{d}")]
+        })
+    }
+
     fn spellings(self) -> Vec<String> {
         let Self { year, month, day } = self;
         let years = year.map_or(vec![String::new()], |it| vec![it.to_string(), format!("{:02}", it % 100)]);
@@ -160,15 +170,6 @@ impl Date {
             }
             let units = [(y, '年'), (&m, '月'), (d, '日')].into_iter().filter(|(it, _)| !it.is_empty());
             forms.push(units.map(|(number, unit)| format!("{number}{unit}")).collect());
-        }
-        // A spreadsheet fills in the year in which it is run.
-        for (y, m, d, by) in iproduct!(YEARS.filter(|_| year.is_none()), widths(month), &days, "-/.".chars())
-        {
-            forms.extend([
-                format!("{m}{by}{d}{by}{y}"),
-                format!("{d}{by}{m}{by}{y}"),
-                format!("{y}{by}{m}{by}{d}"),
-            ]);
         }
         let whole = year.zip(day).and_then(|(year, day)| civil::Date::new(year, month, day).ok());
         forms.extend(
