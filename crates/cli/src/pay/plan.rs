@@ -44,6 +44,9 @@ pub struct Planner {
     max_fee: Option<u64>,
     /// The payees that are proved to have accounts.
     open: HashSet<Address>,
+    /// Those that were said to have none, since the last plan and at this nonce of the payer's. So a long look-up that is
+    /// cut short goes on at the next node.
+    absent: (u64, HashSet<Address>),
 }
 
 impl Proved {
@@ -76,7 +79,7 @@ impl Proved {
 
 impl Planner {
     pub fn new(max_fee: Option<u64>) -> Self {
-        Self { max_fee, open: HashSet::new() }
+        Self { max_fee, open: HashSet::new(), absent: Default::default() }
     }
 
     /// Fails unless the payer can afford all that is left.
@@ -85,6 +88,9 @@ impl Planner {
             Vec::from_iter(payroll.unpaid().filter(|(_, tries)| tries.is_empty()).map(|(row, _)| row));
         let orders = payroll.orders;
         let terms = |row: usize| orders[row].terms;
+        if self.absent.0 != payer.account.nonce {
+            self.absent = (payer.account.nonce, HashSet::new());
+        }
         self.look_up(node, fresh.iter().map(|&row| terms(row).to).collect()).await?;
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
         let asked = node.endpoint().status().await?.fee_now.min(payroll.bid.unwrap_or(most)).min(most);
@@ -97,6 +103,7 @@ impl Planner {
             return Err(Error::Undecided(why.into()).into());
         }
         payroll.bid = Some(asked);
+        self.absent.1.clear();
 
         let (mut live, mut cost) = (Vec::new(), 0);
         for (row, tries) in payroll.unpaid() {
@@ -145,21 +152,23 @@ impl Planner {
 
     async fn look_up(&mut self, node: &Client, payees: HashSet<Address>) -> Result<(), Error> {
         const AT_ONCE: usize = 16;
-        let unknown = Vec::from_iter(payees.difference(&self.open).copied());
+        let unknown =
+            Vec::from_iter(payees.difference(&self.open).filter(|it| !self.absent.1.contains(it)).copied());
         // Each on a task, so that the proofs are read on all cores.
         let ask = |some: &[Address]| {
-            let (node, mut some) = (node.clone(), some.to_vec());
+            let (node, some) = (node.clone(), some.to_vec());
             tokio::spawn(async move {
                 let standing = node.balances(&some, None).await?;
-                some.retain(|&payee| standing.find(payee).is_some());
-                Ok::<_, Error>(some)
+                Ok::<(Vec<_>, Vec<_>), Error>(some.iter().partition(|&&payee| standing.find(payee).is_some()))
             })
         };
         let mut answers = stream::iter(unknown.chunks(MAX_ADDRESSES)).map(ask).buffer_unordered(AT_ONCE);
-        while let Some(open) =
+        while let Some(answer) =
             answers.try_next().await.map_err(|error| Error::Unreachable(error.to_string()))?
         {
-            self.open.extend(open?);
+            let (open, absent): (Vec<Address>, Vec<Address>) = answer?;
+            self.open.extend(open);
+            self.absent.1.extend(absent);
         }
         Ok(())
     }

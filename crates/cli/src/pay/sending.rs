@@ -126,8 +126,10 @@ impl Sender<'_> {
         let deadline = deadline(self);
         let left = || deadline.saturating_duration_since(Instant::now());
         within(left(), books::check_unnamed(&self.payroll, node, &payer, self.reconciled)).await??;
-        let Plan { steps, cost } =
-            within(left(), self.planner.plan(node, &mut self.payroll, &payer)).await??;
+        let planned = timeout(left(), self.planner.plan(node, &mut self.payroll, &payer)).await;
+        let Plan { steps, cost } = planned.map_err(|_| {
+            not_yet("the node has not yet said what the rows cost; many payees may need a longer --timeout")
+        })??;
         let rest = Rest { cost, balance: Some(payer.account.balance) };
         if self.only_checks && undecided.is_none() {
             return Ok(rest);

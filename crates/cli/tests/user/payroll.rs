@@ -222,6 +222,17 @@ fn rows_are_paid_once_through_kills_at_any_moment() {
 }
 
 #[test]
+fn b1163_a_pass_that_is_cut_short_does_not_lose_what_it_has_learnt_of_new_payees() {
+    let Scene { shell, gateway, .. } = &Scene::with_wallets(2);
+    shell.write("rows", String::from_iter((2..10_002).map(|row| format!("row-{row}x,dev:{row},1\n"))));
+    gateway.state().lost_request = 95;
+    let checked = shell.json(&format!("pay rows --check --from dev:0 --node {}", gateway.url));
+    let asked = gateway.state().heads.iter().filter(|it| it.contains("/v1/balances")).count();
+    assert!((101..130).contains(&asked), "{asked} requests, for 100 payees each");
+    assert_eq!(checked["cost"], "120000");
+}
+
+#[test]
 #[ignore = "takes 90 s, since it must outlast a transfer: run it with --ignored"]
 fn b1059_a_lone_payroll_that_outlasts_a_transfers_life_keeps_its_fee() {
     const ROWS: u64 = 13_000;
