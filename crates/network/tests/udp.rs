@@ -354,16 +354,25 @@ fn b01_a_later_holder_of_a_leavers_number_is_a_stranger_until_its_key_is_known()
 }
 
 #[test]
-fn known_b1064_an_earlier_holder_of_a_leavers_number_passes_for_a_later_one() {
+fn b1064_an_earlier_holder_of_a_leavers_number_does_not_pass_for_a_later_one() {
     let [first, _, third] = reseating();
     let terms = fixture::terms(&third, fixture::PARAMETERS, &[2], &[]);
     let fourth = third.after(&fixture::handover(&third, fixture::header(&third, None, 3), terms, 0)).unwrap();
     let end = End::start(&fourth, 0, 0);
-    for (chain, number) in [(&first, 2), (&fourth, 1)] {
-        let seals = Seals::new(chain, ValidatorId(number), &secret(number), 1);
-        let datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"call")[0]).unwrap();
-        end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
-    }
-    assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(1));
-    assert!(end.transport.highest_stranger().is_some(), "B1064 seems to be mended");
+    let member = Seals::new(&fourth, ValidatorId(1), &secret(1), 1);
+    let stranger_after = |caller: &Seals, damage: u8| {
+        for (seals, damage) in [(caller, damage), (&member, 0)] {
+            let mut datagram = seals.seal(ValidatorId(0), &cut(Priority::Urgent, b"call")[0]).unwrap();
+            *datagram.last_mut().unwrap() ^= damage;
+            end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
+        }
+        assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(1));
+        end.transport.highest_stranger()
+    };
+    let [earlier, later] = [2, 8].map(|holder| Seals::new(&first, ValidatorId(2), &secret(holder), 1));
+    assert_eq!(stranger_after(&earlier, 0), None);
+    assert_eq!(stranger_after(&earlier, 1), Some(ValidatorId(2)));
+    assert_eq!(stranger_after(&earlier, 0), None);
+    assert_eq!(stranger_after(&later, 0), Some(ValidatorId(2)));
+    assert_eq!(stranger_after(&earlier, 0), Some(ValidatorId(2)));
 }

@@ -12,13 +12,14 @@
 //! microseconds and counts up, more slowly than the clock. For a nonce to repeat, the clock must go back and 40 random bits
 //! must come up again. Nothing is kept on disk, which could come back old.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hkdf::Hkdf;
 use parking_lot::RwLock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
-use tessel_protocol::{Chain, Members, NetworkKey, ValidatorId, bls, encode, variants};
+use tessel_protocol::{Chain, NetworkKey, ValidatorId, bls, encode, variants};
 
 use crate::{NetworkSecret, Versions};
 
@@ -29,6 +30,8 @@ pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 const MAX_SKIP: u64 = 1 << 55;
 /// Stands in a run before the bytes that name its chain.
 const NAMES_CHAIN: u8 = b'T';
+/// Each is tried on any datagram under a leaver's number, which anyone can forge.
+const EARLIER_HOLDERS: usize = 16;
 
 type Key = [u8; 32];
 
@@ -36,6 +39,8 @@ struct Link {
     peers_key: NetworkKey,
     outgoing: Key,
     incoming: Key,
+    /// The incoming keys of those who had the number before, once they have been needed.
+    earlier: OnceLock<Vec<Key>>,
     next_sequence: AtomicU64,
 }
 
@@ -49,7 +54,7 @@ pub struct Seals {
     variant: Option<(bls::PublicKey, usize)>,
     first_sequence: u64,
     links: RwLock<Vec<Option<Link>>>,
-    seated: RwLock<Members>,
+    chain: RwLock<Chain>,
 }
 
 /// What a datagram says of itself, in the clear.
@@ -107,7 +112,7 @@ impl Seals {
             variant,
             first_sequence: clock_us.min(MAX_SKIP),
             links: RwLock::default(),
-            seated: chain.members().clone().into(),
+            chain: chain.clone().into(),
         };
         seals.admit(chain, is_peer);
         seals
@@ -122,7 +127,7 @@ impl Seals {
                 self.links.write()[peer.index()] = link;
             }
         }
-        *self.seated.write() = chain.members().clone();
+        *self.chain.write() = chain.clone();
     }
 
     /// The numbers that stand for other keys in this epoch than they do here.
@@ -148,7 +153,8 @@ impl Seals {
             Some(key)
         };
         let (outgoing, incoming) = (derive(self.me, peer)?, derive(peer, self.me)?);
-        Some(Link { peers_key, outgoing, incoming, next_sequence: self.first_sequence.into() })
+        let (earlier, next_sequence) = (OnceLock::new(), self.first_sequence.into());
+        Some(Link { peers_key, outgoing, incoming, earlier, next_sequence })
     }
 
     /// The same under another version's number, for a test that plays another release.
@@ -165,7 +171,7 @@ impl Seals {
     }
 
     pub(super) fn is_seated(&self, peer: ValidatorId) -> bool {
-        self.seated.read().contains(peer)
+        self.chain.read().members().contains(peer)
     }
 
     /// `None` if the run names no chain.
@@ -198,18 +204,41 @@ impl Seals {
     }
 
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
-        let (header, body, tag) = split(datagram)?;
-        let Header { from, run, sequence, version } = Header::of(header)?;
+        let Header { from, run, sequence, version } = Header::of(datagram)?;
         let (key, incoming) = self.link(from, |it| (it.peers_key, it.incoming))?;
-        let (cipher, nonce) = cipher(&incoming, header)?;
-        cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
-        Some(Opened { from, key, run, sequence, version, frame: body })
+        Some(Opened { from, key, run, sequence, version, frame: decrypt(&incoming, datagram)? })
+    }
+
+    /// Whether it comes from a key that had a leaver's number before that leaver. Such a key never sits again.
+    pub(super) fn is_of_an_earlier_holder(&self, from: ValidatorId, datagram: &[u8]) -> bool {
+        let opens = |link: &Link| {
+            let keys = link.earlier.get_or_init(|| self.keys_before(from, link.peers_key));
+            keys.iter().any(|key| decrypt(key, &mut datagram.to_vec()).is_some())
+        };
+        !self.is_seated(from) && self.link(from, opens) == Some(true)
+    }
+
+    fn keys_before(&self, peer: ValidatorId, holder: NetworkKey) -> Vec<Key> {
+        let chain = self.chain.read().clone();
+        let earlier =
+            chain.everyone_ever().filter(|&(number, it)| number == peer && it.network_key != holder);
+        let links =
+            earlier.take(EARLIER_HOLDERS).filter_map(|(_, it)| self.agree(&chain, peer, it.network_key));
+        links.map(|it| it.incoming).collect()
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.
     pub(super) fn skip_past(&self, peer: ValidatorId, sequence: u64) {
         self.link(peer, |it| it.next_sequence.fetch_max(sequence.min(MAX_SKIP) + 1, Relaxed));
     }
+}
+
+/// The frame. A datagram that does not open is spoilt but for its header.
+fn decrypt<'a>(key: &Key, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    let (header, body, tag) = split(datagram)?;
+    let (cipher, nonce) = cipher(key, header)?;
+    cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
+    Some(body)
 }
 
 fn split(datagram: &mut [u8]) -> Option<(&[u8; HEADER_BYTES], &mut [u8], &mut [u8; TAG_BYTES])> {

@@ -120,8 +120,9 @@ impl Registry {
         replaces: Option<ValidatorId>,
     ) -> Result<Candidate, SeatError> {
         let (new, waiting) = (&newcomer.validator, || self.candidates().map(|it| &it.validator));
-        let known = || chain.everyone_ever().chain(waiting());
-        let mut barring = chain.everyone_ever().chain(waiting().filter(|_| chain.rules() < Rules::V7));
+        let ever_seated = || chain.everyone_ever().map(|(_, it)| it);
+        let known = || ever_seated().chain(waiting());
+        let mut barring = ever_seated().chain(waiting().filter(|_| chain.rules() < Rules::V7));
         if known().any(|it| it.vote_key == new.vote_key)
             || barring.any(|it| it.network_key == new.network_key)
         {
