@@ -13,7 +13,7 @@ The forgotten address did two more harms, which the same test showed. Two honest
 
 A founder that had moved and then left was at first called at its last address. Its early images boot at the one in `peers.txt`, and a fifth test forked the chain that way, four times of four. So founders are called there again.
 
-**Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address, and until members restart they call a founder that moved and left only where it last was. Calling both addresses was not tried. A shorter pause can still hide the calls that a leaver gets.
+**Left, under [B1](B01-a-third-of-old-disks.md).** A validator that sat down after a leaver had gone, or has lost its disk since, does not know where that leaver is. Nor does anyone know an image's new address. [B1150](B1150-an-image-at-an-old-address.md) calls all the old ones. A shorter pause can still hide the calls that a leaver gets.
 
 **Cost.** Validators that are paused for over half a slot in every slot never finish listening, so a power cut of all does not end meanwhile.
 

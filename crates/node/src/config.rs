@@ -7,7 +7,7 @@
 //! data/do-not-sign      if it is there, the validator refuses to start
 //! data/approval.json    the change that this validator approves, from `tessel upgrade approve`
 //! data/addresses        where peers have moved to, which any that it can reach tells again
-//! data/addresses.last   where each peer last was, for those who have left or joined
+//! data/addresses.last   where each peer has been, since an old image of it may boot there
 //! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
 //! data/checkpoint.json  where a validator that is no founder starts if it has lost its store
 //! data/evidence         proof against validators, and of any fork: it may be the only copy

@@ -11,6 +11,7 @@
 //!
 //! Whoever gets no answer asks others for the silent peer's announcement, and greets it there.
 
+mod former;
 mod note;
 
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use tessel_protocol::{Chain, Hash, NetworkKey, ValidatorId};
 
+use self::former::Trail;
 pub use self::note::{Announcement, NOTE_BYTES};
 use self::note::{Greeting, Note};
 use crate::Release;
@@ -80,6 +82,7 @@ struct Claim {
 
 struct Peer {
     entry: Entry,
+    trail: Trail,
     /// The secrets behind the tokens for other addresses, and for its present one. Each serves for one answer.
     salts: [u64; 2],
     claim: Option<Claim>,
@@ -96,6 +99,7 @@ impl Peer {
     fn new(now: Instant) -> Self {
         Self {
             entry: Entry::default(),
+            trail: Trail::default(),
             salts: rand::random(),
             claim: None,
             // In a fixed order, validators that start together would all greet the same peer.
@@ -123,6 +127,9 @@ pub struct Directory {
     release: Release,
     announcement: Option<Announcement>,
     peers: Vec<Peer>,
+    /// From an earlier run, of keys that have no number yet, as after the loss of a store.
+    unplaced: Whereabouts,
+    call_at: Instant,
     effects: Vec<Effect>,
 }
 
@@ -137,7 +144,16 @@ impl Directory {
         let mut peers: Vec<_> = (0..chain.peers().width()).map(|_| Peer::new(now)).collect();
         peers[me.index()].entry =
             Entry { announced: announcement, release: Some(release.clone()), ..Entry::default() };
-        Self { chain, me, release, announcement, peers, effects: Vec::new() }
+        Self {
+            chain,
+            me,
+            release,
+            announcement,
+            peers,
+            unplaced: Vec::new(),
+            call_at: now,
+            effects: Vec::new(),
+        }
     }
 
     /// Goes on to a later epoch, and forgets whoever had a number that has been given out again.
@@ -145,30 +161,12 @@ impl Directory {
         self.peers.resize_with(chain.peers().width(), || Peer::new(now));
         chain.peers().newer_than(self.chain.peers()).for_each(|id| self.peers[id.index()] = Peer::new(now));
         self.chain = chain;
+        self.place();
     }
 
     /// An entry for each validator, in order.
     pub fn entries(&self) -> impl Iterator<Item = (ValidatorId, &Entry)> {
         self.chain.validators().map(|id| (id, &self.peers[id.index()].entry))
-    }
-
-    /// Where each key with a number was last known to be, if it has left too.
-    pub fn whereabouts(&self) -> Whereabouts {
-        let peers = self.chain.peers().iter();
-        peers
-            .filter_map(|(id, it)| Some((id, it.network_key, self.peers[id.index()].entry.address()?)))
-            .collect()
-    }
-
-    /// Takes those of an earlier run, but for founders. Nothing else says where a leaver is, though an old image
-    /// of it must be called (L12). Nor does a node that has lost its store have the registry.
-    pub fn list_again(&mut self, earlier: Whereabouts) {
-        for (id, key, address) in earlier {
-            let is_same = self.chain.peers().get(id).is_some_and(|it| it.network_key == key);
-            if is_same && !self.is_founder(id) {
-                self.list(id, address);
-            }
-        }
     }
 
     fn is_founder(&self, id: ValidatorId) -> bool {
@@ -190,6 +188,7 @@ impl Directory {
     pub fn list(&mut self, id: ValidatorId, address: SocketAddr) {
         if id == self.me {
             self.peers[id.index()].entry.listed = Some(address);
+            self.peers[id.index()].trail.add(address);
         }
         self.change(id, |entry| entry.listed = Some(address));
     }
@@ -222,6 +221,7 @@ impl Directory {
         let Some(peer) = self.peers.get_mut(id.index()).filter(|_| id != self.me) else { return };
         let before = peer.entry.address();
         edit(&mut peer.entry);
+        peer.entry.listed.into_iter().chain(peer.entry.address()).for_each(|it| peer.trail.add(it));
         if let Some(address) = peer.entry.address().filter(|&address| Some(address) != before) {
             peer.salts = rand::random();
             self.effects.push(Effect::Route { peer: id, address });
@@ -229,6 +229,7 @@ impl Directory {
     }
 
     pub fn tick(&mut self, now: Instant) {
+        self.call_former_addresses(now);
         let mut due: Vec<_> = self.chain.validators().filter(|&id| id != self.me).collect();
         due.iter().for_each(|&id| self.try_claim(id, now));
         due.retain(|id| self.peers[id.index()].greet_at <= now);

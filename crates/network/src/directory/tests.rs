@@ -1,6 +1,6 @@
 //! Directories on a network in virtual time. A note opens only for the validator that it was sealed for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::fixture;
 
@@ -257,7 +257,60 @@ fn b1063_a_founder_that_has_moved_and_left_is_called_where_its_old_images_are() 
     let mut node = Directory::new(later.into(), ValidatorId(0), release("a"), None, Instant::now());
     node.list_again(vec![(leaver, key, at(99))]);
     node.list_founder(leaver, at(4));
-    assert_eq!(node.whereabouts(), [(leaver, key, at(4))]);
+    assert_eq!(node.whereabouts().last(), Some(&(leaver, key, at(4))));
+    node.take_effects();
+    assert_eq!(former_ports(&mut node, Instant::now()), [99].into());
+}
+
+#[test]
+fn b1153_a_start_from_the_genesis_forgets_no_later_keys_address() {
+    let chain = fixture::credulous_chain(4);
+    let after = |chain: &Chain, round, left: &[u16], seated: &[u16]| {
+        let terms = fixture::terms(chain, fixture::PARAMETERS, left, seated);
+        chain.after(&fixture::handover(chain, fixture::header(chain, None, round), terms, 0)).unwrap()
+    };
+    let later = after(&after(&chain, 1, &[], &[4]), 2, &[4], &[]);
+    let leaver = (ValidatorId(4), later.peers().get(ValidatorId(4)).unwrap().network_key, at(99));
+    let now = Instant::now();
+    let mut node = Directory::new(chain, ValidatorId(0), release("a"), None, now);
+    node.list_again(vec![leaver]);
+    assert_eq!(node.whereabouts(), [leaver]);
+    node.follow(later.into(), now);
+    assert_eq!((node.whereabouts(), former_ports(&mut node, now)), (vec![leaver], [99].into()));
+}
+
+/// Where it calls in a tick at which calls are due.
+fn former_ports(node: &mut Directory, now: Instant) -> BTreeSet<u16> {
+    node.tick(now);
+    let called = |effect| match effect {
+        Effect::Send { address, note, .. } if note.is_empty() => Some(address.port()),
+        _ => None,
+    };
+    node.take_effects().into_iter().filter_map(called).collect()
+}
+
+#[test]
+fn b1150_every_address_that_a_member_has_had_is_called_in_each_slot_and_after_a_restart() {
+    let mut network = Network::of_four();
+    for port in [50, 60] {
+        network.relocate(0, port);
+        network.run(30);
+    }
+    let (slot, since) = (network.chain.slot_duration(), network.now);
+    network.run(20);
+    for port in [1, 50] {
+        let calls = network.sent.iter().filter(|it| it.at > since && it.port == port && it.from.0 == 1);
+        let times = Vec::from_iter([since].into_iter().chain(calls.map(|it| it.at)).chain([network.now]));
+        assert!(times.windows(2).all(|it| it[1] - it[0] < slot), "port {port}");
+    }
+
+    let mut node = Directory::new(Arc::clone(&network.chain), ValidatorId(1), release("a"), None, since);
+    node.adopt(ValidatorId(0), Some(network.signed(0, 60)));
+    node.list_again(network.nodes[&2].whereabouts());
+    network.chain.validators().for_each(|peer| node.list_founder(peer, at(peer.0 + 1)));
+    assert_eq!(former_ports(&mut node, since), [1, 50].into());
+    node.list_founder(ValidatorId(2), at(50));
+    assert_eq!(former_ports(&mut node, since + slot), [1, 3].into());
 }
 
 #[test]
