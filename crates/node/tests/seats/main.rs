@@ -320,6 +320,25 @@ fn b673_a_founder_with_no_upstream_is_led_back_by_keys_that_have_left() {
 fn b1062_a_founder_that_has_outlasted_the_others_comes_back_with_no_store() {
     let mut network = with_a_stranded_founder();
     network.start(3);
+    come_back_with_no_store(network);
+}
+
+#[test]
+fn b1153_so_does_one_whose_last_fellow_founder_is_down() {
+    let mut network = Network::found();
+    network.configs[3].follower = None;
+    evidence::run(async {
+        for (founder, heir) in [(0, 4), (1, 5)] {
+            network.claim(founder).await;
+            network.order(founder, SeatAction::Rotate { newcomer: network.newcomer(founder, heir) }).await;
+            network.await_voting(heir).await;
+        }
+    });
+    come_back_with_no_store(network);
+}
+
+/// Founder 3 does, while the other founders are down.
+fn come_back_with_no_store(mut network: Network) {
     let (config, members) =
         (network.configs[3].clone(), network.nodes[&4].handle().chain().members().clone());
     let has_saved = || {
