@@ -412,6 +412,18 @@ fn the_published_vectors_are_what_the_code_makes() {
 }
 
 #[test]
+fn b1152_an_expiry_is_judged_by_its_own_blocks_calendar_in_a_later_epoch() {
+    let Story { chains, handovers: [one, _], .. } = Story::new(Parameters::V3);
+    let closing = finality(&chains[0], Header { beat: Beat(43), ..one.finality.header });
+    let closed = chains[0].slot_closed_by(closing.header.beat).0;
+    assert_ne!(chains[1].slot_closed_by(closing.header.beat).0, closed);
+    for (chain, later) in chains.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let FailureProof { transfer, reason, .. } = expiry(&chains[0], closing.clone(), closed + later, &[]);
+        assert_eq!(FailureProof::new(chain, transfer, reason).is_some(), later == 0, "{chain:?}");
+    }
+}
+
+#[test]
 fn no_part_of_a_handover_can_be_altered() {
     let Story { chains: [founded, ..], handovers: [one, _], .. } = Story::new(Parameters::V3);
     common::assert_only_the_original_is_valid(&one, |handover| founded.after(handover).is_ok());
