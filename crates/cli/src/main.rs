@@ -131,7 +131,7 @@ impl Command {
             Self::Watch(arguments) => block_on(arguments.run(format)),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
-            Self::Signer(command) => command.run(),
+            Self::Signer(command) => block_on(command.run()),
             Self::Upgrade(command) => block_on(command.run()),
             Self::Validator(command) => block_on(command.run(format)),
         }

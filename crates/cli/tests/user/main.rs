@@ -23,6 +23,7 @@ mod seats;
 mod secrets;
 mod shares;
 mod shell;
+mod stalls;
 mod upgrades;
 mod vouching;
 mod wallets;
