@@ -10,6 +10,6 @@
 
 **Cost.** A new id in which the `?` is meant must be spelt without it.
 
-**Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. No spreadsheet was run.
+**Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. Filing each new id under its letters without their accents too would mend that for later payments. It changes the journal, and was not tried. No spreadsheet was run.
 
 **Tests.** `b1161_…` and `known_b1161_…` in the command line's `ambiguous`, `B1161` in the SDK's `orders`, and the pairs in `sdk/test/rewritten-ids.json`.
