@@ -227,6 +227,12 @@ impl Evidence {
         forks().find(|fork| fork.halts(self.epoch_number(), chain)).or_else(|| forks().next())
     }
 
+    /// The same with its epoch, as it is shown to peers. `chain` is the furthest that is known.
+    pub fn fork_to_show(&self, chain: &Chain) -> Option<(Offence, EpochId)> {
+        let epoch = self.epoch.unwrap_or_else(|| chain.at_genesis().epoch().id());
+        Some((self.fork(chain)?.clone(), epoch))
+    }
+
     pub fn offences(&self) -> impl Iterator<Item = &Offence> {
         self.charges.iter().map(|charge| &charge.offence)
     }

@@ -160,33 +160,86 @@ impl Closed {
     }
 
     /// Shows the fork to a peer that the `evidence` part does not hear, unless it has shown one.
-    pub(super) fn warn(&mut self, cx: &mut Context, peer: ValidatorId, message: &Message) {
-        let forked = || self.fork.as_ref().and_then(|fork| cx.chain.in_epoch(fork.epoch_number()));
+    pub(super) fn warn(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId, message: &Message) {
+        let forked =
+            || self.fork.as_ref().and_then(|it| blocks.furthest(&cx.chain).in_epoch(it.epoch_number()));
         match message {
             Message::Offence(offence) if offence.is_fork(forked().as_ref().unwrap_or(&cx.chain)) => {
                 _ = self.aware.insert(peer)
             }
-            _ => self.show_fork(cx, peer),
+            _ => self.show_fork(cx, blocks, peer),
         }
     }
 
     /// A slot has begun. No upstream ever asks a follower, so that hands the fork in.
-    pub(super) fn enter(&mut self, cx: &mut Context) {
+    pub(super) fn enter(&mut self, cx: &mut Context, blocks: &Blocks) {
         self.warned.clear();
         // Until this node halts, a number may yet go to another peer.
         self.aware.retain(|_| self.fork.is_some());
         if self.has_forked(cx) {
             let unaware = Vec::from_iter(cx.peers.upstreams().filter(|it| !self.aware.contains(it)));
-            unaware.into_iter().for_each(|upstream| self.show_fork(cx, upstream));
+            unaware.into_iter().for_each(|upstream| self.show_fork(cx, blocks, upstream));
         }
     }
 
-    fn show_fork(&mut self, cx: &mut Context, peer: ValidatorId) {
+    fn show_fork(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId) {
         if let Some(evidence) = &self.fork
-            && let Some((fork, epoch)) = evidence.fork(&cx.chain).zip(evidence.epoch)
             && self.warned.insert(peer)
+            && let Some((fork, epoch)) = evidence.fork_to_show(&blocks.furthest(&cx.chain))
         {
-            cx.send_in(epoch, Recipients::One(peer), Message::Offence(fork.clone()));
+            cx.send_in(epoch, Recipients::One(peer), Message::Offence(fork));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Parameters, encode, fixture};
+
+    use super::*;
+    use crate::message::Request;
+    use crate::testing::{Bench, Effects, Ledger, context};
+    use crate::{Question, serve_follower};
+
+    /// A node that has halted on a fork of `forked`, and has the epoch after the genesis only with that evidence.
+    fn halted(parameters: Parameters, left: &[u16], forked: u32) -> (Bench, Closed, Chain, Vec<u8>) {
+        let mut bench = Bench::on(&Ledger::with(parameters));
+        let founded = Arc::clone(&bench.cx.chain);
+        let terms = fixture::terms(&founded, fixture::PARAMETERS, left, &[]);
+        let handover = fixture::handover(&founded, fixture::header(&founded, None, 1), terms, 0);
+        let later = founded.after(&handover).unwrap();
+        let forked = later.in_epoch(forked).unwrap();
+        let [first, second] = [0, 1].map(|branch| fixture::quorum(&forked, fixture::justify(2, 3, branch)));
+        let fork = Offence::votes(first, second);
+        let (evidence, mut closed) = (Arc::new(Evidence::of(fork.clone(), &forked)), Closed::default());
+        bench.blocks.keep_beside_evidence(vec![handover.into()]);
+        bench.blocks.on_accused(Arc::clone(&evidence), true);
+        bench.sync();
+        closed.on_fork(evidence);
+        (bench, closed, later, encode(&*Arc::new(Message::Offence(fork)).tagged(forked.epoch().id())))
+    }
+
+    fn shown(closed: &mut Closed, chain: &Chain, blocks: &Blocks) -> Vec<Vec<u8>> {
+        let mut cx = context(&chain.clone().into());
+        closed.warn(&mut cx, blocks, ValidatorId(1), &Message::Ask(Request::Fork));
+        Effects::take(&mut cx).sent().into_iter().map(|(_, message)| encode(message)).collect()
+    }
+
+    #[test]
+    fn b1154_a_later_fork_is_shown_though_its_set_is_smaller() {
+        let (bench, mut closed, _, fork) = halted(fixture::PARAMETERS, &[2, 3], 1);
+        assert_eq!(shown(&mut closed, &bench.cx.chain, &bench.blocks), [fork]);
+    }
+
+    #[test]
+    fn b1154_a_fork_of_version_3_is_shown_to_peers_and_followers_after_an_upgrade() {
+        let (bench, mut closed, later, fork) = halted(Parameters::V3, &[], 0);
+        assert_eq!(shown(&mut closed, &later, &bench.blocks), std::slice::from_ref(&fork));
+        let question =
+            Question::of(&Arc::new(Message::Ask(Request::Fork)).tagged(later.epoch().id())).unwrap();
+        assert_eq!(
+            serve_follower(bench.blocks.store(), &later, &question).unwrap().map(|it| encode(&*it)),
+            Some(fork)
+        );
     }
 }

@@ -30,9 +30,8 @@ impl Lookout {
     pub fn first_call(store: &Store, chain: &Chain) -> Result<Arc<Message>, StoreError> {
         let latest = &store.furthest(chain);
         let evidence = store.evidence()?.filter(|evidence| evidence.halts(latest));
-        let fork = evidence.and_then(|it| it.fork(latest).cloned().zip(latest.in_epoch(it.epoch_number())));
-        Ok(match fork {
-            Some((fork, forked)) => Arc::new(Message::Offence(fork)).tagged(forked.epoch().id()),
+        Ok(match evidence.and_then(|it| it.fork_to_show(latest)) {
+            Some((fork, epoch)) => Arc::new(Message::Offence(fork)).tagged(epoch),
             None => Arc::new(Message::Ask(Request::Fork)).tagged(chain.epoch().id()),
         })
     }

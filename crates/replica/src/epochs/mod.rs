@@ -109,7 +109,7 @@ impl Epochs {
             }
             return Ok(Some(message.into_bare()));
         }
-        self.closed.warn(cx, from, message.bare());
+        self.closed.warn(cx, blocks, from, message.bare());
         match when {
             When::Present => {}
             When::Earlier(chain) => self.on_earlier(cx, blocks, from, &chain, message.bare())?,
@@ -180,7 +180,7 @@ impl Epochs {
         self.polled.clear();
         self.has_hurried = false;
         self.early.age();
-        self.closed.enter(cx);
+        self.closed.enter(cx, blocks);
         self.inherited.ask(cx, blocks)
     }
 
