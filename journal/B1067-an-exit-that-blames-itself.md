@@ -1,11 +1,12 @@
-# B1067. Damage to a block that is just becoming final ends the node, with the wrong reason
+# B1067. Damage to a block that was just becoming final ended the node, with the wrong reason
 
-**Open.** Found by an independent test of the store, by a model, which met it several times in its soaks.
+**Fixed.** Found by an independent test of the store, by a model, which met it several times in its soaks.
 
-**How it shows.** A body in the open segment of the log is damaged or deleted just before its block is applied. The node exits, and says that it asked its store to apply a block without its body, and that this is a bug. The next start mends it, and nothing is lost.
+**How it showed.** A body in the open segment of the log was damaged just before its block was applied. The node exited, and said that it had asked its store to apply a block without its body, and that this was a bug.
 
-**Cause.** By reading, the store drops the damaged body, and then takes the write that applies it for a mistake of its caller's.
+**Cause.** A follower's request read the body, and the store dropped it as damaged. The replica did not know, and applied the block.
 
-**Fix.** None was tried.
+**Fix.** A block that is being applied has just been executed, so its body is in memory. The replica now offers that with the write, and the store writes it only if it has dropped its own.
+A validator that meets the damage in answering a peer still stops, and names the file.
 
-**Test.** None.
+**Test.** `b1067_` in `crates/replica/src/chain/tests/edges.rs`. On real nodes whose log was spoilt as it grew, the first damaged block ended the old program with that message. The new one mended such blocks, until a peer asked for one.

@@ -10,7 +10,7 @@ use tessel_protocol::{
     Account, Beat, Certificate, Chain, Genesis, Header, Parameters, Round, Rules, SkipCertificate, Slot, Time,
 };
 use tessel_protocol::{ValidatorId, Vote, Wallet};
-use tessel_store::{Batch, MemoryFs, Store};
+use tessel_store::{Batch, MemoryFs, Options, Store};
 
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
@@ -94,6 +94,13 @@ impl Bench {
         let mut bench = Self::open(context(&ledger.chain), store, ledger.state(0).clone());
         bench.effects();
         bench
+    }
+
+    /// With a store that mends damage, as a running node's does.
+    pub fn healing(disk: Arc<MemoryFs>) -> Self {
+        let (ledger, options) = (Ledger::new(), Options { heals: true, ..Options::SMALL });
+        let store = Store::open_on(disk, "store".as_ref(), ledger.chain.id(), None, options).unwrap();
+        Self::open(context(&ledger.chain), store, ledger.state(0).clone())
     }
 
     fn open(mut cx: Context, store: Store, genesis_state: State) -> Self {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_protocol::{Certificate, Evidence, ValidatorId, fixture};
-use tessel_store::{Batch, Step};
+use tessel_store::{Batch, MemoryFs, Step};
 
 use crate::chain::advancing::PATIENCE_ROUNDS;
 use crate::chain::*;
@@ -174,4 +174,23 @@ fn a_restart_brings_back_the_blocks_that_are_certified_or_recent_and_says_what_w
     assert_eq!(rounds(&bench), [1, 25]);
     let skipped = |event| if let Event::Synced(durable) = event { durable.skipped } else { None };
     assert_eq!(bench.effects().events().into_iter().find_map(skipped), Some(Round(24 + PATIENCE_ROUNDS)));
+}
+
+#[test]
+fn b1067_a_body_that_a_reader_finds_damaged_just_before_it_is_applied_is_written_again() {
+    let (disk, payment) = (Arc::new(MemoryFs::default()), Ledger::payment(1));
+    let mut bench = Bench::healing(Arc::clone(&disk));
+    let header = bench.grow(None, 1, std::slice::from_ref(&payment));
+    bench.sync();
+    let (segment, _) = disk.files().into_iter().rfind(|(path, _)| path.starts_with("store/log")).unwrap();
+    disk.edit(&segment, |bytes| {
+        let at = bytes.windows(payment.bytes().len()).position(|it| it == payment.bytes()).unwrap();
+        bytes[at] ^= 1;
+    });
+    bench.finalize(&header);
+    let store = bench.blocks.store().clone();
+    assert!(store.body(&header.checkpoint()).is_err());
+    bench.sync();
+    assert_eq!(store.applied().unwrap().as_ref(), Some(&header));
+    assert_eq!(store.body(&header.checkpoint()).unwrap().as_ref(), Some(payment.bytes()));
 }
