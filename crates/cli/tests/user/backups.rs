@@ -363,6 +363,21 @@ fn b1075_a_start_syncs_a_store_that_was_copied_into_place_and_only_such_a_one() 
     }
 }
 
+/// As `rsync -a` does, the restore leaves alone the files that are equal.
+#[cfg(target_os = "linux")]
+#[test]
+fn b1181_so_it_does_if_only_the_files_that_differ_were_copied() {
+    let paid = Paid::new(0);
+    let shell = &paid.shell;
+    shell.write("disks.c", include_str!("disks.c"));
+    let line = "cc -Dflock=unused -shared -fPIC -o disks.so disks.c; cp -Rp v0/data/store/log .; cp -Rp log v0/data/store";
+    assert!(Command::new("sh").args(["-ec", line]).current_dir(shell.path("")).status().unwrap().success());
+    let node = shell.start("LD_PRELOAD=./disks.so UNSYNCED=v0/data/store/manifest node --home v0");
+    until(|| node.errors().contains("cannot sync") || shell.answers(&paid.url));
+    assert!(node.errors().contains("cannot sync"));
+    node.end();
+}
+
 #[test]
 fn b1078_an_export_brings_back_a_store_that_has_lost_its_snapshots_too() {
     let paid = Paid::new(300);

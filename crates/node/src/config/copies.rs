@@ -27,7 +27,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 impl Config {
     pub(super) fn sync_if_copied(&self, disk: ErasDisk) -> Result<()> {
         let store = self.store_path();
-        if is_noted(&store) || entries(&store).next().is_none() {
+        if (is_noted(&store) && !has_a_copied_segment(&store)) || entries(&store).next().is_none() {
             return Ok(());
         }
         let mut paths = Vec::from_iter(entries(&self.data).filter(|path| path.is_file()));
@@ -70,7 +70,7 @@ fn sync(paths: &[PathBuf]) -> Result<()> {
     })
 }
 
-/// No copy has the same, even one that is made over the store. The file never changes, and `cp -p` cannot set this time.
+/// No copy of that file has the same, even one that is made over the store. The file never changes, and `cp -p` cannot set this time.
 fn stamp(store: &Path) -> Option<String> {
     let file = store.join(BAR).metadata().ok()?;
     Some(format!("{} {}.{:09}\n", file.ino(), file.ctime(), file.ctime_nsec()))
@@ -78,6 +78,13 @@ fn stamp(store: &Path) -> Option<String> {
 
 fn is_noted(store: &Path) -> bool {
     stamp(store).is_some_and(|stamp| fs::read(store.join(NOTE)).is_ok_and(|note| note == stamp.as_bytes()))
+}
+
+/// `rsync -a` over the store passes over the stamp's file, which is equal. The segments that it brings keep their old times,
+/// whereas the node's own writes set both of these at once.
+fn has_a_copied_segment(store: &Path) -> bool {
+    let mut segments = entries(&store.join("log")).filter_map(|path| path.metadata().ok());
+    segments.any(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
