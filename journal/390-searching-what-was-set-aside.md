@@ -13,4 +13,4 @@ It only reads them, and checks each body against its header. So unlike [going ba
 
 **What failed.** The first version filled in all of an era's empty blocks once it had found any body. Two bodies can be equal, so an era that nobody had fell into dozens of runs. Empty blocks now come back only beside held ones.
 
-**Limits.** It takes no body [above the applied tip](B1058-zeros-from-a-disk-that-dropped-out.md). If a frame loses both its head and its records, its bodies are found by trying the next sixteen blocks, and the first sixteen that are sought, at each byte. Trying every header there would hash a body for each header at each transfer. So they can be missed if over sixteen earlier blocks of their era are nowhere.
+**Limits.** It takes no body above the applied tip, where the node [reads them itself](B1058-zeros-from-a-disk-that-dropped-out.md). It can [miss bodies](B1066-bodies-that-the-search-misses.md) whose frame has lost both its head and its records.

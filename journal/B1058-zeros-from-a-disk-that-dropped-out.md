@@ -1,6 +1,6 @@
 # B1058. A disk that dropped out during a move of the eras was copied as zeros
 
-**Fixed in part.** Found by an independent test of [B923](B923-a-move-off-a-failing-disk.md)'s fix, by a model.
+**Fixed.** Found by an independent test of [B923](B923-a-move-off-a-failing-disk.md)'s fix, by a model.
 
 **How it showed.** Reads failed for one second during the start that moves the eras. A whole file was copied as zeros, and a lone validator went back and never returned. The log advised deleting the sound folder once no block was lacking, which the node at first claimed.
 
@@ -10,7 +10,9 @@
 
 A page that fails for longer, in a file that is otherwise sound, is still copied as zeros. The old folder then stays, and the node [searches it](390-searching-what-was-set-aside.md) until it gives the body.
 
-**Left.** If the page is of a block since the newest snapshot, the store goes back behind it, and the search takes no body above the applied tip. Peers give it, but the only validator of a chain then waits until its operator copies the file back from the old folder.
-An independent test by a model showed that on a real node. No fix was tried. A start could search before it goes back, and write the body as `history import` does.
+The search takes no body above the applied tip. So if the page was of a block since the newest snapshot, the store went back, and the only validator of a chain waited for ever. An independent test by a model showed that on a real node.
+A node that has gone back already tries its own later bodies in every slot. It now also reads them at their places in the old folder, or in a segment that a fold has set aside. That changes no file.
 
-**Tests.** `known_b1058` and the `b1058_` tests in `crates/node/src/eras/tests.rs` and `crates/store/tests/set_aside.rs`, and scripts on a real node.
+Calling the move off was rejected, since a lasting bad sector in a recent block would then fail every start, as in B923.
+
+**Tests.** The `b1058_` tests in `crates/node/src/eras/tests.rs` and `crates/store/tests/set_aside.rs`, and scripts on a real node.

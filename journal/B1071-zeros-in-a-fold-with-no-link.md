@@ -6,6 +6,6 @@
 
 **Cause.** The fold could not link the segment into the era, so it copied zeros. It kept the segment in `store/damaged`, which nothing read. With no hard links at all, it deleted the segment.
 
-**Fix.** The node [searches that folder](390-searching-what-was-set-aside.md). With no links, the segment is moved there once the fold is done. Only there, a crash between those two steps still drops it.
+**Fix.** The node [searches that folder](390-searching-what-was-set-aside.md). With no links, the segment is moved there once the fold is done. A crash between those two steps was [B1066](B1066-bodies-that-the-search-misses.md).
 
 **Test.** `b1071_` in `crates/store/tests/set_aside.rs`, and the tester's script on a real node.

@@ -51,6 +51,14 @@ impl Aside {
         Ok(())
     }
 
+    /// Takes out of the log a folded segment that a crash has left there. A copy here may have zeros for its bad sectors.
+    pub fn clear(&self, segment: u64) -> io::Result<()> {
+        match self.folder.numbers()?.contains(&segment) {
+            true => self.take(segment),
+            false => self.log.fs.remove(&self.log.numbered(segment)),
+        }
+    }
+
     /// `None` if the segment is here already. A log that has gone back uses its numbers again, for other segments.
     fn free_name(&self, segment: u64) -> io::Result<Option<PathBuf>> {
         let (fs, first) = (&self.log.fs, self.folder.numbered(segment));

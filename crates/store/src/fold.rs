@@ -34,15 +34,16 @@ impl Store {
     pub(crate) fn fold_up_to(&self, open: u64) -> Result<(), StoreError> {
         let _turn = self.shared.folding.lock();
         let (log, first) = (&self.shared.log.folder, self.recent().manifest.segment);
-        let numbers = log.numbers()?;
+        let (numbers, aside) = (log.numbers()?, Aside::of(&self.shared.folder));
+        let mut left_over = numbers.iter().filter(|&&number| number < first);
         // First too, since a fold may need the room that they take.
         self.tidy_eras()?;
         for pair in numbers.windows(2).filter(|pair| first <= pair[0] && pair[1] <= open) {
-            if self.fold(pair[0], pair[1])? == Spent::No {
-                Aside::of(&self.shared.folder).take(pair[0])?;
-            }
-            for &number in numbers.iter().filter(|&&number| number == pair[0] || number < first) {
-                log.fs.remove(&log.numbered(number))?;
+            let spent = self.fold(pair[0], pair[1])?;
+            left_over.try_for_each(|&number| aside.clear(number))?;
+            match spent {
+                Spent::Yes => log.fs.remove(&log.numbered(pair[0]))?,
+                Spent::No => aside.take(pair[0])?,
             }
         }
         self.tidy_eras()
@@ -141,9 +142,13 @@ impl Store {
         if has_zeros {
             tracing::warn!(segment, "a body in the store's log cannot be read; check the store's own disk");
         }
-        // A link is there before the manifest is, so no crash can come between.
-        let is_spent = !has_zeros || Aside::of(&self.shared.folder).link(segment)?;
-        Ok((moves, if is_spent { Spent::Yes } else { Spent::No }))
+        // Both come before the manifest, after which a crash leaves nothing else to tell the segment from a spent one.
+        let aside = Aside::of(&self.shared.folder);
+        if !has_zeros || aside.link(segment)? {
+            return Ok((moves, Spent::Yes));
+        }
+        aside.copy(segment)?;
+        Ok((moves, Spent::No))
     }
 
     /// Frees the name of a segment's file in an era, and returns it.

@@ -126,7 +126,10 @@ impl Store {
     /// Such a body, of this header's round. The caller must compare it with the header.
     pub fn once_held_body(&self, header: &Header) -> Result<Option<Bytes>, StoreError> {
         let item = self.item(Key::new(header.epoch(), header.round, Kind::Body))?;
-        item.as_ref().and_then(Item::place).map(|place| self.read_part(place, Part::Body, true)).transpose()
+        let read = |place| {
+            self.read_part(place, Part::Body, true).or_else(|error| self.original_body(place).ok_or(error))
+        };
+        item.as_ref().and_then(Item::place).map(read).transpose()
     }
 
     /// Finds the damage that would stop a node just after its start.

@@ -90,6 +90,7 @@ impl Store {
     /// Notes that a body could not be read. If its whole file has gone, so have the others in that.
     pub(crate) fn lose(&self, place: &Place, error: &StoreError) -> Result<(), StoreError> {
         let height = place.body.height;
+        self.note_read(height, Some(error));
         if !self.shared.recent.write().lose(height..height + 1) {
             return Ok(());
         }
@@ -180,10 +181,26 @@ impl Store {
     pub(crate) fn can_read(&self, place: &Place) -> Result<bool, StoreError> {
         let extents = place.extents();
         let read = move |file: Reader| extents.into_iter().try_for_each(|it| file.checked(it).map(drop));
-        match self.read_in_time(*place, read) {
+        let read = self.read_in_time(*place, read);
+        self.note_read(place.body.height, read.as_ref().err());
+        match read {
             Err(hung @ StoreError::Hung(_)) => Err(hung),
             read => Ok(read.is_ok()),
         }
+    }
+
+    fn note_read(&self, height: Height, error: Option<&StoreError>) {
+        let unread = &mut self.shared.recent.write().unread;
+        match error {
+            None | Some(StoreError::Damaged(_)) => unread.remove(height..height + 1),
+            Some(_) => unread.insert(height..height + 1),
+        }
+    }
+
+    /// Whether any of these lost bodies may be sound, on a disk that fails or hangs for now.
+    pub fn may_yet_read(&self, lost: &Heights) -> bool {
+        let (is_hung, recent) = (self.check_eras().is_err(), self.recent());
+        lost.iter().any(|run| is_hung || recent.unread.overlaps(run) || recent.half_searched.overlaps(run))
     }
 
     /// Where the bodies of a run of final blocks were written.

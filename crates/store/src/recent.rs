@@ -19,10 +19,14 @@ pub(crate) struct Recent {
     pub has_new_losses: bool,
     /// Those of them whose bodies can be read, and are wrong.
     pub rejected: BTreeSet<Height>,
+    /// Those whose last read failed, and so may yet work.
+    pub unread: Heights,
     /// The [holes](crate::holes) that have been found since the start.
     pub holes: Heights,
     /// The lacking heights that the [search](crate::search) is done with, if one runs.
     pub searched: Option<Heights>,
+    /// Those of them for which it could not read some file.
+    pub half_searched: Heights,
     /// While it is [going back](crate::lost_packs), any pack that is lost reads as empty.
     pub is_going_back: bool,
     /// Whether the applied tip has been lowered since the start.
@@ -35,15 +39,17 @@ pub(crate) type Moves = HashMap<Place, Place>;
 
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
-        let (items, heights, rejected, holes) = Default::default();
+        let (items, heights, rejected, unread, holes) = Default::default();
         Self {
             manifest,
             items,
             heights,
             has_new_losses: false,
             rejected,
+            unread,
             holes,
             searched: None,
+            half_searched: Heights::new(),
             is_going_back: false,
             has_gone_back: false,
         }

@@ -80,11 +80,13 @@ impl Search {
                 self.search_era(store, era, &heights, searcher).is_ok_and(|it| it && has_listed_all);
             if !is_done {
                 self.failed.extend(heights.iter().cloned());
+                store.shared.recent.write().half_searched.extend(heights.iter().cloned());
                 self.steps = if is_retrying { self.steps } else { 0 };
             }
             self.done.extend(heights);
             store.shared.recent.write().searched = Some(self.done.clone());
         }
+        store.shared.recent.write().half_searched = self.failed.clone();
     }
 
     /// Takes note of what has been set aside. Says whether all could be read.

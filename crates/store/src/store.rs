@@ -111,6 +111,8 @@ pub(crate) struct Shared {
     pub packs: Packs,
     pub snapshots: Snapshots,
     pub overdue: Overdue,
+    /// A former disk of eras that hangs must not hold up the reads of the present one.
+    pub overdue_elsewhere: Overdue,
     pub outgoing: Outgoing,
     /// Nobody waits for the disk while holding it.
     pub recent: RwLock<Recent>,
@@ -257,6 +259,7 @@ impl Store {
             recent: RwLock::new(recent),
             writer: Mutex::new(Writer::before(next)),
             overdue,
+            overdue_elsewhere: Overdue::default(),
             outgoing,
             folding: Mutex::default(),
             unsaved: Default::default(),

@@ -21,6 +21,11 @@ const WRITE_BYTES: usize = 1 << 20;
 const RESUMING_BLOCKS: usize = 16;
 /// and for as many more as a bad stretch of this size may have held.
 const SPOILED_BYTES: usize = 1 << 16;
+/// Any other wanted body is tried where its number of transfers and its size fit, until so much has been tried in vain.
+const GUESSED_BYTES: usize = 64 << 20;
+/// What a try costs apart from its body, and what the reading of a transfer does, as bytes of a body.
+const GUESS_BYTES: usize = 2_048;
+const TRANSFER_BYTES: usize = 8;
 /// No body begins with so many zeros, though they spell transfers.
 const BLANK_BYTES: usize = 128;
 
@@ -30,6 +35,9 @@ pub(crate) struct Walk<'a, S> {
     /// All of the era that have a body, since one that is not wanted still shows where the next begins.
     headers: BTreeMap<Height, Arc<Header>>,
     wanted: Heights,
+    /// Those that have transfers, by the number of those and their size.
+    shapes: BTreeMap<(usize, usize), Vec<Arc<Header>>>,
+    guessed_bytes: usize,
     /// The blocks with no body that are wanted too. They leave no trace in most files.
     empty: BTreeMap<Height, Arc<Header>>,
     /// The segments that the wanted bodies were written to, if the store knows that of each.
@@ -47,9 +55,21 @@ impl<'a, S: Searcher> Walk<'a, S> {
         era: Range<Height>,
         sought: &Heights,
     ) -> Result<Self, StoreError> {
-        let (headers, wanted, empty, batch) = Default::default();
+        let (headers, wanted, shapes, guessed_bytes, empty, batch) = Default::default();
         let (homes, last) = (Some(BTreeSet::new()), Height(0));
-        let mut walk = Self { store, searcher, headers, wanted, empty, homes, last, batch, bytes: 0 };
+        let mut walk = Self {
+            store,
+            searcher,
+            headers,
+            wanted,
+            shapes,
+            guessed_bytes,
+            empty,
+            homes,
+            last,
+            batch,
+            bytes: 0,
+        };
         for height in (era.start.0..era.end.0).map(Height) {
             let Some(header) = store.header_at(height)? else { continue };
             if sought.contains(&height) {
@@ -71,6 +91,10 @@ impl<'a, S: Searcher> Walk<'a, S> {
             return Ok(());
         }
         self.wanted.insert(height..height + 1);
+        if header.transfers > 0 {
+            let shape = (header.transfers as usize, header.body.size());
+            self.shapes.entry(shape).or_default().push(Arc::clone(header));
+        }
         match (place, &mut self.homes) {
             (Some(place), Some(homes)) => _ = homes.insert(place.segment),
             _ => self.homes = None,
@@ -176,7 +200,32 @@ impl<'a, S: Searcher> Walk<'a, S> {
                 }
             }
         }
-        Ok(found.into_keys().collect())
+        if found.is_empty() && skipped > 0 {
+            self.guess(bytes, accounts)
+        } else {
+            Ok(found.into_keys().collect())
+        }
+    }
+
+    /// The same for the wanted bodies that are not near the last.
+    fn guess(&mut self, bytes: &Bytes, accounts: u32) -> Result<Vec<usize>, StoreError> {
+        let most = self.shapes.keys().next_back().map_or(0, |(transfers, _)| *transfers);
+        for shape @ (_, size) in body_lengths(bytes, accounts).take(most + 1).enumerate().skip(1) {
+            self.guessed_bytes += TRANSFER_BYTES;
+            if self.guessed_bytes >= GUESSED_BYTES {
+                break;
+            }
+            let Some(headers) = self.shapes.get(&shape).cloned() else { continue };
+            let Some(length) = record_length(bytes, size) else { continue };
+            for header in headers {
+                if self.guessed_bytes < GUESSED_BYTES && self.offer(&header, bytes.slice(..length))? {
+                    self.last = header.height;
+                    return Ok(vec![length]);
+                }
+                self.guessed_bytes += GUESS_BYTES + size;
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Says whether it is the header's, and keeps it if it is wanted.

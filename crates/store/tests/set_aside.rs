@@ -5,7 +5,7 @@ mod common;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use common::{Block, World, content, files_in, find, flip, write};
@@ -111,6 +111,17 @@ impl Node {
     }
 }
 
+/// No link can be made in this folder, and no body of this length can be read in the log.
+fn failing_fold(unlinked: &'static str, length: usize) -> impl Fn(Call, &Path) -> io::Result<()> {
+    move |call, path| {
+        let is_bad = match call {
+            Call::Link => path.starts_with(unlinked),
+            _ => call == Call::Read(length) && path.starts_with("data/store/log"),
+        };
+        if is_bad { Err(io::Error::from_raw_os_error(5)) } else { Ok(()) }
+    }
+}
+
 fn old() -> Heights {
     [Height(1)..Height(65)].into()
 }
@@ -155,6 +166,30 @@ fn b957_nor_does_the_loss_of_all_that_describes_them_if_few_others_are_sought() 
     assert_eq!(node.search(), Vec::from_iter(1..=64));
 }
 
+/// What comes back of an era that is otherwise nowhere. In the place of all that describes two late bodies, there are so many
+/// copies of a spoilt one, an early one, and zeros.
+fn found_after(spoilt: usize) -> Vec<u32> {
+    let node = Node::keeping(6);
+    let (segment, frames) = node.fetch(&[&[58, 59], &[1]]);
+    let (_, bodies) = find(&node.disk, &node.block(58).body);
+    let (mut wrong, early) = (node.block(58).body.to_vec(), node.block(33));
+    *wrong.last_mut().unwrap() ^= 1;
+    let junk = [&wrong.repeat(spoilt)[..], &early.body, &early.transfers.nonces(), &[0; 140]].concat();
+    node.disk.edit(&segment, |bytes| drop(bytes.splice(frames[0].start..bodies, junk)));
+    filled(node.search())
+}
+
+#[test]
+fn b1066_nor_if_many_earlier_blocks_of_their_era_are_nowhere() {
+    assert_eq!([0, 100].map(found_after), [[1, 33, 58, 59]; 2]);
+}
+
+/// Those could be the rest of a large body whose start was lost too.
+#[test]
+fn known_b1066_they_are_missed_behind_very_many_transfers_that_fit_their_headers() {
+    assert_eq!(found_after(6_000), [1, 33], "B1066 seems to be mended");
+}
+
 /// The log uses a segment's number again, and some file systems have no links.
 #[test]
 fn b1070_a_second_rot_before_any_search_replaces_nothing_and_is_kept_too() {
@@ -178,10 +213,7 @@ fn b1071_a_read_that_fails_during_a_fold_costs_no_body_where_no_link_reaches_the
         let node = Node::keeping(6);
         node.fetch(&[&[1]]);
         let (store, length) = (node.open(), node.block(1).body.len());
-        node.fail(move |call, path| match call {
-            Call::Link => path.starts_with(unlinked),
-            _ => call == Call::Read(length) && path.starts_with("data/store/log"),
-        });
+        node.disk.set_hook(failing_fold(unlinked, length));
         write(&store, |_| ()).unwrap();
         assert_eq!(sound(&store), [0; 0]);
         drop(store);
@@ -232,18 +264,97 @@ fn a_search_writes_nothing_again_that_only_could_not_be_read_for_a_while() {
     assert_eq!(files_in(&node.disk, "data/store"), before);
 }
 
-/// The search takes no body above the applied tip.
-#[test]
-fn known_b1058_a_body_since_the_newest_snapshot_is_not_taken_from_the_old_folder() {
+/// The body that a start goes back behind, as the node then reads it.
+fn regained(node: &Node, height: u32) -> Option<Bytes> {
+    let store = node.open();
+    node.world.load(&store).unwrap();
+    assert_eq!(store.applied().unwrap().unwrap().height, Height(height - 1));
+    store.once_held_body(&node.block(height).header).ok().flatten()
+}
+
+fn past_a_snapshot() -> Node {
     let mut node = Node::keeping(TIP);
     node.blocks.push(node.world.block(node.blocks.last(), 2 * TIP + 2, 2));
     node.world.commit(&node.open(), node.block(TIP + 1), TIP).unwrap();
-    write(&node.open(), |_| ()).unwrap();
-    node.move_badly("data/store.eras-1f", TIP + 1);
-    for _ in 0..2 {
-        let store = node.open();
-        node.world.load(&store).unwrap();
-        Search::begin(&store).step(&store, &[Height(1)..Height(TIP + 2)].into(), &node);
-        assert_eq!(store.applied().unwrap().unwrap().height, Height(TIP), "B1058 seems to be mended");
+    node
+}
+
+#[test]
+fn b1058_a_body_since_the_newest_snapshot_is_read_from_the_old_folder_once_that_works() {
+    for (folder, is_noted) in [("data/store.eras-1f", false), ("data/store/old-disk", true)] {
+        let node = past_a_snapshot();
+        write(&node.open(), |_| ()).unwrap();
+        node.move_badly(folder, TIP + 1);
+        if is_noted {
+            node.put(format!("data/store/eras/{FORMER_ERAS}1").as_ref(), b"old-disk".into());
+        }
+        node.fail(move |call, path| matches!(call, Call::Read(_)) && path.starts_with(folder));
+        assert_eq!(regained(&node, TIP + 1), None);
+        node.fail(|_, _| false);
+        assert_eq!(regained(&node, TIP + 1).as_ref(), Some(&node.block(TIP + 1).body));
     }
+}
+
+#[test]
+fn b1058_so_is_one_that_a_fold_copied_as_zeros() {
+    for unlinked in ["data/store/eras", ""] {
+        let node = past_a_snapshot();
+        let (store, body) = (node.open(), &node.block(TIP + 1).body);
+        node.disk.set_hook(failing_fold(unlinked, body.len()));
+        write(&store, |_| ()).unwrap();
+        drop(store);
+        node.fail(|_, _| false);
+        assert_eq!(regained(&node, TIP + 1).as_ref(), Some(body));
+    }
+}
+
+/// If the read never works, only the segment itself has the body, and a power cut may tear its renaming.
+#[test]
+fn b1066_no_crash_in_a_fold_drops_a_body_that_could_not_be_read_where_there_are_no_links() {
+    for (is_lasting, power_cuts) in [(false, 4), (true, 0)] {
+        let node = Node::keeping(6);
+        let (segment, frames) = node.fetch(&[&[1]]);
+        let (store, fail) = (node.open(), failing_fold("", node.block(1).body.len()));
+        let (disk, (crash, crashes)) = (Arc::downgrade(&node.disk), mpsc::channel());
+        node.disk.set_hook(move |call, path| {
+            if !matches!(call, Call::Open | Call::Read(_)) {
+                crash.send(MemoryFs::clone(&disk.upgrade().unwrap())).unwrap();
+            }
+            if is_lasting && path == segment && call == Call::Read(frames[0].end) {
+                return Err(io::Error::from_raw_os_error(5));
+            }
+            fail(call, path)
+        });
+        write(&store, |_| ()).unwrap();
+        assert_eq!(sound(&store), [0; 0]);
+        for (moment, killed) in crashes.try_iter().enumerate() {
+            for disk in (0..power_cuts).map(|seed| killed.after_power_cut(seed)).chain([killed.clone()]) {
+                let node = Node { disk: disk.into(), ..node.clone() };
+                node.fail(|call, _| call == Call::Link);
+                (0..2).for_each(|_| write(&node.open(), |_| ()).unwrap());
+                assert_eq!(filled(node.search()), [1], "moment {moment}, lasting: {is_lasting}");
+            }
+        }
+    }
+}
+
+#[test]
+fn b1180_a_lost_body_is_awaited_for_as_long_as_a_file_that_may_have_it_cannot_be_read() {
+    let (node, lost) = (Node::keeping(TIP), [Height(37)..Height(38)].into());
+    let store = node.open();
+    node.fail(|call, path| matches!(call, Call::Read(_)) && path.starts_with("data/store/eras"));
+    assert!(!store.reads_back(Height(37)).unwrap() && store.may_yet_read(&lost));
+    drop(store);
+
+    node.fail(|_, _| false);
+    node.move_badly("data/store.eras-1f", 37);
+    let store = node.open();
+    assert!(!store.reads_back(Height(37)).unwrap() && !store.may_yet_read(&lost));
+    node.fail(|call, path| matches!(call, Call::Read(_)) && path.starts_with("data/store.eras-1f"));
+    let mut search = Search::begin(&store);
+    search.step(&store, &lost, &node);
+    assert!(store.may_yet_read(&lost));
+    node.fail(|_, _| false);
+    search.step(&store, &lost, &node);
+    assert!(store.reads_back(Height(37)).unwrap() && !store.may_yet_read(&lost));
 }

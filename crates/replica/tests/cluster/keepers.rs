@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use tessel_protocol::{Height, ValidatorId};
 use tessel_replica::{Era, Errand, Found, Input, Limits, Message, Piece, Request, Settings};
-use tessel_store::Batch;
-use tessel_store::fs::Fs;
+use tessel_store::fs::{Call, Fs};
+use tessel_store::{Batch, Survey};
 
 use crate::harness::{Cluster, MINUTE_MS};
 
@@ -155,6 +155,36 @@ fn b744_a_validator_is_not_sure_of_a_search_until_it_has_the_eras_that_it_keeps(
     assert!(is_sure(&cluster, other) && !is_sure(&cluster, keeper));
     assert!(cluster.run_until(MINUTE_MS, |it| is_sure(it, keeper)));
     assert!(cluster.store(keeper).held().unwrap().contains(&height));
+}
+
+#[test]
+fn b1180_nor_while_it_cannot_read_a_last_copy_that_its_index_lacks() {
+    let (mut cluster, height, other) = pruned();
+    let (keeper, mut batch) = ((other + 1) % 4, Batch::default());
+    let is_sure = |it: &Cluster| it.status(keeper).history.is_searchable(it.store(keeper), height).unwrap();
+    batch.prune(height..height + 1);
+    // A start moves the log's bodies to the folder of their era.
+    cluster.cut_power(keeper);
+    cluster.start(keeper);
+    cluster.run(10_000);
+    cluster.cut_power(keeper);
+    (0..4).filter(|&me| me != keeper).for_each(|me| cluster.store(me).write(batch.clone()).unwrap());
+    let (files, size) = (
+        cluster.nodes[keeper].files.clone(),
+        cluster.store(other).final_header(height).unwrap().unwrap().body.size(),
+    );
+    files.remove_folder(Path::new("store/index")).unwrap();
+    files.set_hook(move |call, path| match call == Call::Read(size) && path.starts_with("store/eras") {
+        true => Err(std::io::Error::from_raw_os_error(5)),
+        false => Ok(()),
+    });
+    cluster.start(keeper);
+    assert!(!cluster.store(keeper).reads_back(height).unwrap());
+    assert!(cluster.run_until(4 * MINUTE_MS, |it| it.status(keeper).history.given_up.contains(&height)));
+    assert!(!is_sure(&cluster));
+    files.set_hook(|_, _| Ok(()));
+    Survey::default().step(cluster.store(keeper)).unwrap();
+    assert!(cluster.run_until(MINUTE_MS, is_sure));
 }
 
 #[test]

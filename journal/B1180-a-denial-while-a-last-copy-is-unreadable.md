@@ -1,0 +1,13 @@
+# B1180. A node denied a paid transfer while its last copy could not be read
+
+**Fixed.** A lead of an independent test of the store, by a model, and then shown on a real node.
+
+**Seen.** A lone validator was restarted with a bad page in an old block. It said `busy` for a few seconds, and then `not_found` for a transfer in that block, until the page could be read again.
+
+**Cause.** The block's entries in the index had been only in memory, and could not be built again. Once no peer had the block and the search was done, it counted as gone for good, though the node went on trying to read it.
+
+**Fix.** A look-up that finds nothing says `busy` while a lost block is not indexed and may yet be read. That is while its last read failed, the disk of eras hangs, or the search could not read some file for it.
+
+**Cost.** If such a read fails for good and nobody has the block, every unknown id gets `busy` until the operator imports the block or forgets its era. Bodies that are wrong or missing hold up nothing, as before.
+
+**Tests.** `b1180_` in `crates/replica/tests/cluster/keepers.rs` and `crates/store/tests/set_aside.rs`, and a script on a real node.
