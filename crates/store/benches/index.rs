@@ -52,8 +52,16 @@ fn main() {
     let (last, kept) = (blocks(1).unwrap_or(10_000), blocks(2).unwrap_or(u32::MAX));
     let folder = scratch.path().join("index");
     let open = |held| {
-        Index::open(Arc::new(OsFs), folder.clone(), ChainId([0; 32]), held, true, tessel_store::Stagger::NONE)
-            .unwrap()
+        Index::open(
+            Arc::new(OsFs),
+            folder.clone(),
+            ChainId([0; 32]),
+            held,
+            Height(u32::MAX),
+            true,
+            tessel_store::Stagger::NONE,
+        )
+        .unwrap()
     };
     let index = open(Default::default());
     let (first, tip, is_done) = (AtomicU32::new(1), AtomicU32::new(0), AtomicBool::new(false));

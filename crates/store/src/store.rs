@@ -241,13 +241,22 @@ impl Store {
 
         let (fs, held, is_threaded) =
             (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
+        let anchored = recent.manifest.tips.anchored.height;
         let mut moving = Background::new("move", is_threaded && options.eras_disk != ErasDisk::Same)?;
         moving.patience = options.longest_read;
         let workers = Workers {
             moving,
             folding: Background::staggered("fold", is_threaded, options.stagger, LONGEST_FOLD_PAUSE)?,
             saving: Background::staggered("snapshot", is_threaded, options.stagger, LONGEST_SNAPSHOT_PAUSE)?,
-            index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded, options.stagger)?,
+            index: Index::open(
+                fs,
+                folder.path.join(INDEX),
+                chain,
+                held,
+                anchored,
+                is_threaded,
+                options.stagger,
+            )?,
             statements: OnceLock::new(),
         };
         let shared = Shared {

@@ -5,9 +5,9 @@ mod common;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
-use common::{Block, World, count, files_in, film, flip};
+use common::{Block, World, content, count, files_in, film, flip, write};
 use tessel_protocol::{Address, Height};
-use tessel_store::fs::Call;
+use tessel_store::fs::{Call, Draft};
 use tessel_store::{MemoryFs, Order, Store, StoreError};
 
 const SPANS: &str = "store/statements/spans";
@@ -154,4 +154,37 @@ fn no_write_fails_because_statements_cannot_be_written() {
     grow(&store, &CHAIN.1[..24], u32::MAX);
     assert_eq!(files_in(&disk, SPANS), []);
     audit(&store).unwrap();
+}
+
+/// The indexes write a file after 2,048 blocks.
+#[test]
+fn b1182_blocks_that_take_the_heights_of_lost_ones_are_indexed_after_a_restart() {
+    let (world, mut blocks) = (&CHAIN.0, Vec::new());
+    let open = |disk: &Arc<MemoryFs>| {
+        let store = Store::new(disk.clone(), world.chain.id()).unwrap();
+        store.keep_statements(&world.chain, u64::MAX / 8).unwrap();
+        world.load(&store).map(|_| store).unwrap()
+    };
+    let (disk, mut earlier) = (Arc::default(), None);
+    let store = open(&disk);
+    for block in world.blocks(0).take(2_048) {
+        write(&store, |batch| block.store(batch)).unwrap();
+        write(&store, |batch| world.finalize(&block, batch)).unwrap();
+        earlier = earlier.or_else(|| Some(Arc::new(MemoryFs::clone(&disk))));
+        blocks.push(block);
+    }
+    let earlier = earlier.unwrap();
+    for folder in ["store/index", "store/statements/index"] {
+        let (run, _) = files_in(&disk, folder).pop().unwrap();
+        Draft::replace(&*earlier, &run, content(&disk, &run).into()).unwrap();
+    }
+
+    let new = world.block(blocks.first(), 5, 1);
+    world.commit(&open(&earlier), &new, 10).unwrap();
+    for seed in 0..8 {
+        let (store, transfer) = (open(&earlier.after_power_cut(seed).into()), new.transfers.list()[0]);
+        assert_eq!(store.locate(&transfer.id()).unwrap(), [Height(2)]);
+        let named = store.heights_naming(&[transfer.from], Height(2)..Height(3), Order::Ascending, 1);
+        assert_eq!(named.unwrap(), [Height(2)]);
+    }
 }

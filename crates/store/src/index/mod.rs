@@ -107,13 +107,14 @@ impl Index {
         folder: PathBuf,
         chain: ChainId,
         held: Heights,
+        anchored: Height,
         threaded: bool,
         stagger: Stagger,
     ) -> Result<Self, StoreError> {
         let [run_entries, run_blocks] =
             [SIZES.run_entries, SIZES.run_blocks].map(|it| stagger.shrink(it as u64) as usize);
         let sizes = Sizes { run_entries, run_blocks, ..SIZES };
-        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, sizes, Key::all)
+        Self::with_sizes(Folder::new(fs, folder, chain), held, anchored, threaded, sizes, Key::all)
     }
 
     /// The same for an index by sender and by recipient.
@@ -122,19 +123,21 @@ impl Index {
         folder: PathBuf,
         chain: ChainId,
         held: Heights,
+        anchored: Height,
         threaded: bool,
     ) -> Result<Self, StoreError> {
-        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES, Key::of_parties)
+        Self::with_sizes(Folder::new(fs, folder, chain), held, anchored, threaded, SIZES, Key::of_parties)
     }
 
     fn with_sizes(
         folder: Folder,
         held: Heights,
+        anchored: Height,
         threaded: bool,
         sizes: Sizes,
         keys_of: KeysOf,
     ) -> Result<Self, StoreError> {
-        let mut contents = Contents { held, runs: folder.open_runs()?, ..Contents::default() };
+        let mut contents = Contents { held, runs: folder.open_runs(anchored)?, ..Contents::default() };
         contents.recount();
         let (contents, has_work) = (Mutex::new(contents), Condvar::new());
         let (rebuilding, working) = Default::default();

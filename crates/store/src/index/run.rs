@@ -58,14 +58,19 @@ impl Folder {
         Self { fs, path, chain, next_number: AtomicU64::new(0) }
     }
 
-    /// In the order of their numbers. Drafts, and runs whose footers are damaged, are deleted.
-    pub fn open_runs(&self) -> Result<Vec<Arc<Run>>, StoreError> {
+    /// In the order of their numbers. Drafts, and runs whose footers are damaged, are deleted. So are runs that go beyond
+    /// the `anchored` height: the store has lost those blocks, and if operators give them up, others get their heights.
+    pub fn open_runs(&self, anchored: Height) -> Result<Vec<Arc<Run>>, StoreError> {
         self.fs.create_folder(&self.path)?;
         let mut runs = Vec::new();
         for name in self.fs.list(&self.path)? {
             let number = name.parse().ok().filter(|&number| self.path_of(number).ends_with(&name));
             self.next_number.fetch_max(number.map_or(0, |number| number + 1), Relaxed);
             match number.map(|number| self.open(number).map_err(StoreError::Io)) {
+                Some(Ok(Some(run))) if run.heights.last().is_some_and(|it| it.end - 1 > anchored) => {
+                    self.fs.remove(&self.path.join(name))?;
+                    self.fs.sync_folder(&self.path)?;
+                }
                 Some(Ok(Some(run))) => runs.push(Arc::new(run)),
                 Some(Err(error)) if !error.is_damage() => return Err(error),
                 None if !name.ends_with(".draft") => {}

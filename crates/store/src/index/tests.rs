@@ -50,7 +50,7 @@ fn folder(fs: &Arc<MemoryFs>) -> Folder {
 }
 
 fn open(fs: &Arc<MemoryFs>, held: Heights, threaded: bool) -> Index {
-    Index::with_sizes(folder(fs), held, threaded, SMALL, Key::all).unwrap()
+    Index::with_sizes(folder(fs), held, Height(u32::MAX), threaded, SMALL, Key::all).unwrap()
 }
 
 fn reopen(fs: &Arc<MemoryFs>, held: Heights) -> Index {
@@ -201,7 +201,12 @@ fn a_stranger_under_the_same_key_does_not_hide_a_block_that_is_not_indexed() {
 #[test]
 fn the_files_of_another_chain_are_deleted() {
     let (fs, _) = filled();
-    assert!(Folder::new(fs.clone(), "index".into(), ChainId([9; 32])).open_runs().unwrap().is_empty());
+    assert!(
+        Folder::new(fs.clone(), "index".into(), ChainId([9; 32]))
+            .open_runs(Height(u32::MAX))
+            .unwrap()
+            .is_empty()
+    );
     assert_eq!(fs.files(), []);
 }
 
@@ -290,7 +295,9 @@ fn keys_that_crowd_together_or_repeat_are_found_in_few_reads() {
 #[test]
 fn b634_blocks_that_a_run_has_twice_do_not_shorten_a_search() {
     let sizes = Sizes { run_entries: 1 << 20, run_blocks: 6_000, ..SMALL };
-    let index = Index::with_sizes(folder(&Arc::default()), Heights::new(), false, sizes, Key::all).unwrap();
+    let index =
+        Index::with_sizes(folder(&Arc::default()), Heights::new(), Height(u32::MAX), false, sizes, Key::all)
+            .unwrap();
     let all = Height(1)..Height(3_001);
     for _ in 0..2 {
         index.forget(all.clone());

@@ -47,8 +47,16 @@ impl Store {
     pub fn keep_statements(&self, chain: &Chain, span_transfers: u64) -> Result<(), StoreError> {
         let (folder, is_threaded) = (self.shared.folder.inner(STATEMENTS), self.shared.options.is_threaded);
         let (fs, held) = (Arc::clone(&folder.fs), self.recent().manifest.held.clone());
+        let anchored = self.tips().anchored.height;
         let statements = Statements {
-            index: Index::of_accounts(fs, folder.path.join("index"), self.chain, held, is_threaded)?,
+            index: Index::of_accounts(
+                fs,
+                folder.path.join("index"),
+                self.chain,
+                held,
+                anchored,
+                is_threaded,
+            )?,
             spans: Spans::open(folder.inner("spans"), chain.genesis().state, span_transfers)?.into(),
             upkeep: Background::new("statements", is_threaded)?,
         };

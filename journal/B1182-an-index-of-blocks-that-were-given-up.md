@@ -1,0 +1,13 @@
+# B1182. After blocks were given up, the index hid the transfers of those that took their heights
+
+**Fixed.** Found by an independent test of the runbook, by a model.
+
+**Seen.** A lone validator's store went back, and its operator gave the lost blocks up. After the next restart a new, paid transfer got `not_found`, and its payer's statement left it out.
+
+**Cause.** A file of an index names only the heights that it covers. One that was written before the damage counted for the new blocks, so their entries were never built again.
+
+**Fix.** An opening deletes each file of either index that covers a height above the last final header. Spans need nothing, since what they give is checked against a header.
+
+**Cost.** After a store has lost headers, such a file is built again, and look-ups that find nothing say `busy` meanwhile. An index that this has harmed already is mended by removing `store/index` and `store/statements`.
+
+**Test.** `b1182_` in `crates/store/tests/statements.rs`, and the tester's script on a real node.
