@@ -230,10 +230,12 @@ fn b957_an_archive_finds_the_last_copies_that_were_behind_rot_in_its_log() {
     let read = |height| OldBlock::read(node.store(), &chain, Height(height), &node.tip().state).unwrap();
     let blocks = Vec::from_iter((1..=64).filter_map(read));
     assert!(blocks.iter().any(|block| !block.body.is_empty()));
-    drop(validator);
+    // A fold leaves out only what was pruned in the segment that it folds.
     let mut batch = tessel_store::Batch::default();
     batch.prune(Height(1)..Height(65));
-    config.open_store(&chain).unwrap().write(batch).unwrap();
+    node.store().write(batch).unwrap();
+    drop(validator);
+    config.open_store(&chain).unwrap().write(Default::default()).unwrap();
     copy_store(&config, &archive);
 
     let (store, mut batch) = (archive.open_store(&chain).unwrap(), tessel_store::Batch::default());
