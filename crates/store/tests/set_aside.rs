@@ -358,3 +358,17 @@ fn b1180_a_lost_body_is_awaited_for_as_long_as_a_file_that_may_have_it_cannot_be
     search.step(&store, &lost, &node);
     assert!(store.reads_back(Height(37)).unwrap() && !store.may_yet_read(&lost));
 }
+
+/// A node waits for the body of every final header that it has.
+#[test]
+fn known_b1183_the_last_resort_does_not_give_up_a_block_whose_body_is_lost() {
+    let node = past_a_snapshot();
+    write(&node.open(), |_| ()).unwrap();
+    let (file, at) = find(&node.disk, &node.block(TIP + 1).body);
+    flip(&node.disk, &file, 8 * at);
+    assert_eq!(regained(&node, TIP + 1), None);
+    node.disk.remove("data/confirmed".as_ref()).unwrap();
+    let store = node.open();
+    assert_eq!(store.confirmed_height(), Height(TIP));
+    assert_eq!(store.anchored().unwrap().unwrap().height, Height(TIP + 1), "B1183 seems to be mended");
+}
