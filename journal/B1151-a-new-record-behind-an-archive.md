@@ -6,7 +6,7 @@
 
 **Cause.** A validator knows that its store is behind only by its signing record, which was lost too. The runbook sent the operator to a follower's store only after the new record, and `signer init` asked nobody.
 
-**Fix.** `signer init` asks each upstream for its height, and refuses while one has final blocks that the store lacks. The runbook, the status and the command's help now put a follower's store first.
+**Fix.** `signer init` asks each upstream for its height, and refuses while one has final blocks that the store lacks. It also refuses a store that ends below what `data/confirmed` says the node has reported. The runbook, the status and the command's help now put a follower's store first.
 
 **Rejected.** To refuse while an upstream is down. Upstreams are often the other validators, which are stopped for the same command. It says which ones it could not compare.
 

@@ -9,7 +9,7 @@ use crate::founding::found;
 use crate::shell::Shell;
 
 #[test]
-fn b1151_no_new_record_is_started_while_an_upstream_has_later_final_blocks() {
+fn b1151_no_new_record_is_started_on_a_store_that_is_known_to_lack_final_blocks() {
     let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
     found(&shell, &addresses[..1], -5);
     let [own, upstream] = [0, 1].map(|it| format!("http://{}", addresses[it]));
@@ -18,14 +18,18 @@ fn b1151_no_new_record_is_started_while_an_upstream_has_later_final_blocks() {
     follower
         .wait_until(|| shell.answers(&upstream) && shell.status(&upstream).1["height"].as_u64() > Some(1));
     validator.stop(Signal::SIGKILL);
-    fs::remove_dir_all(shell.path("v0/data")).unwrap();
-    let config = shell.read("v0/config.toml");
-    shell.write("v0/config.toml", format!("{config}\n[follower]\nupstreams = [\"{upstream}\"]\n"));
+    fs::remove_dir_all(shell.path("v0/data/store")).unwrap();
+    fs::remove_file(shell.path("v0/data/signing-record")).unwrap();
     let boot = tempfile::tempdir_in("/dev/shm").unwrap();
     let memory = format!("TESSEL_MIRROR_DIR={}", boot.path().join("mirror").display());
     let init = format!("{memory} signer init --home v0 --accept-risk");
 
-    shell.fails(&init, "could fork the chain");
+    shell.fails(&init, "has reported final blocks");
+
+    fs::remove_dir_all(shell.path("v0/data")).unwrap();
+    let config = shell.read("v0/config.toml");
+    shell.write("v0/config.toml", format!("{config}\n[follower]\nupstreams = [\"{upstream}\"]\n"));
+    shell.fails(&init, "has final blocks up to");
     assert!(shell.json(&format!("{memory} signer show --home v0"))["marks"].is_null());
 
     follower.stop(Signal::SIGTERM);
