@@ -378,6 +378,18 @@ fn b1181_so_it_does_if_only_the_files_that_differ_were_copied() {
     node.end();
 }
 
+/// A store that has gone back behind a damaged block is only called cut short.
+#[test]
+fn b1184_the_folder_that_a_move_has_left_is_not_to_be_deleted_while_the_store_is_cut_short() {
+    let paid = Paid::new(0);
+    fs::create_dir(paid.shell.path("v0/data/store/eras.previous")).unwrap();
+    paid.shell.write("v0/data/store/eras/incomplete", "");
+    let node = paid.run_until(|_| true);
+    until(|| node.errors().contains("delete that once"));
+    assert!(node.errors().contains("finds nothing damaged, missing or cut short"));
+    node.stop(Signal::SIGTERM);
+}
+
 #[test]
 fn b1078_an_export_brings_back_a_store_that_has_lost_its_snapshots_too() {
     let paid = Paid::new(300);

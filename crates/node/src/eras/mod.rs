@@ -283,7 +283,7 @@ fn switch(store: &Path) -> io::Result<()> {
         fs::rename(&previous, &kept)?;
     }
     tracing::warn!(
-        "{}: delete that once `tessel history list` finds no block damaged or missing",
+        "{}: delete that once `tessel history list` finds nothing damaged, missing or cut short",
         unused(&kept, store)
     );
     OsFs.sync_folder(store).and_then(|()| OsFs.remove(&mark))
