@@ -96,6 +96,7 @@ impl Table for Accounts {
         let owner =
             Named::parse(owner).context("below any header, each row must be an account, and none a total")?;
         owner.check_use(self.is_development)?;
+        table::check_exact(balance)?;
         let Some(balance) = whole_number(balance).filter(|_| cells.iter().skip(all).all(|it| it.is_empty()))
         else {
             bail!("the balance is not a whole number below 2^64, or more follows it; {PLAIN_DIGITS}")

@@ -142,6 +142,15 @@ pub fn whole_number(cell: &str) -> Option<u64> {
     cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell).parse().ok()
 }
 
+/// Programs write decimals after a float, which from 2^53 on does not hold every whole number.
+pub fn check_exact(cell: &str) -> Result<()> {
+    ensure!(
+        !cell.contains('.') || whole_number(cell).is_none_or(|it| it < 1 << f64::MANTISSA_DIGITS),
+        "a long number has decimals, so it may have been rounded; fill its column again from its source, as text"
+    );
+    Ok(())
+}
+
 /// Even with a typing mistake.
 pub fn may_name_a_wallet(cell: &str) -> bool {
     let words = cell.split(|it: char| it.is_whitespace() || ",;\"".contains(it));

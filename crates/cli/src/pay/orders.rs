@@ -244,6 +244,7 @@ impl Table for Rows {
         let to = Named::parse(to).context("the payee")?;
         let amount =
             amount.with_context(|| format!("the amount is not a whole number below 2^64; {PLAIN_DIGITS}"))?;
+        [cell(columns.amount), tag].into_iter().try_for_each(table::check_exact)?;
         let tag = read_tag(tag)?;
         check_name(name)?;
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");

@@ -260,6 +260,30 @@ fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
 }
 
 #[test]
+fn b1165_a_long_number_that_has_been_a_float_is_refused() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    scene.refuses(&[
+        ("a,dev:1,5,9123456789012344.0\n", "may have been rounded"),
+        ("a,dev:1,9007199254740992.00\n", "may have been rounded"),
+    ]);
+    assert_eq!(scene.reads("a,dev:1,4,9123456789012344\nb,dev:1,5.0,9007199254740991.0\n"), "5");
+    shell.write("balances.csv", format!("{},9123456789012344.0\n", Wallet::dev(1).address()));
+    shell.ok("keys new --home v --name v --address 127.0.0.1:9000");
+    shell.fails(
+        "genesis --name devnet --balances balances.csv --out new v/entry.json",
+        "may have been rounded",
+    );
+}
+
+/// Its source had 1234567890123456789.
+#[test]
+fn known_b1165_a_tag_that_was_rounded_and_has_no_decimals_is_taken_for_exact() {
+    let scene = Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("a,dev:1,5,1234567890123456768\n"));
+    assert_eq!(scene.paid(), [(5, 1)].into(), "B1165 is mended: take it out of docs/known-issues.md");
+}
+
+#[test]
 fn b718_ids_that_count_up_or_all_end_in_zeros_are_paid_though_a_run_stops_among_them() {
     let scene = &Scene::with_wallets(2);
     let series: [fn(u64) -> String; 5] = [
