@@ -9,6 +9,6 @@
 
 **Fix.** Three places each worked out what to show, and only the one for upstreams was right. They now share `Evidence::fork_to_show`, and all give it the furthest epoch that the node knows.
 
-**Left, under [B815](B815-branches-that-never-meet.md).** No handover travels with an offence. So a wiped validator whose only honest peer has halted with a store from before the fork's epoch stays `starting`. It answers nothing wrong.
+[B1155](B1155-a-fork-with-no-way-to-it.md) is a third case, which is open.
 
 **Tests.** `b1154_` in the replica's `epochs::closed`, and both scripts on real nodes.

@@ -45,6 +45,8 @@ So are these: [Tests that changed when every starter began to listen](changed-te
 So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
 So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
 So are these: [A test that needed its first payment within 1.8 s](changed-tests/a-first-receipt-after-a-handover.md).
+So are these: [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md).
+So are these: [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md).
 
 ## Runs
 
@@ -853,11 +855,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B992](B992-payments-of-a-retired-epoch.md) | Once keys had changed, a journal could never learn of older payments | Fixed |
 | [B1056](B1056-headers-ahead-of-a-needed-vote.md) | A validator that presumed a block still put old headers ahead of its votes | Fixed |
 | [B1057](B1057-another-chain-at-the-same-addresses.md) | Another chain that calls the same addresses keeps a power cut from ending | Fixed |
-| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | In part |
+| [B1058](B1058-zeros-from-a-disk-that-dropped-out.md) | A disk that dropped out during a move of the eras was copied as zeros | Fixed |
 | [B957](B957-old-bodies-behind-rot-in-the-log.md) | Rot in the log costs the old bodies that were written after it | Fixed |
 | [B979](B979-a-page-across-a-handover.md) | A feed stood for good if a spare node was behind a handover with trailing blocks | Fixed |
 | [B1030](B1030-a-long-hold-on-a-full-core.md) | On a full core, a node that is catching up holds a transfer for longer than a slot | Open |
-| [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | In part |
+| [B1059](B1059-a-payroll-that-outbid-itself.md) | A payroll outbid itself | Fixed |
 | [B1060](B1060-a-payroll-shuts-others-out.md) | On small blocks, one payroll shuts out other payers at its fee | Fixed |
 | [B1061](B1061-a-lone-founder-began-anew.md) | A lone founder that lost its disk began a second chain | Fixed |
 | [B1062](B1062-a-checkpoint-that-was-passed-over.md) | A validator with no store passed over the checkpoint that would bring it back | Fixed |
@@ -880,14 +882,31 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1094](B1094-max-fee-by-the-genesis.md) | The queue demanded a `maxFee` by fees that had been lowered | Fixed |
 | [B1095](B1095-an-earlier-build-paid-again.md) | An earlier build paid ids again that this one had paid | Fixed |
 | [B1114](B1114-a-cursor-above-the-last-block.md) | A paged statement had a hole if its next page came from a node that was behind | Fixed |
-| [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md) | A forgotten validator can pass for a successor | Open |
+| [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md) | A forgotten validator passed for a successor | Fixed |
 | [B1076](B1076-going-back-to-bf61214a.md) | bf61214a took a newer store back, and pruned its last copies | Fixed |
 | [B1077](B1077-a-manifest-that-was-not-broken.md) | A manifest that could not be read was called broken | Fixed |
 | [B1078](B1078-an-import-with-no-snapshot.md) | An import refused a whole history if the snapshots were lost too | Fixed |
 | [B1079](B1079-a-rotation-that-ended-too-soon.md) | The manual let a rotated node go while it had the last copies of old blocks | Fixed |
 | [B1080](B1080-unavailable-before-a-checkpoint.md) | A node that started from a checkpoint answered 410 for blocks that it was about to fetch | Fixed |
 | [B1115](B1115-one-lost-request-in-the-sdk.md) | One lost request made the SDK go by a stale node | Fixed |
-| [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | In part |
-| [B1066](B1066-bodies-that-the-search-misses.md) | The search can miss a body that is still on the disk | Open |
-| [B1067](B1067-an-exit-that-blames-itself.md) | Damage to a block that is just becoming final ends the node, with the wrong reason | Open |
-| [B1068](B1068-two-stale-checks.md) | Two checks of the black box blame nodes that are right | Open |
+| [B1065](B1065-a-true-proof-after-a-rotation.md) | Just after a rotation, a true balance was called false | Fixed |
+| [B1066](B1066-bodies-that-the-search-misses.md) | The search can miss a body that is still on the disk | In part |
+| [B1067](B1067-an-exit-that-blames-itself.md) | Damage to a block that is just becoming final ends the node, with the wrong reason | Fixed |
+| [B1068](B1068-two-stale-checks.md) | Two checks of the black box blame nodes that are right | Fixed |
+| [B1150](B1150-an-image-at-an-old-address.md) | An image at a validator's old address forked the chain | Fixed |
+| [B1151](B1151-a-new-record-behind-an-archive.md) | The last resort in a stall forked a chain whose archive had every block | Fixed |
+| [B1152](B1152-an-expiry-by-the-wrong-calendar.md) | After a change to more beats, an expired transfer was called unprovable | Fixed |
+| [B1153](B1153-a-founder-with-one-dead-fellow.md) | A founder with no store waited for a fellow founder that was down | Fixed |
+| [B1154](B1154-a-halted-node-that-told-nobody.md) | A halted node did not show its fork, in two cases | Fixed |
+| [B1160](B1160-a-tag-that-was-not-requested.md) | A tagged payment passed for a request with no tag | Fixed |
+| [B1161](B1161-ids-in-another-code-page.md) | A payroll was paid again once it was saved in another code page | In part |
+| [B1162](B1162-a-statement-paid-as-a-payroll.md) | A statement was paid as a payroll | Fixed |
+| [B1163](B1163-a-look-up-that-never-ended.md) | With two nodes, a payroll of many new payees never began | Fixed |
+| [B1164](B1164-the-same-day-a-year-later.md) | An id that is a date was refused a year after the same day | Fixed |
+| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | Fixed |
+| [B1181](B1181-a-restore-that-keeps-equal-files.md) | A store that was restored over itself, file by file, was not synced | Fixed |
+| [B1182](B1182-an-index-of-blocks-that-were-given-up.md) | After blocks were given up, the index hid the transfers of those that took their heights | Fixed |
+| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators cannot give up a block whose body alone is lost | Open |
+| [B1184](B1184-advice-to-delete-the-only-copy.md) | After a move of the eras, the log's advice could delete the only copy of a block | Fixed |
+| [B1200](B1200-operate-hid-the-release.md) | `cargo xtask operate` hid from a story which release it was leaving | Fixed |
+| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers cannot lead a peer to its fork | Open |

@@ -20,7 +20,7 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 [B651](B651-a-checkpoint-that-did-not-bind.md), [B654](B654-evidence-from-a-later-epoch.md), [B657](B657-a-retired-fork-shown-in-replay.md),
 [B663](B663-an-old-offence-told-once.md), [B664](B664-a-second-offender-uncounted.md), [B791](B791-a-leaver-deaf-to-a-fork.md),
 [B793](B793-a-checkpoint-passed-by-retiring-keys.md),
-[B794](B794-handovers-only-in-the-file.md).
+[B794](B794-handovers-only-in-the-file.md), [B1154](B1154-a-halted-node-that-told-nobody.md), [B1155](B1155-a-fork-with-no-way-to-it.md).
 
 ## Rounds, votes and timers
 
@@ -87,7 +87,8 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B855](B855-a-standing-word-for-a-new-record.md), [B856](B856-a-risk-advised-first.md), [B857](B857-a-wiped-starter-counted-itself.md),
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
 [B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
-[B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md), [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md).
+[B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md), [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md),
+[B1150](B1150-an-image-at-an-old-address.md), [B1151](B1151-a-new-record-behind-an-archive.md).
 
 ## Clocks
 
@@ -223,7 +224,7 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
 [B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md),
 [B672](B672-a-closing-block-left-undecided.md), [B1056](B1056-headers-ahead-of-a-needed-vote.md), [B1030](B1030-a-long-hold-on-a-full-core.md),
-[B1062](B1062-a-checkpoint-that-was-passed-over.md).
+[B1062](B1062-a-checkpoint-that-was-passed-over.md), [B1153](B1153-a-founder-with-one-dead-fellow.md).
 
 ## The store
 
@@ -287,7 +288,8 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B1073](B1073-unhealthy-until-a-restart.md), [B1074](B1074-an-upstream-that-is-starting.md), [B1075](B1075-a-copied-store-was-not-synced.md),
 [B1076](B1076-going-back-to-bf61214a.md), [B1077](B1077-a-manifest-that-was-not-broken.md), [B1078](B1078-an-import-with-no-snapshot.md),
 [B1079](B1079-a-rotation-that-ended-too-soon.md), [B1080](B1080-unavailable-before-a-checkpoint.md), [B1066](B1066-bodies-that-the-search-misses.md),
-[B1067](B1067-an-exit-that-blames-itself.md).
+[B1067](B1067-an-exit-that-blames-itself.md), [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md), [B1181](B1181-a-restore-that-keeps-equal-files.md),
+[B1182](B1182-an-index-of-blocks-that-were-given-up.md), [B1183](B1183-a-lost-body-cannot-be-given-up.md), [B1184](B1184-advice-to-delete-the-only-copy.md).
 
 ## The API and proofs
 
@@ -354,7 +356,9 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B872](B872-a-hurry-that-is-refused.md), [B990](B990-an-error-that-named-the-paid-row.md), [B991](B991-a-fork-that-a-call-kept-to-itself.md),
 [B992](B992-payments-of-a-retired-epoch.md), [B1059](B1059-a-payroll-that-outbid-itself.md), [B1090](B1090-a-payroll-that-trickled.md),
 [B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md), [B1093](B1093-a-seal-that-could-not-follow-a-crowd.md),
-[B1094](B1094-max-fee-by-the-genesis.md), [B1095](B1095-an-earlier-build-paid-again.md).
+[B1094](B1094-max-fee-by-the-genesis.md), [B1095](B1095-an-earlier-build-paid-again.md), [B1160](B1160-a-tag-that-was-not-requested.md),
+[B1161](B1161-ids-in-another-code-page.md), [B1162](B1162-a-statement-paid-as-a-payroll.md), [B1163](B1163-a-look-up-that-never-ended.md),
+[B1164](B1164-the-same-day-a-year-later.md).
 
 ## The clients and the withdrawal queue
 
@@ -398,7 +402,7 @@ Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-
 [B977](B977-a-stale-node-and-a-slow-one.md), [B978](B978-a-proof-link-from-before-a-handover.md), [B979](B979-a-page-across-a-handover.md),
 [B1110](B1110-liars-that-vouch-for-each-other.md), [B1111](B1111-a-stale-answer-that-stood.md), [B1112](B1112-a-history-from-a-lagging-follower.md),
 [B1113](B1113-a-watch-at-a-bad-first-node.md), [B1114](B1114-a-cursor-above-the-last-block.md), [B1115](B1115-one-lost-request-in-the-sdk.md),
-[B1065](B1065-a-true-proof-after-a-rotation.md).
+[B1065](B1065-a-true-proof-after-a-rotation.md), [B1152](B1152-an-expiry-by-the-wrong-calendar.md).
 
 ## The bridge
 
@@ -459,7 +463,8 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [A spec of seats](380-a-spec-of-seats.md) (380)
 
 Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
-[B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md), [B1068](B1068-two-stale-checks.md).
+[B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md), [B1068](B1068-two-stale-checks.md),
+[B1200](B1200-operate-hid-the-release.md).
 
 ## Testing and audits
 

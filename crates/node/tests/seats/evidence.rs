@@ -203,3 +203,28 @@ fn b794_the_handovers_of_a_later_fork_outlast_the_file_of_evidence() {
     network.start(GATE);
     assert_eq!(network.gate().handle().furthest().epoch().number, epoch, "the handovers are gone");
 }
+
+/// Both founders have lost their stores, and have no upstream.
+#[test]
+fn known_b1155_a_halted_validator_with_no_headers_cannot_lead_a_peer_to_a_later_fork() {
+    let mut network = Network::of_founders();
+    let fork = network.evidence_in(&run(network.await_epoch(0, 2)), QUORUM);
+    let file = Evidence { handovers: network.handovers_to(fork.epoch_number()), ..fork };
+    network.nodes.clear();
+    for founder in [0, 1] {
+        let config = &mut network.configs[usize::from(founder)];
+        config.follower = None;
+        std::fs::remove_dir_all(config.store_path()).unwrap();
+        network.start(founder);
+    }
+    let halts = |founder| {
+        let (node, handle) =
+            (Upstream::new(&network.nodes[&founder].url()).unwrap(), network.nodes[&founder].handle());
+        run(until("it halts", async || node.hand_in(&file).await.ok().filter(|()| handle.is_halted())));
+    };
+    halts(0);
+    std::thread::sleep(5 * network.devnet.chain.slot_duration());
+    assert!(network.nodes[&1].handle().evidence().is_none(), "B1155 seems to be mended");
+    assert_ne!(network.nodes[&1].handle().status().phase, Phase::Running);
+    halts(1);
+}
