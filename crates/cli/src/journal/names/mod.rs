@@ -207,7 +207,7 @@ fn identify(
     ensure!(
         !recodings::has_lost_a_letter(wanted.name),
         "the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and save its file \
-         as UTF-8. If the ? is meant, take it out"
+         as UTF-8. If the ? is meant, take it out of this id, but of none that may be paid"
     );
     ensure!(!name.contains(char::is_control), "the id has a control character; take that out");
     ensure!(
