@@ -1,6 +1,6 @@
 # B1180. A node denied a paid transfer while its last copy could not be read
 
-**Fixed.** A lead of an independent test of the store, by a model, and then shown on a real node.
+**Fixed in part.** A lead of an independent test of the store, by a model, and then shown on a real node.
 
 **Seen.** A lone validator was restarted with a bad page in an old block. It said `busy` for a few seconds, and then `not_found` for a transfer in that block, until the page could be read again.
 
@@ -10,4 +10,9 @@
 
 **Cost.** If such a read fails for good and nobody has the block, every unknown id gets `busy` until the operator imports the block or forgets its era. Bodies that are wrong or missing hold up nothing, as before.
 
-**Tests.** `b1180_` in `crates/replica/tests/cluster/keepers.rs` and `crates/store/tests/set_aside.rs`, and a script on a real node.
+**What failed.** At first a former folder of eras that was not there counted as unreadable. Once a failing disk had been thrown away, every unknown id got `busy` for good, as an independent test by a model showed. Such a folder is still searched again, but no look-up waits for it.
+
+**Left.** If the last copies are behind rot in the log, the store has forgotten that it held them. While `store/damaged` cannot be read either, their transfers get `not_found`.
+Waiting for those too was not tried, since one lasting bad sector there would keep any archive that lacks an era `busy` for good.
+
+**Tests.** `known_b1180_` and `b1180_` in `crates/replica/tests/cluster/keepers.rs` and `crates/store/tests/set_aside.rs`, and a script on a real node.

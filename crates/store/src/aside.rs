@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use crate::files::{DAMAGED, ERAS, Folder, LOG};
-use crate::fs::{Draft, File, if_found};
+use crate::fs::{Draft, are_equal, if_found};
 
 /// How the name of a file among the eras begins, which has the path of a folder that they were not wholly copied from.
 pub const FORMER_ERAS: &str = "former-";
@@ -73,11 +73,6 @@ impl Aside {
         }
         Ok(Some(name))
     }
-}
-
-fn are_equal(first: &dyn File, second: &dyn File) -> io::Result<bool> {
-    let size = first.size()?;
-    Ok(size == second.size()? && first.read(0, size as usize)? == second.read(0, size as usize)?)
 }
 
 /// The folders of eras that a move has left beside the store.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tessel_protocol::Height;
 
 use crate::files::{ERAS, Folder, OUTGOING};
-use crate::fs::{Draft, if_found, is_bad_read};
+use crate::fs::{Draft, File, are_equal, if_found, is_bad_read};
 use crate::manifest::Manifest;
 use crate::record::Place;
 use crate::{Store, StoreError};
@@ -132,7 +132,8 @@ impl Store {
                 }
                 outgoing.files.lock().insert((era, segment), Waiting { is_copied, ..file.clone() });
             }
-            if !is_copied || file.last < self.recent().manifest.shelf.first_replayed() {
+            let is_old = || file.last < self.recent().manifest.shelf.first_replayed();
+            if !is_copied || (is_old() && self.check_copy(&file.path, era, segment)?) {
                 spent.push(((era, segment), file.path));
             }
         }
@@ -152,16 +153,31 @@ impl Store {
         let fs = &*self.shared.folder.fs;
         let Some(source) = if_found(fs.open(path))? else { return Ok(true) };
         let (size, copy) = (source.size()?, if_found(fs.open(&self.era_folder(era).numbered(segment)))?);
-        if copy.map(|copy| copy.size()).transpose()? != Some(size) {
-            let mut draft = Draft::new(fs, &self.make_way(era, segment)?)?;
-            while draft.size() < size {
-                match source.read(draft.size(), PIECE_BYTES.min(size - draft.size()) as usize) {
-                    Err(error) if is_bad_read(&error) => return Ok(false),
-                    piece => draft.push(piece?)?,
-                }
+        Ok(copy.map(|copy| copy.size()).transpose()? == Some(size)
+            || self.copy_anew(&*source, era, segment)?)
+    }
+
+    /// The same before the file goes. The era's copy may have rotted since, or have been moved with zeros in it.
+    fn check_copy(&self, path: &Path, era: u64, segment: u64) -> Result<bool, StoreError> {
+        let fs = &*self.shared.folder.fs;
+        let Some(source) = if_found(fs.open(path))? else { return Ok(true) };
+        let copy = fs.open(&self.era_folder(era).numbered(segment));
+        Ok(copy.and_then(|copy| are_equal(&*source, &*copy)).is_ok_and(|it| it)
+            || self.copy_anew(&*source, era, segment)?)
+    }
+
+    /// An earlier copy stays under another name, since it may be the sound one.
+    fn copy_anew(&self, source: &dyn File, era: u64, segment: u64) -> Result<bool, StoreError> {
+        let (folder, size) = (self.era_folder(era), source.size()?);
+        folder.fs.create_folder(&folder.path)?;
+        let mut draft = Draft::new(&*folder.fs, &folder.numbered(segment))?;
+        while draft.size() < size {
+            match source.read(draft.size(), PIECE_BYTES.min(size - draft.size()) as usize) {
+                Err(error) if is_bad_read(&error) => return Ok(false),
+                piece => draft.push(piece?)?,
             }
-            draft.finish()?;
         }
-        Ok(true)
+        self.make_way(era, segment)?;
+        Ok(draft.finish().map(|_| true)?)
     }
 }

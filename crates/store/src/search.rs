@@ -36,8 +36,10 @@ pub trait Searcher {
 #[derive(Default)]
 pub struct Search {
     done: Heights,
-    /// Those of them that met a failure.
+    /// Those of them that met a failure, or a former folder that is not there, and whose disk may yet be mounted.
     failed: Heights,
+    /// Only those that met a failure. A folder may also have been thrown away, so no look-up waits for one.
+    unread: Heights,
     /// Since the last new failure.
     steps: u64,
     /// What each segment that was set aside has, and whether all of it could be read.
@@ -59,6 +61,7 @@ impl Search {
         let is_retrying = self.steps.is_power_of_two();
         if is_retrying {
             std::mem::take(&mut self.failed).into_iter().for_each(|run| self.done.remove(run));
+            self.unread.clear();
             self.segments.retain(|_, (_, is_whole)| *is_whole);
         }
         let held = store.inventory().held;
@@ -75,22 +78,25 @@ impl Search {
             if store.recent().holes.overlaps(&era) {
                 continue;
             }
-            let has_listed_all = *listed.get_or_insert_with(|| self.list(store));
+            let (has_listed_all, are_all_there) = *listed.get_or_insert_with(|| self.list(store));
             let is_done =
                 self.search_era(store, era, &heights, searcher).is_ok_and(|it| it && has_listed_all);
             if !is_done {
-                self.failed.extend(heights.iter().cloned());
+                self.unread.extend(heights.iter().cloned());
                 store.shared.recent.write().half_searched.extend(heights.iter().cloned());
+            }
+            if !is_done || !are_all_there {
+                self.failed.extend(heights.iter().cloned());
                 self.steps = if is_retrying { self.steps } else { 0 };
             }
             self.done.extend(heights);
             store.shared.recent.write().searched = Some(self.done.clone());
         }
-        store.shared.recent.write().half_searched = self.failed.clone();
+        store.shared.recent.write().half_searched = self.unread.clone();
     }
 
-    /// Takes note of what has been set aside. Says whether all could be read.
-    fn list(&mut self, store: &Store) -> bool {
+    /// Takes note of what has been set aside. Says whether all could be read, and whether every former folder is there.
+    fn list(&mut self, store: &Store) -> (bool, bool) {
         let (mut reads, folder) = (Reads { store, is_whole: true }, store.shared.folder.clone());
         let beside = reads.note(former_eras_beside(&folder).map_err(Into::into));
         let aside = Aside::of(&folder).folder.path;
@@ -104,7 +110,9 @@ impl Search {
                 (store.shared.log.contents(&reads.read(&Disk::Own, path, WHOLE)), reads.is_whole)
             });
         }
-        reads.is_whole && self.segments.values().all(|(_, is_whole)| *is_whole)
+        let mut former = self.former.iter().map(|(path, overdue)| (Disk::Former(Arc::clone(overdue)), path));
+        let are_all_there = former.all(|(disk, path)| !reads.list(&disk, path).is_empty());
+        (reads.is_whole && self.segments.values().all(|(_, is_whole)| *is_whole), are_all_there)
     }
 
     /// Says whether all could be read.
@@ -154,8 +162,6 @@ impl Search {
             let eras = Folder { path: path.clone(), ..store.shared.folder.clone() };
             let disk = Disk::Former(Arc::clone(overdue));
             let paths = reads.list(&disk, &eras.numbered(era));
-            // Its disk may yet be mounted.
-            reads.is_whole &= !paths.is_empty() || !reads.list(&disk, path).is_empty();
             files.extend(paths.into_iter().map(|path| (disk.clone(), None, path)));
         }
         files

@@ -12,7 +12,7 @@ use common::{Block, World, content, files_in, find, flip, write};
 use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height};
 use tessel_store::fs::{Call, Draft, Fs};
-use tessel_store::{FORMER_ERAS, Heights, MemoryFs, Options, Search, Searcher, Store};
+use tessel_store::{ErasDisk, FORMER_ERAS, Heights, MemoryFs, Options, Search, Searcher, Store};
 
 const TIP: u32 = 72;
 const OPTIONS: Options = Options { heals: true, era_blocks: 32, ..Options::SMALL };
@@ -59,8 +59,12 @@ impl Node {
     }
 
     fn open(&self) -> Store {
+        self.open_with(OPTIONS)
+    }
+
+    fn open_with(&self, options: Options) -> Store {
         let (chain, disk) = (&self.world.chain, self.disk.clone());
-        Store::open_on(disk, "data/store".as_ref(), chain.id(), Some(("data".as_ref(), chain)), OPTIONS)
+        Store::open_on(disk, "data/store".as_ref(), chain.id(), Some(("data".as_ref(), chain)), options)
             .unwrap()
     }
 
@@ -371,4 +375,70 @@ fn known_b1183_the_last_resort_does_not_give_up_a_block_whose_body_is_lost() {
     let store = node.open();
     assert_eq!(store.confirmed_height(), Height(TIP));
     assert_eq!(store.anchored().unwrap().unwrap().height, Height(TIP + 1), "B1183 seems to be mended");
+}
+
+#[test]
+fn b1180_but_not_for_a_former_folder_that_is_gone_though_that_is_searched_if_it_returns() {
+    let (node, lost) = (Node::keeping(TIP), [Height(37)..Height(38)].into());
+    let whole = node.copy();
+    node.move_badly("elsewhere", 37);
+    node.put(format!("data/store/eras/{FORMER_ERAS}1").as_ref(), b"old-disk".into());
+    let store = node.open();
+    assert!(!store.reads_back(Height(37)).unwrap());
+    let mut search = Search::begin(&store);
+    search.step(&store, &lost, &node);
+    assert!(!store.may_yet_read(&lost));
+    let (file, _) = find(&whole.disk, &whole.block(37).body);
+    let path = Path::new("data/store/old-disk").join(file.strip_prefix("data/store/eras").unwrap());
+    node.put(&path, content(&whole.disk, &file));
+    search.step(&store, &lost, &node);
+    assert!(store.reads_back(Height(37)).unwrap());
+}
+
+const APART: Options = Options { eras_disk: ErasDisk::Other, ..OPTIONS };
+
+/// Its last body is in `outgoing` and in its era. Returns those files, and where it is in both.
+fn with_two_copies() -> (Node, [PathBuf; 2], usize) {
+    let node = past_a_snapshot();
+    write(&node.open_with(APART), |_| ()).unwrap();
+    let body = &node.block(TIP + 1).body;
+    let at = |path: &PathBuf| content(&node.disk, path).windows(body.len()).position(|it| it == body);
+    let files = ["data/store/outgoing", "data/store/eras"].map(|folder| {
+        files_in(&node.disk, folder).into_iter().map(|(path, _)| path).find(|it| at(it).is_some()).unwrap()
+    });
+    let at = at(&files[0]).unwrap();
+    (node, files, at)
+}
+
+#[test]
+fn b1185_a_file_leaves_the_stores_own_disk_only_once_its_era_has_the_same() {
+    for spoilt in 0..2 {
+        let (mut node, files, at) = with_two_copies();
+        flip(&node.disk, &files[spoilt], 8 * at);
+        let store = node.open_with(APART);
+        for height in TIP + 2..TIP + 20 {
+            node.blocks.push(node.world.block(node.blocks.last(), 2 * height, 2));
+            node.world.commit(&store, node.block(height), height - 1).unwrap();
+        }
+        drop(store);
+        let store = node.open_with(APART);
+        write(&store, |_| ()).unwrap();
+        assert!(node.disk.open(&files[0]).is_err());
+        _ = store.reads_back(Height(TIP + 1));
+        Search::begin(&store).step(&store, &store.lost(), &node);
+        assert!(store.reads_back(Height(TIP + 1)).unwrap(), "copy {spoilt}");
+    }
+}
+
+#[test]
+fn b1186_a_recent_body_that_rots_on_the_stores_own_disk_is_read_from_its_era() {
+    for is_cut in [false, true] {
+        let (node, [outgoing, _], at) = with_two_copies();
+        node.disk.edit(&outgoing, |bytes| if is_cut { bytes.truncate(at) } else { bytes[at] ^= 1 });
+        let store = node.open_with(APART);
+        node.world.load(&store).unwrap();
+        write(&store, |_| ()).unwrap();
+        let block = node.block(TIP + 1);
+        assert_eq!(store.once_held_body(&block.header).unwrap().as_ref(), Some(&block.body));
+    }
 }

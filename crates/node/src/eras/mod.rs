@@ -235,7 +235,10 @@ fn move_to(store: &Path, disk: &Path, copy: Copy) -> Result<()> {
     let target = disk.join(format!("{}{:016x}", owner::PREFIX, rand::random::<u64>()));
     let fill = || {
         files::create_folder(&eras)?;
-        symlink(&target, &next).and_then(|()| files::sync_name(&next))?;
+        let linked = symlink(&target, &next).and_then(|()| files::sync_name(&next));
+        linked.with_context(|| {
+            format!("cannot make a link in {}, whose disk needs a few free kB", store.display())
+        })?;
         files::create_folder(&target)?;
         owner::claim(&next)?;
         // A link that was made by hand may lead to a whole disk, which has the target too, and other stores' folders.

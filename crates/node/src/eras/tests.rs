@@ -273,3 +273,12 @@ fn b768_an_owner_that_cannot_be_read_is_named() {
     fs::remove_file(&file).and_then(|()| symlink("/proc/self/mem", &file)).unwrap();
     assert!(format!("{:#}", place(&config, Some(&disk)).unwrap_err()).contains("eras/owner (Input/output"));
 }
+
+#[test]
+fn b1187_a_move_that_cannot_write_to_the_stores_own_disk_names_that() {
+    let (_folder, config, [disk, _]) = home();
+    let store = config.store_path();
+    fs::create_dir(store.join(NEXT)).unwrap();
+    let error = move_to(&store, &disk, copy).unwrap_err().to_string();
+    assert!(error.contains(store.to_str().unwrap()), "{error}");
+}

@@ -4,11 +4,14 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use tessel_protocol::{Height, ValidatorId};
+use bytes::Bytes;
+use tessel_ledger::Transfers;
+use tessel_protocol::{Header, Height, ValidatorId};
 use tessel_replica::{Era, Errand, Found, Input, Limits, Message, Piece, Request, Settings};
 use tessel_store::fs::{Call, Fs};
-use tessel_store::{Batch, Survey};
+use tessel_store::{Batch, Search, Searcher, Survey};
 
 use crate::harness::{Cluster, MINUTE_MS};
 
@@ -185,6 +188,37 @@ fn b1180_nor_while_it_cannot_read_a_last_copy_that_its_index_lacks() {
     files.set_hook(|_, _| Ok(()));
     Survey::default().step(cluster.store(keeper)).unwrap();
     assert!(cluster.run_until(MINUTE_MS, is_sure));
+}
+
+struct FindsNothing;
+
+impl Searcher for FindsNothing {
+    fn check(&self, _: &Arc<Header>, _: Bytes) -> Option<(Bytes, Arc<Transfers>)> {
+        None
+    }
+
+    fn is_stopped(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn known_b1180_it_is_sure_though_it_cannot_read_what_it_set_aside_if_it_has_forgotten_the_block() {
+    let (mut cluster, height, other) = pruned();
+    let (keeper, mut batch) = ((other + 1) % 4, Batch::default());
+    batch.prune(height..height + 1);
+    (0..4).for_each(|me| cluster.store(me).write(batch.clone()).unwrap());
+    assert!(cluster.run_until(4 * MINUTE_MS, |it| it.status(keeper).history.given_up.contains(&height)));
+    let (files, store) = (&cluster.nodes[keeper].files, cluster.store(keeper));
+    files.create(Path::new("store/damaged/000000000001")).unwrap();
+    files.set_hook(|_, path| match path.starts_with("store/damaged") {
+        true => Err(std::io::Error::from_raw_os_error(5)),
+        false => Ok(()),
+    });
+    let sought = [height..height + 1].into();
+    Search::begin(store).step(store, &sought, &FindsNothing);
+    assert!(store.may_yet_read(&sought));
+    assert!(cluster.status(keeper).history.is_searchable(store, height).unwrap(), "B1180 seems to be mended");
 }
 
 #[test]

@@ -108,6 +108,16 @@ pub(crate) fn read_around(file: &dyn File, offset: u64, length: usize) -> io::Re
     Ok(bytes.into())
 }
 
+pub(crate) fn are_equal(first: &dyn File, second: &dyn File) -> io::Result<bool> {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let size = first.size()?;
+    let is_equal = |is_so, offset| {
+        let length = PIECE_BYTES.min(size - offset) as usize;
+        Ok(is_so && first.read(offset, length)? == second.read(offset, length)?)
+    };
+    (0..size).step_by(PIECE_BYTES as usize).try_fold(size == second.size()?, is_equal)
+}
+
 /// The content, and then its checksum.
 pub fn seal(mut content: Vec<u8>) -> Bytes {
     content.extend(xxh3_64(&content).to_le_bytes());
