@@ -197,7 +197,9 @@ mod tests {
     use tessel_protocol::{Parameters, encode, fixture};
 
     use super::*;
+    use crate::epochs::Epochs;
     use crate::message::Request;
+    use crate::peers::Peers;
     use crate::testing::{Bench, Effects, Ledger, context};
     use crate::{Question, serve_follower};
 
@@ -229,6 +231,28 @@ mod tests {
     fn b1154_a_later_fork_is_shown_though_its_set_is_smaller() {
         let (bench, mut closed, _, fork) = halted(fixture::PARAMETERS, &[2, 3], 1);
         assert_eq!(shown(&mut closed, &bench.cx.chain, &bench.blocks), [fork]);
+    }
+
+    #[test]
+    fn b1154_a_follower_in_the_forks_epoch_is_shown_it_by_a_node_that_is_behind() {
+        let (bench, _, later, fork) = halted(fixture::PARAMETERS, &[], 1);
+        let call = Arc::new(Message::Ask(Request::Status { nonce: 0 })).tagged(later.epoch().id());
+        let answer = serve_follower(bench.blocks.store(), &bench.cx.chain, &Question::of(&call).unwrap());
+        assert_eq!(answer.unwrap().map(|it| encode(&*it)), Some(fork));
+    }
+
+    #[test]
+    fn b1154_a_key_that_has_left_is_heard_on_a_later_fork_and_on_no_lone_offence() {
+        let (bench, _, later, fork) = halted(fixture::PARAMETERS, &[3], 1);
+        let [first, second] = [0, 1].map(|it| fixture::certificate(&later, fixture::justify(2, 3, it), [1]));
+        let lone = Arc::new(Message::Offence(Offence::votes(first, second))).tagged(later.epoch().id());
+        let mut cx = context(&later.into());
+        cx.peers = Peers::of(&cx.chain, Some(ValidatorId(0)), 0);
+        let mut is_heard = |message| {
+            Epochs::default().sort(&mut cx, &bench.blocks, ValidatorId(3), message).unwrap().is_some()
+        };
+        assert!(is_heard(Arc::new(borsh::from_slice(&fork).unwrap())));
+        assert!(!is_heard(lone));
     }
 
     #[test]

@@ -55,13 +55,15 @@ pub struct Epochs {
 }
 
 /// A validator hears a key that has left only in an epoch in which that had its seat, so that it can learn of the handover,
-/// and in a rival one.
-fn is_heard(cx: &Context, from: ValidatorId, when: &When) -> bool {
-    let was_member = || match when {
-        When::Earlier(then) => then.members().contains(from),
+/// and in a rival one. A fork proves itself, so that is heard in any epoch in which it can be checked.
+fn is_heard(cx: &Context, from: ValidatorId, when: &When, message: &Message) -> bool {
+    let is_fork = |chain: &Chain| matches!(message.bare(), Message::Offence(it) if it.is_fork(chain));
+    let hears_leaver = || match when {
+        When::Present => is_fork(&cx.chain),
+        When::Earlier(then) => then.members().contains(from) || is_fork(then),
         when => matches!(when, When::Rival(_)),
     };
-    cx.peers.me().is_none() || cx.chain.members().contains(from) || was_member()
+    cx.peers.me().is_none() || cx.chain.members().contains(from) || hears_leaver()
 }
 
 /// A key that has left may have the last copy. Only what was asked of it is read, and each body is checked against its header.
@@ -100,7 +102,7 @@ impl Epochs {
         message: Arc<Message>,
     ) -> Result<Option<Arc<Message>>, Fault> {
         let when = if message.is_of_an_epoch() { When::of(&cx.chain, message.tag()) } else { When::Present };
-        if !is_heard(cx, from, &when) && !is_of_old_bodies(&message) {
+        if !is_heard(cx, from, &when, &message) && !is_of_old_bodies(&message) {
             return Ok(None);
         }
         if matches!(when, When::Present) && !self.closed.has_forked(cx) {
