@@ -10,6 +10,6 @@
 
 A second tester's founder then started from it, and still stayed behind, since only the lost registry had the others' addresses. It now takes them from [`data/addresses.last`](B1063-two-ways-to-miss-a-successor.md).
 
-**Rejected.** Always to prefer it. A founder that can reach another needs no state from peers, and so also comes back when none of them has a recent one.
+**What failed.** One fellow founder with a seat was not enough. [B1153](B1153-a-founder-with-one-dead-fellow.md) has the present rule.
 
 **Tests.** The two `b1062_` in the node's `seats`.

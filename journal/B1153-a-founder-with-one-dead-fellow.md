@@ -6,7 +6,9 @@
 
 **Cause.** [B1062](B1062-a-checkpoint-that-was-passed-over.md) passed over the node's own checkpoint if any one validator of the genesis still had a seat. That one may be down. The same start also rewrote `data/addresses.last` with the founders alone.
 
-**Fix.** It starts from the genesis only if so many of that time still have seats that no quorum can do without them all. So whenever the chain could go on, somebody can answer it. Addresses of keys that it does not yet know stay in the file.
+**Fix.** It starts from the genesis only if it knows every present validator from there. Addresses of keys that it does not yet know stay in the file.
+
+**What failed.** At first it started from the genesis if so many founders still had seats that no quorum could do without them all. A second independent test, by a model, stalled that with two founders that had both lost their stores, and counted on each other. Peers serve their present state from memory, so a start from a checkpoint needs no more of them than one from the genesis does.
 
 **Rejected.** To take the checkpoint after some slots of silence. That needs a second start, and a slow network would decide where a node begins.
 

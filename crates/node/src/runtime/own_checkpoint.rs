@@ -1,6 +1,6 @@
-//! A checkpoint beside the store, from which a validator starts if it has lost its store and could else reach no other.
+//! A checkpoint beside the store, from which a validator starts if it has lost its store and could else not reach them all.
 //!
-//! At the genesis, or at the checkpoint of its config, its key may have no number, or most of the others may have left since.
+//! At the genesis, or at the checkpoint of its config, its key may have no number, or others may have sat down since.
 //! Its upstreams may all be gone too.
 
 use std::path::PathBuf;
@@ -59,12 +59,8 @@ pub(super) fn recall(
     let (shared, later) = own.handovers.split_at_checked(earlier.len())?;
     let then = chain.at_genesis().through(shared).ok()?;
     let lately = then.through(later).ok()?;
-    let staying = then
-        .members()
-        .iter()
-        .filter(|&(number, it)| it.vote_key != *key && lately.members().get(number) == Some(it));
-    // Any fewer could all be down while the chain has a quorum.
-    let has_company =
-        then.members().number_of(key).is_some() && staying.count() > lately.size() - lately.quorum();
-    (ids(shared) == ids(earlier) && !later.is_empty() && !has_company).then_some(own)?.verify(chain).ok()
+    // Any that it does not know may be the only one that is up with a store.
+    let knows_all = then.members().number_of(key).is_some()
+        && lately.members().iter().all(|(number, it)| then.members().get(number) == Some(it));
+    (ids(shared) == ids(earlier) && !later.is_empty() && !knows_all).then_some(own)?.verify(chain).ok()
 }

@@ -337,16 +337,41 @@ fn b1153_so_does_one_whose_last_fellow_founder_is_down() {
     come_back_with_no_store(network);
 }
 
+#[test]
+fn b1153_so_does_one_whose_fellow_founder_has_lost_its_store_too() {
+    let mut network = Network::found();
+    (2..FOUNDERS).for_each(|founder| network.configs[usize::from(founder)].follower = None);
+    evidence::run(async {
+        network.claim(0).await;
+        network.order(0, SeatAction::Rotate { newcomer: network.newcomer(0, 4) }).await;
+        network.await_voting(4).await;
+    });
+    network.await_checkpoints(&[2, 3]);
+    (0..FOUNDERS).for_each(|founder| drop(network.nodes.remove(&founder)));
+    for founder in [2, 3] {
+        std::fs::remove_dir_all(network.configs[usize::from(founder)].store_path()).unwrap();
+        network.start(founder);
+    }
+    evidence::run(network.await_voting(3));
+}
+
+impl Network {
+    /// Until each has saved one of the set that node 4 sits in.
+    fn await_checkpoints(&self, nodes: &[u16]) {
+        let members = self.nodes[&4].handle().chain().members().clone();
+        let has_saved = |node: &u16| {
+            let saved = std::fs::read(self.configs[usize::from(*node)].data.join("checkpoint.json")).ok()?;
+            let saved: TrustedCheckpoint = serde_json::from_slice(&saved).ok()?;
+            (*self.devnet.chain.through(&saved.handovers).ok()?.members() == members).then_some(())
+        };
+        evidence::run(until("each has saved a checkpoint", async || nodes.iter().try_for_each(has_saved)));
+    }
+}
+
 /// Founder 3 does, while the other founders are down.
 fn come_back_with_no_store(mut network: Network) {
-    let (config, members) =
-        (network.configs[3].clone(), network.nodes[&4].handle().chain().members().clone());
-    let has_saved = || {
-        let saved = std::fs::read(config.data.join("checkpoint.json")).ok()?;
-        let saved: TrustedCheckpoint = serde_json::from_slice(&saved).ok()?;
-        (*network.devnet.chain.through(&saved.handovers).ok()?.members() == members).then_some(())
-    };
-    evidence::run(until("it has saved a checkpoint", async || has_saved()));
+    network.await_checkpoints(&[3]);
+    let config = network.configs[3].clone();
     (0..=3).for_each(|founder| drop(network.nodes.remove(&founder)));
     std::fs::remove_dir_all(config.store_path()).unwrap();
     // A founder that saw them join has no announcement of theirs.
