@@ -136,6 +136,7 @@ fn the_guides_move_carries_the_peers_addresses_and_merges_no_stores() {
     let kept = [&kept[..], &["data/addresses.last", "data/checkpoint.json", "data/forget-below"]].concat();
     kept.iter().chain(&["config.toml"]).for_each(|file| shell.write(&format!("old/{file}"), file));
     shell.write("new/data/store/0.jnl", "stale");
+    shell.write("new/data/signing-record", "later votes");
     let on_machine = |line: &str| match line.starts_with("ssh") {
         true => line.replace("/var/lib/tessel", &new),
         false => line.replace("new-machine:/var/lib/tessel", &new).replace("/var/lib/tessel", &old),
@@ -145,6 +146,7 @@ fn the_guides_move_carries_the_peers_addresses_and_merges_no_stores() {
     assert!(std::process::Command::new("sh").args(["-ec", &script]).status().unwrap().success());
     kept.iter().for_each(|file| assert_eq!(shell.read(&format!("new/{file}")), *file));
     assert!(!shell.path("new/data/store/0.jnl").exists());
+    assert_eq!(shell.read("new/data/signing-record"), "later votes");
 }
 
 /// One disk of two is lost. Its node says what to run, and that ends the stall.
