@@ -882,7 +882,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1094](B1094-max-fee-by-the-genesis.md) | The queue demanded a `maxFee` by fees that had been lowered | Fixed |
 | [B1095](B1095-an-earlier-build-paid-again.md) | An earlier build paid ids again that this one had paid | Fixed |
 | [B1114](B1114-a-cursor-above-the-last-block.md) | A paged statement had a hole if its next page came from a node that was behind | Fixed |
-| [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md) | A forgotten validator passed for a successor | Fixed |
+| [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md) | A forgotten validator passed for a successor | In part |
 | [B1076](B1076-going-back-to-bf61214a.md) | bf61214a took a newer store back, and pruned its last copies | Fixed |
 | [B1077](B1077-a-manifest-that-was-not-broken.md) | A manifest that could not be read was called broken | Fixed |
 | [B1078](B1078-an-import-with-no-snapshot.md) | An import refused a whole history if the snapshots were lost too | Fixed |
@@ -897,7 +897,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1151](B1151-a-new-record-behind-an-archive.md) | The last resort in a stall forked a chain whose archive had every block | Fixed |
 | [B1152](B1152-an-expiry-by-the-wrong-calendar.md) | After a change to more beats, an expired transfer was called unprovable | Fixed |
 | [B1153](B1153-a-founder-with-one-dead-fellow.md) | A founder with no store waited for a fellow founder that was down | Fixed |
-| [B1154](B1154-a-halted-node-that-told-nobody.md) | A halted node did not show its fork, in two cases | Fixed |
+| [B1154](B1154-a-halted-node-that-told-nobody.md) | A halted node did not show its fork, in four cases | Fixed |
 | [B1160](B1160-a-tag-that-was-not-requested.md) | A tagged payment passed for a request with no tag | Fixed |
 | [B1161](B1161-ids-in-another-code-page.md) | A payroll was paid again once it was saved in another code page | In part |
 | [B1162](B1162-a-statement-paid-as-a-payroll.md) | A statement was paid as a payroll | Fixed |
@@ -910,3 +910,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1184](B1184-advice-to-delete-the-only-copy.md) | After a move of the eras, the log's advice could delete the only copy of a block | Fixed |
 | [B1200](B1200-operate-hid-the-release.md) | `cargo xtask operate` hid from a story which release it was leaving | Fixed |
 | [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers cannot lead a peer to its fork | Open |
+| [B1156](B1156-a-move-that-was-repeated.md) | Repeating a move set a live signing record aside | Fixed |
+| [B1165](B1165-a-tag-that-has-been-a-float.md) | A tag that had been rounded through a float was paid | Fixed |

@@ -88,7 +88,7 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
 [B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
 [B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md), [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md),
-[B1150](B1150-an-image-at-an-old-address.md), [B1151](B1151-a-new-record-behind-an-archive.md).
+[B1150](B1150-an-image-at-an-old-address.md), [B1151](B1151-a-new-record-behind-an-archive.md), [B1156](B1156-a-move-that-was-repeated.md).
 
 ## Clocks
 
@@ -358,7 +358,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md), [B1093](B1093-a-seal-that-could-not-follow-a-crowd.md),
 [B1094](B1094-max-fee-by-the-genesis.md), [B1095](B1095-an-earlier-build-paid-again.md), [B1160](B1160-a-tag-that-was-not-requested.md),
 [B1161](B1161-ids-in-another-code-page.md), [B1162](B1162-a-statement-paid-as-a-payroll.md), [B1163](B1163-a-look-up-that-never-ended.md),
-[B1164](B1164-the-same-day-a-year-later.md).
+[B1164](B1164-the-same-day-a-year-later.md), [B1165](B1165-a-tag-that-has-been-a-float.md).
 
 ## The clients and the withdrawal queue
 

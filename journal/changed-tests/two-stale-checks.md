@@ -35,4 +35,4 @@ A lower height is still a breach unless all of these hold:
 
 ## Second reading
 
-None yet.
+An independent reader, a model, found both old checks wrong, and the new ones as strict on every answer that the promises forbid. It noted that `history_unavailable` is still allowed during the fetch, as before, and that after a `wipe` or a `restore` the excuse for an unready node lasts until the next cut.

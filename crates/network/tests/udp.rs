@@ -376,3 +376,16 @@ fn b1064_an_earlier_holder_of_a_leavers_number_does_not_pass_for_a_later_one() {
     assert_eq!(stranger_after(&later, 0), Some(ValidatorId(2)));
     assert_eq!(stranger_after(&earlier, 0), Some(ValidatorId(2)));
 }
+
+#[test]
+fn known_b1064_a_leaver_that_calls_a_hosts_earlier_key_passes_for_a_successor() {
+    let [_, second, _] = reseating();
+    let end = End::start(&second, 0, 0);
+    for (number, to) in [(2, 1), (1, 0)] {
+        let seals = Seals::new(&second, ValidatorId(number), &secret(number), 1);
+        let datagram = seals.seal(ValidatorId(to), &cut(Priority::Urgent, b"call")[0]).unwrap();
+        end.socket.send_to(&datagram, end.socket.local_addr().unwrap()).unwrap();
+    }
+    assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(1));
+    assert!(end.transport.highest_stranger().is_some(), "B1064 seems to be mended");
+}
