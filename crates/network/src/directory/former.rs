@@ -1,6 +1,6 @@
 //! L12: an old image boots where it was made, and waits only if it hears a successor there within a slot.
 //!
-//! So every address at which a key has been is called for as long as that key has its number.
+//! So every address at which a key has been is called, also once its number has gone to another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -14,7 +14,7 @@ use super::{Directory, Effect, Whereabouts};
 const CALLERS: usize = 6;
 const KEPT_ADDRESSES: usize = 8;
 
-/// Where a key has been listed or has answered, the latest first.
+/// Where a number's holders have been listed or have answered, the latest first.
 #[derive(Default)]
 pub(super) struct Trail(Vec<SocketAddr>);
 
@@ -23,6 +23,13 @@ impl Trail {
         self.0.retain(|&it| it != address);
         self.0.insert(0, address);
         self.0.truncate(KEPT_ADDRESSES);
+    }
+
+    pub fn add_as_oldest(&mut self, address: SocketAddr) {
+        if !self.0.contains(&address) {
+            self.0.truncate(KEPT_ADDRESSES - 1);
+            self.0.push(address);
+        }
     }
 
     /// The oldest first, so that adding them in turn makes the same trail.

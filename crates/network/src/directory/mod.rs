@@ -156,10 +156,13 @@ impl Directory {
         }
     }
 
-    /// Goes on to a later epoch, and forgets whoever had a number that has been given out again.
+    /// Goes on to a later epoch, and forgets whoever had a number that has been given out again, but for where it was.
     pub fn follow(&mut self, chain: Arc<Chain>, now: Instant) {
         self.peers.resize_with(chain.peers().width(), || Peer::new(now));
-        chain.peers().newer_than(self.chain.peers()).for_each(|id| self.peers[id.index()] = Peer::new(now));
+        for id in chain.peers().newer_than(self.chain.peers()) {
+            let peer = &mut self.peers[id.index()];
+            *peer = Peer { trail: std::mem::take(&mut peer.trail), ..Peer::new(now) };
+        }
         self.chain = chain;
         self.place();
     }
@@ -181,6 +184,8 @@ impl Directory {
     pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
         if self.is_founder(id) {
             self.list(id, address);
+        } else {
+            self.peers[id.index()].trail.add_as_oldest(address);
         }
     }
 

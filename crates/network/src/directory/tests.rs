@@ -279,6 +279,30 @@ fn b1153_a_start_from_the_genesis_forgets_no_later_keys_address() {
     assert_eq!((node.whereabouts(), former_ports(&mut node, now)), (vec![leaver], [99].into()));
 }
 
+#[test]
+fn b1150_a_leavers_addresses_are_called_after_its_number_has_gone_to_another() {
+    let chain = fixture::credulous_chain(4);
+    let after = |chain: &Chain, round, left: &[u16], seated: &[u16]| {
+        let mut terms = fixture::terms(chain, fixture::PARAMETERS, left, seated);
+        terms.seated.iter_mut().for_each(|seat| seat.validator = fixture::entry(9));
+        chain.after(&fixture::handover(chain, fixture::header(chain, None, round), terms, 0)).unwrap()
+    };
+    let (later, number, now) =
+        (Arc::new(after(&after(&chain, 1, &[3], &[]), 2, &[], &[3])), ValidatorId(3), Instant::now());
+    let start =
+        |chain: &Arc<Chain>| Directory::new(Arc::clone(chain), ValidatorId(0), release("a"), None, now);
+    let mut running = start(&chain);
+    running.list_founder(number, at(4));
+    running.follow(Arc::clone(&later), now);
+    let mut newcomer = start(&later);
+    [&mut running, &mut newcomer].into_iter().for_each(|node| node.list(number, at(50)));
+    newcomer.list_founder(number, at(4));
+    for node in [&mut running, &mut newcomer] {
+        assert_eq!(node.whereabouts().last().map(|it| it.2), Some(at(50)));
+        assert_eq!(former_ports(node, now), [4].into());
+    }
+}
+
 /// Where it calls in a tick at which calls are due.
 fn former_ports(node: &mut Directory, now: Instant) -> BTreeSet<u16> {
     node.tick(now);
