@@ -5,7 +5,7 @@ mod common;
 use std::net::UdpSocket;
 use std::process::Command;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{chain, noise, secret};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -388,4 +388,24 @@ fn known_b1064_a_leaver_that_calls_a_hosts_earlier_key_passes_for_a_successor() 
     }
     assert_eq!(end.deliveries.recv_timeout(PATIENCE).unwrap().from, ValidatorId(1));
     assert!(end.transport.highest_stranger().is_some(), "B1064 seems to be mended");
+}
+
+#[test]
+fn b1150_a_call_is_a_successors_only_if_it_is_from_a_later_epoch() {
+    let epochs = reseating();
+    let (end, member) = (End::start(&epochs[1], 0, 0), Seals::new(&epochs[1], ValidatorId(1), &secret(1), 1));
+    let address = end.socket.local_addr().unwrap();
+    let call = Seals::new(&epochs[0], ValidatorId(2), &secret(2), 1).call();
+    for datagram in [call, member.seal(ValidatorId(0), &cut(Priority::Urgent, b"vote")[0]).unwrap()] {
+        end.socket.send_to(&datagram, address).unwrap();
+    }
+    end.deliveries.recv_timeout(PATIENCE).unwrap();
+    assert_eq!(end.transport.highest_stranger(), None);
+
+    let (successor, began) = (End::start(&epochs[2], 2, 9), Instant::now());
+    while end.transport.highest_stranger() != Some(ValidatorId(2)) {
+        assert!(began.elapsed() < PATIENCE);
+        successor.transport.call(ValidatorId(1), address);
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

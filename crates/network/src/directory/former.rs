@@ -72,7 +72,7 @@ impl Directory {
         last
     }
 
-    /// The call is an empty note, which asks for nothing. A member's present address hears everyone anyway.
+    /// A member's present address hears everyone anyway.
     pub(super) fn call_former_addresses(&mut self, now: Instant) {
         if now < self.call_at || !self.chain.members().contains(self.me) {
             return;
@@ -84,7 +84,7 @@ impl Directory {
             let is_former = |it: &SocketAddr| Some(*it) != peer.entry.address() && !in_use.contains(it);
             let is_drawn = |_: &SocketAddr| rand::random_range(0..self.chain.size()) < CALLERS;
             let called = peer.trail.addresses().filter(is_former).filter(is_drawn);
-            self.effects.extend(called.map(|address| Effect::Send { to, address, note: Vec::new() }));
+            self.effects.extend(called.map(|address| Effect::Call { to, address }));
         }
     }
 }

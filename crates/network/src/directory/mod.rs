@@ -46,6 +46,8 @@ pub type Whereabouts = Vec<(ValidatorId, NetworkKey, SocketAddr)>;
 pub enum Effect {
     /// A note, to be sealed for `to`.
     Send { to: ValidatorId, address: SocketAddr, note: Vec<u8> },
+    /// A [call](crate::transport::Seals::call), for any old image at an address that this number has had.
+    Call { to: ValidatorId, address: SocketAddr },
     /// All else for `peer` goes here from now on.
     Route { peer: ValidatorId, address: SocketAddr },
 }

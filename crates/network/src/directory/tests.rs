@@ -28,6 +28,8 @@ struct Network {
     sent: Vec<Sent>,
     delivered: usize,
     routes: usize,
+    /// When, by whom and at which port.
+    calls: Vec<(Instant, ValidatorId, u16)>,
 }
 
 fn at(port: u16) -> SocketAddr {
@@ -41,7 +43,8 @@ fn release(name: &str) -> Release {
 impl Network {
     fn new(chain: Arc<Chain>) -> Self {
         let (now, nodes, sent) = (Instant::now(), BTreeMap::new(), Vec::new());
-        let mut network = Self { chain, now, delay: TICK, nodes, sent, delivered: 0, routes: 0 };
+        let mut network =
+            Self { chain, now, delay: TICK, nodes, sent, delivered: 0, routes: 0, calls: Vec::new() };
         (0..network.chain.size() as u16).for_each(|id| network.start(id, id + 1, None));
         network.run(5);
         network
@@ -83,6 +86,7 @@ impl Network {
                 for effect in node.take_effects() {
                     match effect {
                         Effect::Route { .. } => self.routes += 1,
+                        Effect::Call { address, .. } => self.calls.push((self.now, node.me, address.port())),
                         Effect::Send { to, address, note } => self.sent.push(Sent {
                             at: self.now,
                             from: node.me,
@@ -307,7 +311,7 @@ fn b1150_a_leavers_addresses_are_called_after_its_number_has_gone_to_another() {
 fn former_ports(node: &mut Directory, now: Instant) -> BTreeSet<u16> {
     node.tick(now);
     let called = |effect| match effect {
-        Effect::Send { address, note, .. } if note.is_empty() => Some(address.port()),
+        Effect::Call { address, .. } => Some(address.port()),
         _ => None,
     };
     node.take_effects().into_iter().filter_map(called).collect()
@@ -323,8 +327,8 @@ fn b1150_every_address_that_a_member_has_had_is_called_in_each_slot_and_after_a_
     let (slot, since) = (network.chain.slot_duration(), network.now);
     network.run(20);
     for port in [1, 50] {
-        let calls = network.sent.iter().filter(|it| it.at > since && it.port == port && it.from.0 == 1);
-        let times = Vec::from_iter([since].into_iter().chain(calls.map(|it| it.at)).chain([network.now]));
+        let calls = network.calls.iter().filter(|&&(at, from, to)| at > since && from.0 == 1 && to == port);
+        let times = Vec::from_iter([since].into_iter().chain(calls.map(|it| it.0)).chain([network.now]));
         assert!(times.windows(2).all(|it| it[1] - it[0] < slot), "port {port}");
     }
 

@@ -186,21 +186,34 @@ impl Seals {
 
     /// The datagram that carries `frame`. `None` unless `to` is another validator with a sound key.
     pub fn seal(&self, to: ValidatorId, frame: &[u8]) -> Option<Vec<u8>> {
-        let (key, sequence) =
-            self.link(to, |it| (it.outgoing, it.next_sequence.fetch_add(1, Relaxed).to_le_bytes()))?;
-        let mut datagram = [
-            &self.me.0.to_le_bytes()[..],
-            &self.run,
-            &sequence[..7],
-            &[self.version],
-            frame,
-            &[0; TAG_BYTES],
-        ]
-        .concat();
+        let (key, sequence) = self.link(to, |it| (it.outgoing, it.next_sequence.fetch_add(1, Relaxed)))?;
+        let mut datagram = [&self.header(sequence)[..], frame, &[0; TAG_BYTES]].concat();
         let (header, body, tag) = split(&mut datagram)?;
         let (cipher, nonce) = cipher(&key, header)?;
         tag.copy_from_slice(cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body).ok()?.as_ref());
         Some(datagram)
+    }
+
+    /// L12: a header and this node's epoch, in the clear, for whoever may be at a former address. It is too short to be sealed.
+    pub fn call(&self) -> Vec<u8> {
+        [&self.header(0)[..], &self.epoch().to_le_bytes()].concat()
+    }
+
+    /// Whether the caller is in a later epoch than this node, if the datagram is a call.
+    pub(super) fn is_call_from_later(&self, datagram: &[u8]) -> Option<bool> {
+        Some(u32::from_le_bytes(datagram.get(HEADER_BYTES..)?.try_into().ok()?) > self.epoch())
+    }
+
+    fn epoch(&self) -> u32 {
+        self.chain.read().epoch().number
+    }
+
+    fn header(&self, sequence: u64) -> [u8; HEADER_BYTES] {
+        let mut header = [self.version; HEADER_BYTES];
+        header[..2].copy_from_slice(&self.me.0.to_le_bytes());
+        header[2..10].copy_from_slice(&self.run);
+        header[10..17].copy_from_slice(&sequence.to_le_bytes()[..7]);
+        header
     }
 
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {

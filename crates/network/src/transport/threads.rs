@@ -138,9 +138,19 @@ impl Transport {
 
     /// Sends one of the directory's notes, to an address that need not be the peer's.
     pub fn send_note(&self, to: ValidatorId, address: SocketAddr, note: &[u8]) {
+        self.send_at(to, address, note_frame(note));
+    }
+
+    /// Sends a [call](Seals::call) to an address that this number has had.
+    pub fn call(&self, to: ValidatorId, address: SocketAddr) {
+        self.send_at(to, address, Bytes::new());
+    }
+
+    /// No frame is empty, so that stands for a call.
+    fn send_at(&self, to: ValidatorId, address: SocketAddr, frame: Bytes) {
         // With this held, the sending thread is not between its look at the notes and its sleep.
         let _outbox = self.shared.outbox.lock();
-        self.shared.notes.lock().push((to, address, note_frame(note)));
+        self.shared.notes.lock().push((to, address, frame));
         self.shared.queued.notify_one();
     }
 
@@ -176,7 +186,8 @@ impl Shared {
         while !self.stopping.load(Relaxed) {
             let seal = |(to, address, frame): (_, _, Bytes)| {
                 let is_unproved = self.paths.lock().address(to) != Some(address);
-                Some(Datagram { to, address, bytes: self.seals.seal(to, &frame)?, is_unproved })
+                let bytes = if frame.is_empty() { self.seals.call() } else { self.seals.seal(to, &frame)? };
+                Some(Datagram { to, address, bytes, is_unproved })
             };
             let batch: Vec<_> = self.address(self.due_frames()).into_iter().filter_map(seal).collect();
             if !batch.is_empty() {

@@ -107,6 +107,9 @@ impl Greeter {
                 Effect::Send { to, address, note } => reachable(address, local)
                     .into_iter()
                     .for_each(|it| self.transport.send_note(to, it, &note)),
+                Effect::Call { to, address } => {
+                    reachable(address, local).into_iter().for_each(|it| self.transport.call(to, it))
+                }
                 Effect::Route { peer, address } => match reachable(address, local) {
                     Some(address) => self.transport.set_address(peer, address),
                     None => tracing::warn!(%peer, "{local} cannot reach {address}; listen on IPv6"),
