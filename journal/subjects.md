@@ -289,7 +289,8 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 [B1076](B1076-going-back-to-bf61214a.md), [B1077](B1077-a-manifest-that-was-not-broken.md), [B1078](B1078-an-import-with-no-snapshot.md),
 [B1079](B1079-a-rotation-that-ended-too-soon.md), [B1080](B1080-unavailable-before-a-checkpoint.md), [B1066](B1066-bodies-that-the-search-misses.md),
 [B1067](B1067-an-exit-that-blames-itself.md), [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md), [B1181](B1181-a-restore-that-keeps-equal-files.md),
-[B1182](B1182-an-index-of-blocks-that-were-given-up.md), [B1183](B1183-a-lost-body-cannot-be-given-up.md), [B1184](B1184-advice-to-delete-the-only-copy.md).
+[B1182](B1182-an-index-of-blocks-that-were-given-up.md), [B1183](B1183-a-lost-body-cannot-be-given-up.md), [B1184](B1184-advice-to-delete-the-only-copy.md),
+[B1185](B1185-a-copy-that-was-judged-by-its-size.md), [B1186](B1186-rot-in-one-of-two-copies.md), [B1187](B1187-a-move-that-blamed-the-empty-disk.md).
 
 ## The API and proofs
 
