@@ -10,6 +10,8 @@ from proofs import Invalid
 
 # How long a node that has got its last old header may take to fetch the bodies too.
 FETCHING_S = 10
+# By docs/use/api.md, a node waits so long for a block from a keeper.
+KEEPER_S = 3
 
 
 def checkpoints_are_final(record):
@@ -35,6 +37,13 @@ def fetching_until(record, node):
     return min(filled, max(holed[-1], record.last(node, "start", filled)) + FETCHING_S)
 
 
+def lost_a_keeper(record, call):
+    """Whether a call for a block waited for as long as it should, just after another validator was killed."""
+    others = (node for node in record.validators if node != call["node"])
+    was_killed = any(record.between(node, "kill", call["sent"] - FETCHING_S, call["at"]) for node in others)
+    return "old_height" in call and was_killed and call["at"] - call["sent"] >= KEEPER_S
+
+
 def holds(reports, call):
     """Whether the node's statuses on both sides of a call for an old block claim that block."""
     before = [each for each in reports if each["at"] < call["sent"]][-1:]
@@ -48,7 +57,8 @@ def holds(reports, call):
 def a_hole_hides_no_payment(record):
     """Of a paid transfer, a node gives the receipt or says that it cannot tell. Of a block, that block or the same.
 
-    It may say `busy` only while it fetches what came before its checkpoint, and must give both kinds of proof later."""
+    It may say `busy` only while it fetches what came before its checkpoint, or waits for a keeper that has just died.
+    It must give that kind of proof later."""
     asked = [call for call in record.calls if call["status"] and (call.get("paid") or "old_height" in call)]
     for node in sorted({call["node"] for call in asked}):
         until, reports, owed = fetching_until(record, node), statuses(record, node), set()
@@ -59,9 +69,10 @@ def a_hole_hides_no_payment(record):
                 owed.discard(kind)
             elif code == "busy":
                 owed.add(kind)
+                is_filling = record.last(node, "checkpoint", call["at"]) > -inf and call["sent"] <= until
                 if (call["status"], answer.get("retry"), answer.get("status", "refused")) != (503, True, "refused"):
                     yield f"{where(call)}: {call['status']} {answer}, which does not say to ask again"
-                elif record.last(node, "checkpoint", call["at"]) == -inf or call["sent"] > until:
+                elif not is_filling and not lost_a_keeper(record, call):
                     yield f"{where(call)}: busy, though it should not be fetching old blocks"
                 elif kind == "block" and holds(reports, call):
                     yield f"{where(call)}: busy, though its status claims that block"

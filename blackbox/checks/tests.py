@@ -58,6 +58,15 @@ class AHoleHidesNoPayment(unittest.TestCase):
             for at, more in (0, []), (31, []), (51, [report(49, 600)]), (51, [fault(49, "start")]):
                 self.assertIn("should not be fetching", self.found(call(at, 503, BUSY, **question), *more))
 
+    def test_busy_for_a_block_only_after_a_full_wait_for_a_keeper_that_has_just_died(self) -> None:
+        kill = fault(40, "kill", GENESIS["validators"][1]["name"])
+        waited = call(41, 503, BUSY, old_height=5) | {"at": 44}
+        self.assertEqual(self.found(kill, waited), "")
+        late, receipt = waited | {"sent": 51, "at": 54}, call(41, 503, BUSY, paid=True) | {"at": 44}
+        for events in [waited], [kill, waited | {"at": 43}], [kill, late], [kill, receipt]:
+            self.assertIn("should not be fetching", self.found(*events))
+        self.assertIn("claims that block", self.found(kill, report(40, 1, 5), waited, report(45, 1, 5)))
+
     def test_busy_with_no_hole_or_with_one_that_is_not_closed(self) -> None:
         whole = [fault(1, "checkpoint"), fault(1, "start"), report(2, 1), FILLED]
         for story in whole, TRUSTING:

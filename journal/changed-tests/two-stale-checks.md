@@ -16,6 +16,9 @@ Every other answer is judged as before. `busy` is still a breach unless all of t
 - For a block, the node's statuses just before and after do not both claim it.
 - The node later gives an old block, if it was busy for one, and an old receipt likewise.
 
+**That form failed on seed 454279, and was widened once.** A validator whose hole was long closed said `busy` for block 583, which it did not keep. It was asked 0.3 s after two others were killed, answered after 3.01 s, and gave the block when it was next asked.
+The manual and P175 promise just that, and the old check would have blamed it too. So in place of the second and third conditions, a call for a block may have waited the full 3 s, within 10 s of another validator's kill. The other three still apply. **This widening has had no second reading.**
+
 ## `reboots_lose_nothing_shown`
 
 It held a node to the height that it had shown before a power cut, even after `store_soak` had deleted or spoilt a file of that store.
