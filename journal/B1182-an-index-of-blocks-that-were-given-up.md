@@ -6,7 +6,7 @@
 
 **Cause.** A file of an index names only the heights that it covers. One that was written before the damage counted for the new blocks, so their entries were never built again.
 
-**Fix.** An opening deletes each file of either index that covers a height above the last final header. Spans need nothing, since what they give is checked against a header.
+**Fix.** An opening deletes each file of either index that covers a height above the last final header. It does so while statements are off too, since a second test showed that they could be turned on again later. Spans need nothing, since what they give is checked against a header.
 
 **Cost.** After a store has lost headers, such a file is built again, and look-ups that find nothing say `busy` meanwhile. An index that this has harmed already is mended by removing `store/index` and `store/statements`.
 

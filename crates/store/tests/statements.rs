@@ -179,6 +179,10 @@ fn b1182_blocks_that_take_the_heights_of_lost_ones_are_indexed_after_a_restart()
         Draft::replace(&*earlier, &run, content(&disk, &run).into()).unwrap();
     }
 
+    let without = Arc::new(MemoryFs::clone(&earlier));
+    Store::new(without.clone(), world.chain.id()).unwrap().keep_no_statements().unwrap();
+    assert_eq!(files_in(&without, "store/statements/index"), []);
+
     let new = world.block(blocks.first(), 5, 1);
     world.commit(&open(&earlier), &new, 10).unwrap();
     for seed in 0..8 {

@@ -33,7 +33,10 @@ impl Config {
                 batch.prune(Height(1)..end);
                 store.write(batch)?;
             }
-            keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
+            match keeps_statements {
+                true => store.keep_statements(chain, SPAN_TRANSFERS).map(|()| store),
+                false => store.keep_no_statements().map(|()| store),
+            }
         };
         let store = open().with_context(|| format!("cannot open {}", path.display()))?;
         let bar = path.join(BAR);

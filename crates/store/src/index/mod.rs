@@ -129,6 +129,20 @@ impl Index {
         Self::with_sizes(Folder::new(fs, folder, chain), held, anchored, threaded, SIZES, Key::of_parties)
     }
 
+    /// Deletes what an opening would, from an index that stays closed.
+    pub(crate) fn tidy(
+        fs: Arc<dyn Fs>,
+        folder: PathBuf,
+        chain: ChainId,
+        anchored: Height,
+    ) -> Result<(), StoreError> {
+        if fs.list(&folder)?.is_empty() {
+            Ok(())
+        } else {
+            Folder::new(fs, folder, chain).open_runs(anchored).map(drop)
+        }
+    }
+
     fn with_sizes(
         folder: Folder,
         held: Heights,

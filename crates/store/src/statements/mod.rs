@@ -64,6 +64,13 @@ impl Store {
         Ok(())
     }
 
+    /// A node that keeps none calls this instead. It may have kept them before, and may again once other blocks have taken
+    /// the heights of those that the store has lost.
+    pub fn keep_no_statements(&self) -> Result<(), StoreError> {
+        let folder = self.shared.folder.inner(STATEMENTS).inner("index");
+        Index::tidy(folder.fs, folder.path, self.chain, self.tips().anchored.height)
+    }
+
     pub fn keeps_statements(&self) -> bool {
         self.statements().is_ok()
     }
