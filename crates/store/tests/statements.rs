@@ -167,7 +167,8 @@ fn b1182_blocks_that_take_the_heights_of_lost_ones_are_indexed_after_a_restart()
     };
     let (disk, mut earlier) = (Arc::default(), None);
     let store = open(&disk);
-    for block in world.blocks(0).take(2_048) {
+    for height in 1..=2_048 {
+        let block = world.block(blocks.last(), 2 * height, u32::from(height == 1));
         write(&store, |batch| block.store(batch)).unwrap();
         write(&store, |batch| world.finalize(&block, batch)).unwrap();
         earlier = earlier.or_else(|| Some(Arc::new(MemoryFs::clone(&disk))));
@@ -179,9 +180,13 @@ fn b1182_blocks_that_take_the_heights_of_lost_ones_are_indexed_after_a_restart()
         Draft::replace(&*earlier, &run, content(&disk, &run).into()).unwrap();
     }
 
-    let without = Arc::new(MemoryFs::clone(&earlier));
-    Store::new(without.clone(), world.chain.id()).unwrap().keep_no_statements().unwrap();
-    assert_eq!(files_in(&without, "store/statements/index"), []);
+    // No state is loaded here, so no entry can come from a body.
+    let (without, stale) =
+        (Arc::new(MemoryFs::clone(&earlier)), files_in(&earlier, "store/statements/index"));
+    let store = Store::new(without.clone(), world.chain.id()).unwrap();
+    store.keep_no_statements().unwrap();
+    assert!(!files_in(&without, "store/statements/index").contains(&stale[0]));
+    assert_eq!(store.locate(&blocks[0].transfers.ids()[0]).unwrap(), [Height(1)]);
 
     let new = world.block(blocks.first(), 5, 1);
     world.commit(&open(&earlier), &new, 10).unwrap();

@@ -58,8 +58,8 @@ impl Folder {
         Self { fs, path, chain, next_number: AtomicU64::new(0) }
     }
 
-    /// In the order of their numbers. Drafts, and runs whose footers are damaged, are deleted. So are runs that go beyond
-    /// the `anchored` height: the store has lost those blocks, and if operators give them up, others get their heights.
+    /// In the order of their numbers. Drafts, and runs whose footers are damaged, are deleted. Runs that go beyond the
+    /// `anchored` height are cut: the store has lost those blocks, and if operators give them up, others get their heights.
     pub fn open_runs(&self, anchored: Height) -> Result<Vec<Arc<Run>>, StoreError> {
         self.fs.create_folder(&self.path)?;
         let mut runs = Vec::new();
@@ -67,17 +67,32 @@ impl Folder {
             let number = name.parse().ok().filter(|&number| self.path_of(number).ends_with(&name));
             self.next_number.fetch_max(number.map_or(0, |number| number + 1), Relaxed);
             match number.map(|number| self.open(number).map_err(StoreError::Io)) {
-                Some(Ok(Some(run))) if run.heights.last().is_some_and(|it| it.end - 1 > anchored) => {
-                    self.fs.remove(&self.path.join(name))?;
-                    self.fs.sync_folder(&self.path)?;
-                }
                 Some(Ok(Some(run))) => runs.push(Arc::new(run)),
                 Some(Err(error)) if !error.is_damage() => return Err(error),
                 None if !name.ends_with(".draft") => {}
                 _ => self.fs.remove(&self.path.join(name))?,
             }
         }
+        let goes_beyond = |run: &mut Arc<Run>| run.heights.last().is_some_and(|it| it.end - 1 > anchored);
+        for run in Vec::from_iter(runs.extract_if(.., goes_beyond)) {
+            // If nothing is left of it, or the disk fails, its blocks are read again.
+            runs.extend(self.cut(&run, anchored).ok().map(Arc::new));
+            self.fs.remove(&self.path_of(run.number))?;
+            self.fs.sync_folder(&self.path)?;
+        }
         Ok(runs)
+    }
+
+    /// A new run with this one's entries up to a height. Those of a lost body could not be made again.
+    fn cut(&self, run: &Run, last: Height) -> io::Result<Run> {
+        let (mut heights, mut cursor) = (run.heights.clone(), run.cursor());
+        heights.remove(last + 1..Height(u32::MAX));
+        let entries = std::iter::from_fn(|| cursor.next().transpose());
+        self.write(
+            &heights,
+            run.entries,
+            entries.filter(|it| !matches!(it, Ok((_, height)) if *height > last)),
+        )
     }
 
     fn open(&self, number: u64) -> io::Result<Option<Run>> {
