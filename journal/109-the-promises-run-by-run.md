@@ -513,3 +513,15 @@ The verdicts stand as they fell, so a whole run will fail in those two checks un
 In `upgrade_stopped` from bc055182 the old build did not catch up in 61 s, before any upgrade, on cores that were 0% idle. That was not traced further, and the same seed held on two cores of its own. `operate` was not run again as a whole.
 That check also ran the 88 scripts that had reproduced the bugs of an earlier review, B540 and most of B600 to B682, and none showed its bug. Of those, 84 ran unchanged, though four gave a verdict only on a later run with less crowded cores.
 The other four can no longer set up their forks, since their culprits wait for witnesses. They showed no bug once those culprits vouched. The scripts' controls were not run.
+
+## Partial runs after 17
+
+A model that wrote none of the product's code played these, on release builds and six shared cores. It also replaced [the two checks](changed-tests/two-stale-checks.md) that run 17 found wrong. Nothing was played again with the same seed, but for run 17's `store_soak`.
+
+| Build | Stories | Result |
+|---|---|---|
+| 20d67d01 | `checkpoints` (411728) and `store_soak` (327568) | Both broke the old checks, and their records pass the new ones. `checkpoints` (800516) held |
+| 20d67d01 | All five upgrades from 1f00fe2 (297514), all seven from bf61214a (13688), two each from bc055182 (418322) and 48dd9897 (178529), `new_wire` and `new_rules` (507503) | Held. They were started by hand, and not by `cargo xtask operate` |
+| 20d67d01 | Eight runs of the four nemesis stories (277761, 699325, 26031, 27355, 23888) | Held |
+| f2ef3e83 | 21 stories of seats, stores and the nemesis (493275), `store_soak` (552020), and five more (454279) | `checkpoints` failed once, on a right `busy`, and that check was widened. The rest held |
+| About 9d311ce4 | 11 stories of seats, stores and releases (587694), and four with `checkpoints` among them (681581) | Held |
