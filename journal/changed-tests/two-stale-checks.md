@@ -17,7 +17,7 @@ Every other answer is judged as before. `busy` is still a breach unless all of t
 - The node later gives an old block, if it was busy for one, and an old receipt likewise.
 
 **That form failed on seed 454279, and was widened once.** A validator whose hole was long closed said `busy` for block 583, which it did not keep. It was asked 0.3 s after two others were killed, answered after 3.01 s, and gave the block when it was next asked.
-The manual and P175 promise just that, and the old check would have blamed it too. So in place of the second and third conditions, a call for a block may have waited the full 3 s, within 10 s of another validator's kill. The other three still apply. **This widening has had no second reading.**
+The manual and P175 promise just that, and the old check would have blamed it too. So in place of the second and third conditions, a call for a block may have waited the full 3 s, within 10 s of another validator's kill. The other three still apply. [It was read again](#second-reading-of-the-widening).
 
 ## `reboots_lose_nothing_shown`
 
@@ -39,3 +39,15 @@ A lower height is still a breach unless all of these hold:
 ## Second reading
 
 An independent reader, a model, found both old checks wrong, and the new ones as strict on every answer that the promises forbid. It noted that `history_unavailable` is still allowed during the fetch, as before, and that after a `wipe` or a `restore` the excuse for an unready node lasts until the next cut.
+
+## Second reading of the widening
+
+An independent reader, a model, read `lost_a_keeper`, its test and the node's code. The record of seed 454279 was not at hand, so what happened in it is taken from the account above.
+
+**The node was right.** The API answers `busy` once a fetch has taken 3 s, as [the manual](../../docs/use/api.md#old-blocks) says. A validator gives up on a silent keeper after three slots, which is 1.5 s in this story, so two dead keepers in a row can use up that wait.
+P53 promises only the blocks from `history_start` on. P175 states the same wait, but of receipts asked for by height, so the manual is the ground here.
+
+**The check is as strict on every answer that the promises forbid.** The only new excuse is a 503 `busy` with `retry`, for a block, after at least 3 s. A wrong block, `not_found`, a quick `busy`, a `busy` for a paid transfer and a `busy` for a block that the node's statuses claim are all judged as before.
+
+It is looser than its name in three ways, none of which a promise forbids. It does not ask whether the dead validator kept that block, or had come back. It sets no upper limit on the wait. And any later old block will do as proof that the node recovered, not only the same one.
+So it would not notice fetches that had merely become slow, in the 10 s after a kill.
