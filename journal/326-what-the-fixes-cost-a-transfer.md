@@ -75,3 +75,23 @@ The method of the first table, with two payrolls from one wallet. `send` and `pa
 | Twenty of `tessel send --id`, in turn | 3.95 to 3.97 s | 3.93 to 3.97 s |
 
 The waits overlap. The whole run takes 6% more processor time, and the first payroll 0.2 s longer.
+
+## After the fixes to forks, old addresses and ids
+
+The same method, at 9d311ce4. The host was crowded this time, so the waits of both builds vary widely.
+
+| | bf61214a | 9d311ce4 |
+|---|---|---|
+| Median wait at 3,000 a second | 622 to 645 ms | 601 to 695 ms |
+| p99 | 903 to 928 ms | 851 to 1,021 ms |
+| Cores for each validator | 0.40 to 0.43 | 0.41 to 0.43 |
+| Most memory | 89 MB | 100 to 102 MB |
+| Median wait at 10,000 a second | 680 to 962 ms | 648 to 1,028 ms |
+| p99 | 996 to 1,472 ms | 939 to 1,620 ms |
+| Cores for each validator | 0.73 to 0.75 | 0.73 to 0.77 |
+| Most memory | 117 to 122 MB | 129 to 141 MB |
+| `tessel pay`, 50,000 rows | 2.35 to 2.41 s | 2.58 to 2.85 s |
+| 50,000 more | 2.28 to 2.34 s | 2.49 to 2.85 s |
+| Twenty of `tessel send --id`, in turn | 3.91 s | 3.94 to 4.10 s |
+
+The waits overlap. The whole run still takes 6% more processor time, and each payroll about 0.3 s longer.
