@@ -8,6 +8,6 @@
 
 **Fix.** A receipt that has a tag does not match a request that has none. The payer may choose a missing amount, but `send --request` takes no `--tag`, so such a receipt paid for something else. `--to` and `--amount` alone still accept any tag.
 
-The SDK and the pages have no call that checks a receipt against a request. `verifyReceipt` takes fields, as those options do, and `tag: null` demands that there is none. Putting `tag: undefined` into every request that is read was not taken, since spreading it would wipe out a tag that a payer's program had set.
+A second independent test, by a model, showed the same in the SDK. `verifyReceipt` now knows an object that `readRequest` returned, and holds it to the same rule. Plain fields are like those options, and there `tag: null` demands that there is none. Putting `tag: undefined` into every request that is read was not taken, since spreading it would wipe out a tag that a payer's program had set.
 
-**Test.** `b1160_…` in the command line's `wallets`.
+**Test.** `b1160_…` in the command line's `wallets`, and the SDK's `shops`.

@@ -4,6 +4,7 @@ import { encodeQR } from "qr";
 
 import type { Chain } from "./chain.js";
 import { address as Address, Invalid, ensure, isAddress, parse } from "./encoding.js";
+import { requests } from "./proofs.js";
 import { checkNoDevWallet, payee } from "./wallet.js";
 
 const SCHEME = "tessel:";
@@ -11,8 +12,8 @@ const MAX_LENGTH = 1024;
 const CUT = "the request does not end with `chain=` and a chain's whole id, so it may have been cut short";
 
 /**
- * These fields go as they are into `client.sign`. Without an amount, the payer chooses. To check a receipt, give
- * `verifyReceipt` `{ tag: null, ...request }`, since it takes any tag where none is named.
+ * These fields go as they are into `client.sign`. Without an amount, the payer chooses. Give `verifyReceipt` the very
+ * object that `readRequest` returned, or else `{ tag: null, ...request }`, since it takes any tag where none is named.
  */
 export interface PaymentRequest {
   to: string;
@@ -56,6 +57,7 @@ export function readRequest(chain: Chain, text: string): PaymentRequest {
     request[name] = number(name, value);
   }
   ensure(asked === chain.id, `the request is for another chain, ${asked}, and this is ${chain.id}`);
+  requests.add(request);
   return request;
 }
 

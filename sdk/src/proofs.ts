@@ -77,6 +77,9 @@ export interface Expected {
   tag?: string | bigint | null | undefined;
 }
 
+/** What `readRequest` has returned. Whoever pays a request adds no tag, so one that has none expects none. */
+export const requests = new WeakSet<Expected>();
+
 /** A field that is misspelt or undefined must not pass for one that was checked. */
 function checkExpected(transfer: Transfer, expected: Expected): void {
   const names = ["from", "to", "amount", "tag"] as const;
@@ -84,7 +87,9 @@ function checkExpected(transfer: Transfer, expected: Expected): void {
     if (!names.some((known) => known === name))
       throw new TypeError(`a receipt can be checked for from, to, amount and tag, and not for ${name}`);
   // A field may be a getter or inherited, as in the rows of many database libraries.
-  const given = names.filter((name) => name in Object(expected) || expected?.[name] !== undefined);
+  const isGiven = (name: keyof Expected): boolean =>
+    name in Object(expected) || expected?.[name] !== undefined;
+  const given = names.filter((name) => isGiven(name) || (name === "tag" && requests.has(expected)));
   // An order that was not found, or a promise of one, must not pass for `{}`.
   if (given.length === 0 && expected?.constructor !== Object)
     throw new TypeError("give what is expected as an object with from, to, amount or tag");

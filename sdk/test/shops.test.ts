@@ -63,6 +63,10 @@ test("the program and the SDK make the same request, both codes scan, and the pr
   assert.equal(scan(requestQr(chain, request), 1), uri);
   run(`send --from dev:2 --request ${uri} --receipt paid.json`);
   verifyReceipt(chain, read("paid.json"), request);
+  verifyReceipt(chain, read("paid.json"), readRequest(chain, uri));
+  // B1160
+  const untagged = readRequest(chain, requestUri(chain, { to: request.to, amount: "12" }));
+  assert.throws(() => verifyReceipt(chain, read("paid.json"), untagged), /"tag" is \d+, and not none/);
 });
 
 test("the guide's example pays from a key file that the program put under a password", async () => {
