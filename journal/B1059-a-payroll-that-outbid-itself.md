@@ -16,8 +16,9 @@ The second fix failed too, where the chain takes under 333 rows a second. A lone
 
 That failed as well, as an independent test by a model showed. Rows of 115 bytes still expired where a slot has 20,000, and 240 of 3,000 burned one unit more. No window can rule out an expiry, since a chain may be slower than its bytes allow.
 
-**The last fix** is at the cause, which is that the payroll read the advice while its own rows still raised it. Before it takes a fee above the least, it now waits until that advice has fallen, or five slots have closed since its last row was paid. Nodes remember a crowd for two slots, and a backlog for three. The journal's receipts date that row, so this holds through a kill.
+**The last fix** is at the cause, which is that the payroll read the advice while its own rows still raised it. Before it takes a fee above what its last rows paid, it now waits until that advice has fallen, or five slots have closed since its last row was paid. Nodes remember a crowd for two slots, and a backlog for three. The journal's receipts date that row, so this holds through a kill.
 With this change alone the tester's payroll still had tries expire, and all 3,000 rows burned what `--check` had said. A payroll that is truly outbid, and still gets a few rows in, waits up to five slots longer for its higher fee.
+At first it waited for any fee above the least. An independent test, by a model, showed that each run of a growing file then took 20 s while others kept the fee up.
 
 Also, no row is now signed before the window has room for it. Half a window used to wait, while its life ran.
 

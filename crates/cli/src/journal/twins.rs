@@ -66,8 +66,11 @@ impl Bodies {
                 return None;
             }
             let deadline = deadline.min(Instant::now() + PATIENCE);
-            // A node is asked until the deadline, unless it has refused.
-            let judged = |error: Error| Error::Node(Problem::new("no_body", &error, !error.is_refusal()));
+            // A node is asked until the deadline. If it refuses, it gets only the few tries of any other question.
+            let judged = |error: Error| match error.is_refusal() {
+                true => error,
+                false => Error::Node(Problem::new("no_body", &error, true)),
+            };
             let found = nodes.ask(deadline, |node| fetch(node, header).map_err(judged)).await.ok();
             self.resting_until = (found.is_none() && Instant::now() >= deadline).then(|| deadline + REST);
             self.latest = Some((header.height, found));

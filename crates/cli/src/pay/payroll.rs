@@ -2,12 +2,13 @@
 //!
 //! An order has no new transfer signed while any of its tries could still be paid. That alone keeps it from being paid twice.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessel_client::{Nodes, Settlement};
-use tessel_protocol::{Beat, Hash, Header, Receipt, SignedTransfer, Slot, Transfer};
+use tessel_protocol::{Beat, Hash, Receipt, SignedTransfer, Slot, Transfer};
 
 use super::orders::Order;
 use crate::journal::{Fate, Journal, Owner, Terms, Try};
@@ -28,12 +29,13 @@ pub struct Payroll<'a> {
     /// The fee that its rows have offered since a try last failed. Its own backlog raises what nodes advise, so only a
     /// failure is a reason to offer more.
     pub bid: Option<u64>,
-    /// The epoch and beat of the latest block that has paid a row.
-    pub last_paid: Option<(u32, Beat)>,
+    /// The epoch and beat of the latest block that has paid a row, and the lowest fee of its rows there.
+    pub last_paid: Option<(u32, Beat, Reverse<u64>)>,
 }
 
-fn date(header: &Header) -> Option<(u32, Beat)> {
-    Some((header.epoch(), header.beat))
+fn payment(receipt: &Receipt) -> Option<(u32, Beat, Reverse<u64>)> {
+    let header = &receipt.finality.header;
+    Some((header.epoch(), header.beat, Reverse(receipt.transfer.fee)))
 }
 
 enum State {
@@ -62,7 +64,7 @@ impl<'a> Payroll<'a> {
         let (mut next_nonce, mut last_paid) = (0, None);
         journal.batched_receipts(&ids, |id, receipt| {
             next_nonce = next_nonce.max(receipt.transfer.nonce + 1);
-            last_paid = last_paid.max(date(&receipt.finality.header));
+            last_paid = last_paid.max(payment(&receipt));
             paid.insert(id);
             agree(&id, Terms::of(&receipt.transfer))
         })?;
@@ -161,7 +163,7 @@ impl<'a> Payroll<'a> {
         match fate {
             Fate::Paid(receipt) => {
                 self.next_nonce = self.next_nonce.max(receipt.transfer.nonce + 1);
-                self.last_paid = self.last_paid.max(date(&receipt.finality.header));
+                self.last_paid = self.last_paid.max(payment(&receipt));
                 if self.singles.contains(id) {
                     self.journal.keep(&receipt, &Owner::Id(*id))?;
                     tries.iter().try_for_each(|it| self.journal.settle(&it.signed.transfer))?;

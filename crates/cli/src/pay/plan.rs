@@ -1,5 +1,6 @@
 //! What to send next, as of one proof of the payer's account.
 
+use std::cmp::Reverse;
 use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -95,8 +96,8 @@ impl Planner {
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
         let asked = node.endpoint().status().await?.fee_now.min(payroll.bid.unwrap_or(most)).min(most);
         if payroll.bid.is_none()
-            && asked > least.least
-            && let Some((epoch, beat)) = payroll.last_paid
+            && let Some((epoch, beat, Reverse(paid))) = payroll.last_paid
+            && asked > least.least.max(paid)
             && payer.closed < node.chain_in(epoch).await?.slot_of(beat) + ECHO_SLOTS
         {
             let why = "waiting a few slots, since it may be this file's own rows that have raised the fee";

@@ -599,16 +599,29 @@ fn b706_a_body_is_asked_for_again_after_passing_failures() {
 }
 
 #[test]
-fn b706_a_lasting_failure_keeps_no_payment_from_ending_and_a_refusal_is_asked_for_once() {
+fn b706_a_body_is_asked_for_again_after_one_refusal() {
+    let scene = Scene::with_payer();
+    let send = scene.pay_a_twin_first("--id b", "--id a");
+    scene.gateway.state().body_failures = vec!["HTTP/1.1 404 Not Found\r\n\r\n"];
+    scene.shell.fails(&send, "signed the same transfer");
+}
+
+#[test]
+fn b706_a_lasting_failure_keeps_no_payment_from_ending_and_a_refusal_gets_only_a_few_tries() {
     let scene @ Scene { shell, gateway, .. } = &Scene::with_payer();
     gateway.state().hides_bodies = true;
     shell.ok(&scene.send(""));
-    assert_eq!(gateway.state().heads.iter().filter(|it| it.contains("/v1/sync")).count(), 1);
+    let tries = || gateway.state().heads.iter().filter(|it| it.contains("/v1/sync")).count();
+    let few = tries();
+    assert!(few <= 6, "{few}");
     gateway.state().hides_bodies = false;
+    gateway.state().body_failures = vec!["HTTP/1.1 501 Not Implemented\r\n\r\n"; 10_000];
+    shell.ok(&scene.send("--id e"));
+    assert_eq!(tries(), 2 * few);
     gateway.state().body_failures = vec!["HTTP/1.1 502 Bad Gateway\r\n\r\n"; 10_000];
     shell.ok(&scene.send("--id a"));
     shell.ok(&scene.pay("b,c,d", ""));
-    assert_eq!(scene.payments(), 5);
+    assert_eq!(scene.payments(), 6);
 }
 
 #[test]
@@ -704,6 +717,21 @@ fn b1059_after_a_failure_a_higher_fee_counts_only_if_it_outlasts_the_payrolls_ow
             serde_json::from_str(shell.read("paid").lines().last().unwrap()).unwrap();
         assert_eq!((&last["id"], &last["receipt"]["transfer"]["fee"]), (&"b".into(), &fee.into()));
     }
+}
+
+#[test]
+fn b1059_a_growing_file_does_not_wait_for_a_fee_that_its_last_rows_have_paid() {
+    let Scene { shell, node, gateway, .. } = &Scene::with_payer();
+    let mut status = shell.status(node).1;
+    status["fee_now"] = "7".into();
+    gateway.state().old_answer = Some(("/v1/status".into(), status.to_string()));
+    for rows in ["a,dev:1,1\n", "a,dev:1,1\nb,dev:1,2\n"] {
+        gateway.state().heads.clear();
+        shell.write("rows", rows);
+        let pay = shell.start(&format!("pay rows --node {}/a --from payer.key", gateway.url));
+        assert!(pay.end().success());
+    }
+    assert_eq!(gateway.state().heads.iter().filter(|it| it.contains("/v1/status")).count(), 1);
 }
 
 #[test]
