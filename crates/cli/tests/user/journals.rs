@@ -721,17 +721,16 @@ fn b1059_after_a_failure_a_higher_fee_counts_only_if_it_outlasts_the_payrolls_ow
 
 #[test]
 fn b1059_a_growing_file_does_not_wait_for_a_fee_that_its_last_rows_have_paid() {
-    let Scene { shell, node, gateway, .. } = &Scene::with_payer();
+    // Five of these slots outlast the timeout.
+    let Scene { shell, node, gateway, .. } =
+        &Scene::on_devnet("--wallets 2 --slot-ms 16000 --blocks-per-slot 40");
     let mut status = shell.status(node).1;
     status["fee_now"] = "7".into();
     gateway.state().old_answer = Some(("/v1/status".into(), status.to_string()));
     for rows in ["a,dev:1,1\n", "a,dev:1,1\nb,dev:1,2\n"] {
-        gateway.state().heads.clear();
         shell.write("rows", rows);
-        let pay = shell.start(&format!("pay rows --node {}/a --from payer.key", gateway.url));
-        assert!(pay.end().success());
+        shell.ok(&format!("pay rows --node {}/a --from dev:0 --journal journal --timeout 60", gateway.url));
     }
-    assert_eq!(gateway.state().heads.iter().filter(|it| it.contains("/v1/status")).count(), 1);
 }
 
 #[test]
