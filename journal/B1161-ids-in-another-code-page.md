@@ -6,10 +6,14 @@
 
 **Cause.** A lost letter was known only as U+FFFD, but encoders write `?`, and text that was misread is valid UTF-8. The forms of [B718](B718-a-month-rewritten.md) lacked formulas, and other centuries.
 
-**Fix.** A new id with a `?` is refused, unless that begins a URL's query. So is one that differs from an earlier order's by being misread, once or twice, in any of fifteen code pages, or by its lost letters. That holds whichever form came first. The two other forms were added. Nothing new is stored, so it works on earlier journals, and an id that a journal has is never refused.
+**Fix.** A new id with a `?` is refused, unless that begins a URL's query, or an earlier build began its file ([B1166](B1166-a-url-refused-as-an-id.md)). So is one that differs from an earlier order's by being misread, once or twice, in any of fifteen code pages, or by its lost letters. That holds whichever form came first. The two other forms were added. Nothing new is stored, so it works on earlier journals, and an id that a journal has is never refused.
+
+A second test found that `miesi?c=17`, for `miesiąc=17`, passed for a query. So letters are now tried in the place of such a `?`. The queue tries all that its ids have. The command line has only hashes, and tries the Latin letters with accents and a few signs.
 
 **Cost.** A new id in which the `?` is meant must be spelt without it.
 
 **Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. Filing each new id under its letters without their accents too would mend that for later payments. It changes the journal, and was not tried. No spreadsheet was run.
+
+An id is also paid again if each of several lost letters passes for a query. So it is by the command line if one such letter is not among those that it tries, or if the file also has a lost letter that an earlier build paid.
 
 **Tests.** `b1161_…` and `known_b1161_…` in the command line's `ambiguous`, `B1161` in the SDK's `orders`, and the pairs in `sdk/test/rewritten-ids.json`.

@@ -186,6 +186,21 @@ test("B1161: an id that has lost a letter is refused, and one with a URL's query
   assert.equal(ledger.amounts.length, 2);
 });
 
+test("B1161: a lost letter does not pass for the start of a query, even in a run of ids", async () => {
+  const [queue] = await withOnlyTheIds(Array.from({ length: 300 }, (_, at) => `miesiąc=${100 + at}`));
+  await assert.rejects(queue.pay(order("miesi?c=250")), /may be "miesiąc=250"/);
+});
+
+test("B1166: a URL with any query is an id, and is not paid again without its mark", async () => {
+  const queries = ["order-id=5", "12345", "filter[id]=5", "a.b=5", "id=5&back=/x?y=1"];
+  const run = Array.from({ length: 300 }, (_, at) => `n=${100 + at}`);
+  const [queue] = await withOnlyTheIds([...queries, ...run].map((query) => `https://shop.example/o?${query}`));
+  for (const query of ["order-id=5", "n=250"])
+    await assert.rejects(queue.pay(order(`https://shop.example/o${query}`)), /may be/);
+  for (const id of ["https://shop.example/????-1", "https://shop.example/o?name=Wyp?ata", "2027-01/17-Wyp?ata"])
+    await assert.rejects(queue.pay(order(id)), /has lost a letter/);
+});
+
 test("B864: of two such ids that are asked for together, the second is refused", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);

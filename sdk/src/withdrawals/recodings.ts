@@ -24,8 +24,15 @@ const both = (decode: (bytes: Uint8Array) => string, encode: (text: string) => U
 let changes: Change[] | undefined;
 const encodeWestern = createSinglebyteEncoder("windows-1252");
 
-/** Encoders write `?` for a letter that they lack. One that begins a URL's query, as in `?id=5`, is meant. */
-export const hasLostALetter = (id: string): boolean => /\uFFFD|\?(?!\w+=)/.test(id);
+/**
+ * Encoders write `?` for a letter that they lack. One that begins a query is meant: one with a key, as in
+ * `?order-id=5`, or the only one of a URL.
+ */
+export function hasLostALetter(id: string): boolean {
+  const [start = "", ...rest] = id.split("?");
+  const isUrl = start.includes("://") && rest.length === 1 && /^[^ ]+$/.test(rest[0]!);
+  return id.includes("\uFFFD") || !(isUrl || rest.every((each) => /^[^ =]+=/.test(each)));
+}
 
 /** Most ids differ only in a number at their end, which no encoding changes. */
 const byStart = new Map<string, string[]>();

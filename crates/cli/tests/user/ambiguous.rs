@@ -247,6 +247,55 @@ fn known_b1161_an_id_whose_letter_became_the_nearest_of_ascii_is_paid_again() {
 }
 
 #[test]
+fn b1161_a_lost_letter_does_not_pass_for_the_start_of_a_query() {
+    let scene = Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("miesiąc=2027-01/17,dev:1,5\n"));
+    scene.refuses(&[("miesi?c=2027-01/17,dev:1,5\n", "this id may be")]);
+}
+
+#[test]
+fn known_b1161_a_rare_letter_that_is_lost_where_a_query_may_begin_is_paid_again() {
+    let scene = Scene::with_wallets(2);
+    for id in ["2027Δt=1", "2027?t=1"] {
+        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
+    }
+    assert_eq!(scene.paid(), [(5, 2)].into(), "B1161 is mended: take it out of docs/known-issues.md");
+}
+
+#[test]
+fn b1166_a_url_with_any_query_is_an_id_and_is_not_paid_again_without_its_mark() {
+    let scene = Scene::with_wallets(2);
+    let rows = ["order-id=5", "12345", "filter[id]=5", "a.b=5", "id=5&back=/x?y=1"]
+        .map(|query| format!("https://shop.example/refunds?{query},dev:1,5\n"))
+        .concat();
+    scene.shell.ok(&scene.pay_file(&rows));
+    scene.refuses(&[
+        (&rows.replace('?', ""), "line 1: this id may be"),
+        ("https://shop.example/????-1,dev:1,5\n", "has lost a letter"),
+        ("https://shop.example/o?name=Wyp?ata,dev:1,5\n", "has lost a letter"),
+        ("2027-01/17-Wyp?ata,dev:1,5\n", "has lost a letter"),
+    ]);
+    assert_eq!(scene.paid(), [(5, 5)].into());
+}
+
+#[test]
+fn b1166_a_file_that_an_earlier_build_began_is_finished_whatever_its_marks() {
+    let scene = &Scene::with_wallets(2);
+    let rows = |ids: &[&str]| String::from_iter(ids.iter().map(|id| format!("{id},dev:1,5\n")));
+    ["late? 1", "????-1"].iter().for_each(|name| pay_as_of_old(scene, name));
+    scene.shell.ok(&scene.pay_file(&rows(&["Wypłata-3", "Аванс-4"])));
+    scene.refuses(&[
+        (&rows(&["late? 2"]), "has lost a letter"),
+        (&rows(&["late? 1", "Wyp?ata-3"]), "line 2: this id may be"),
+        (&rows(&["late? 1", "?????-4"]), "line 2: the id has lost a letter"),
+        (&rows(&["late 1", "late 2"]), "line 1: this id may be"),
+    ]);
+    scene.shell.ok(&scene.pay_file(&rows(&["late? 2", "late? 1"])));
+    scene.shell.ok(&scene.pay_file(&rows(&["????-1", "??????-2"])));
+    assert_eq!(scene.paid(), [(5, 6)].into());
+}
+
+#[test]
 fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
     let scene = Scene::with_wallets(2);
     let statement =

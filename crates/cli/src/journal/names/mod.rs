@@ -5,6 +5,7 @@
 
 mod dates;
 mod looks;
+mod questions;
 mod recodings;
 mod rewrites;
 
@@ -22,6 +23,7 @@ use super::tries::{BAR, OPEN};
 use super::{Journal, Terms};
 use crate::table;
 pub use looks::plain;
+use questions::Lost;
 use rewrites::Shared;
 
 /// How many numbers are tried for all of a file's ids that look rounded. Ids that end in zeros by chance need two each.
@@ -53,7 +55,7 @@ impl Journal {
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         let rows = Rows::from_iter(all.iter().enumerate().map(|(index, it)| (plain(it.name), index)));
-        let mut ids = self.identify_here(all, &rows, &at)?;
+        let mut ids = self.identify_here(all, &rows, Lost::Nothing, &at)?;
         for (wanted, (id, _)) in
             all.iter().zip(&mut ids).filter(|(it, (id, known))| *known && *id == hash(it.name))
         {
@@ -71,7 +73,7 @@ impl Journal {
             }
             let (other, wanted) =
                 (Self::in_folders(self.places, folders), new.iter().map(|&it| all[it]).collect_vec());
-            let there = other.identify_here(&wanted, &rows, |index| at(new[index]));
+            let there = other.identify_here(&wanted, &rows, Lost::Several, |index| at(new[index]));
             let used = there.and_then(|there| match there.iter().position(|(_, is_known)| *is_known) {
                 Some(index) => bail!("{}: the wallet has used this id there", at(new[index])),
                 None => Ok(()),
@@ -97,10 +99,12 @@ impl Journal {
         Ok(())
     }
 
+    /// A new name may seem to have lost as much as is `allowed`.
     fn identify_here(
         &self,
         all: &[Wanted],
         rows: &Rows,
+        allowed: Lost,
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         // A million rows have too many spellings to keep.
@@ -151,6 +155,20 @@ impl Journal {
         };
         let spellings: Vec<_> = all.par_iter().map(spellings).collect();
         let known = self.terms_of(&HashSet::from_iter(spellings.iter().flatten().map(|it| it.0)))?;
+        // Earlier builds took any `?`. If one has begun these rows, the rest are taken as it took those.
+        let marked = || all.iter().enumerate().filter(|(_, it)| it.name.contains('?'));
+        let begun = marked().filter(|&(index, it)| {
+            let name = plain(it.name);
+            spellings[index].iter().any(|(id, other, _)| *other == name && known.contains_key(id))
+        });
+        let allowed = begun.map(|(_, it)| questions::lost(it.name)).fold(allowed, Lost::max);
+        if let Some((index, _)) = marked().find(|(_, it)| questions::lost(it.name) > allowed) {
+            bail!(
+                "{}: the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and \
+                 save its file as UTF-8. If the ? is meant, take it out of this id alone, which is not paid as it stands",
+                at(index)
+            );
+        }
         let identify = |(index, (wanted, spellings)): (_, (_, &Vec<_>))| {
             identify(wanted, spellings, &known).map_err(|error| error.context(at(index)))
         };
@@ -205,9 +223,8 @@ fn identify(
         );
     }
     ensure!(
-        !recodings::has_lost_a_letter(wanted.name),
-        "the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and save its file \
-         as UTF-8. If the ? is meant, take it out of this id, but of none that may be paid"
+        !name.contains('\u{fffd}'),
+        "the id has lost a letter; fill it in again from its source, and save its file as UTF-8"
     );
     ensure!(!name.contains(char::is_control), "the id has a control character; take that out");
     ensure!(

@@ -29,16 +29,6 @@ const CODE_PAGES: [&Encoding; 15] = {
 /// How many times a file may have been misread and saved.
 const MOST_MISREADINGS: usize = 2;
 
-/// Encoders write `?` for a letter that they lack. One that begins a URL's query, as in `?id=5`, is meant.
-pub fn has_lost_a_letter(name: &str) -> bool {
-    let is_query = |rest: &str| {
-        rest.split_once('=').is_some_and(|(key, _)| {
-            !key.is_empty() && key.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
-        })
-    };
-    name.contains('\u{fffd}') || !name.split('?').skip(1).all(is_query)
-}
-
 /// Each change in both directions.
 pub fn other_forms(name: &str) -> impl Iterator<Item = String> {
     let misread = |page: &'static Encoding, name: &str| {

@@ -4,7 +4,7 @@
 
 use itertools::{Itertools, iproduct};
 
-use super::dates;
+use super::{dates, questions};
 use crate::journal::Terms;
 use crate::table::{self, SPREADSHEET_DIGITS};
 
@@ -32,7 +32,8 @@ impl Shared {
 pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let longer =
         other_numbers(name).into_iter().filter(|it| it.len() > name.len()).map(|it| (it, Shared::Terms));
-    forward_forms(name).chain(longer).chain(unrounded(name).map(|it| (it, Shared::Payee)))
+    let earlier = unrounded(name).chain(questions::earlier_forms(name));
+    forward_forms(name).chain(longer).chain(earlier.map(|it| (it, Shared::Payee)))
 }
 
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
@@ -42,6 +43,7 @@ pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let formula = |text: &str| format!("=\"{text}\"");
     let text = name.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).unwrap_or(name);
     let mut sure = vec![unmarked.into(), format!("#{name}"), text.into(), formula(name)];
+    sure.extend(name.contains('?').then(|| name.replace('?', "")));
     let mut weak = other_cases(name);
     if table::is_digits(text) && text.len() <= LONGEST_NUMBER {
         let number = text.trim_start_matches('0');

@@ -1,0 +1,46 @@
+//! A `?` in a name may be meant, or be what an encoder wrote for a letter that it lacks.
+
+use std::ops::RangeInclusive;
+
+/// The letters that often stand alone among those of ASCII. In other scripts whole words are lost, which shows.
+const LONE_LETTERS: [RangeInclusive<char>; 5] = [
+    '\u{c0}'..='\u{17f}',
+    '\u{1a0}'..='\u{1a1}',
+    '\u{1af}'..='\u{1b0}',
+    '\u{218}'..='\u{21b}',
+    '\u{1ea0}'..='\u{1ef9}',
+];
+const LONE_SIGNS: &str = "€№年月日号";
+/// At how many of a name's marks those are tried.
+const MOST_MARKS: usize = 2;
+
+/// How many letters a name seems to have lost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lost {
+    Nothing,
+    One,
+    Several,
+}
+
+/// A `?` that begins a query is meant: one with a key, as in `?order-id=5`, or the only one of a URL.
+pub fn lost(name: &str) -> Lost {
+    let is_word = |text: &str| !text.is_empty() && !text.contains(' ');
+    let has_key = |rest: &str| rest.split_once('=').is_some_and(|(key, _)| is_word(key));
+    match Vec::from_iter(name.split('?'))[..] {
+        [_, ref rest @ ..] if rest.iter().copied().all(has_key) => Lost::Nothing,
+        [url, query] if url.contains("://") && is_word(query) => Lost::Nothing,
+        [_, _] => Lost::One,
+        _ => Lost::Several,
+    }
+}
+
+/// What a name may have been before one letter of it was lost, or a `?` was taken out.
+pub fn earlier_forms(name: &str) -> impl Iterator<Item = String> {
+    let letters = || LONE_LETTERS.into_iter().flatten().chain(LONE_SIGNS.chars());
+    let marks = name.match_indices('?').take(MOST_MARKS);
+    let whole = marks.flat_map(move |(at, _)| {
+        letters().map(move |letter| [&name[..at], letter.encode_utf8(&mut [0; 4]), &name[at + 1..]].concat())
+    });
+    let places = name.char_indices().map(|(at, _)| at).chain([name.len()]);
+    whole.chain(places.map(move |at| [&name[..at], "?", &name[at..]].concat()))
+}
