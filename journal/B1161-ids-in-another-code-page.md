@@ -10,6 +10,8 @@
 
 A second test found that `miesi?c=17`, for `miesiąc=17`, passed for a query. So letters are now tried in the place of such a `?`. The queue tries all that its ids have. The command line has only hashes, and tries the Latin letters with accents and a few signs.
 
+It also found that a last `à` is misread as `Ã` and a no-break space, which is trimmed from a cell. Such an id is now tried with that space too.
+
 **Cost.** A new id in which the `?` is meant must be spelt without it.
 
 **Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. Filing each new id under its letters without their accents too would mend that for later payments. It changes the journal, and was not tried. No spreadsheet was run.

@@ -201,6 +201,11 @@ test("B1166: a URL with any query is an id, and is not paid again without its ma
     await assert.rejects(queue.pay(order(id)), /has lost a letter/);
 });
 
+test("B1161: a misread id is refused though its last no-break space was trimmed", async () => {
+  const [queue] = await withOnlyTheIds(["17 mensilità", "18 素"]);
+  for (const id of ["17 mensilitÃ", "18 ç´"]) await assert.rejects(queue.pay(order(id)), /may be/);
+});
+
 test("B864: of two such ids that are asked for together, the second is refused", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);

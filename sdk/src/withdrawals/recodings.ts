@@ -17,8 +17,17 @@ type Change = (id: string) => string;
 
 const both = (decode: (bytes: Uint8Array) => string, encode: (text: string) => Uint8Array): Change[] => [
   (id) => decode(utf8fromStringLoose(id)),
-  (id) => utf8toString(encode(id)),
+  (id) => {
+    const bytes = encode(id);
+    return utf8toString(Uint8Array.from([...bytes, ...trimmedFrom(bytes)]));
+  },
 ];
+
+/** A letter's last bytes may have been misread as no-break spaces, and then trimmed. */
+function trimmedFrom(bytes: Uint8Array): number[] {
+  const [before = 0, last = 0] = [bytes.at(-2), bytes.at(-1)];
+  return last >= 0xe0 ? [0xa0, 0xa0] : last >= 0xc0 || (last >= 0x80 && before >= 0xe0) ? [0xa0] : [];
+}
 
 /** Their tables take memory, which most queues never need. */
 let changes: Change[] | undefined;

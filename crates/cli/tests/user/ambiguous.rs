@@ -296,6 +296,16 @@ fn b1166_a_file_that_an_earlier_build_began_is_finished_whatever_its_marks() {
 }
 
 #[test]
+fn b1161_a_misread_id_is_refused_though_it_ends_in_a_no_break_space() {
+    let scene = Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("17 mensilità,dev:1,5\n18 素,dev:1,5\n"));
+    scene.refuses(&[
+        ("17 mensilitÃ\u{a0},dev:1,5\n", "this id may be"),
+        ("18 ç´\u{a0},dev:1,5\n", "this id may be"),
+    ]);
+}
+
+#[test]
 fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
     let scene = Scene::with_wallets(2);
     let statement =

@@ -47,7 +47,10 @@ pub fn forward_forms(name: &str) -> impl Iterator<Item = String> {
     let lost = [false, true].into_iter().filter(|_| !name.is_ascii()).map(move |keeps_western| {
         name.replace(|it: char| !(it.is_ascii() || keeps_western && is_western(it)), "?")
     });
-    repeatedly(name, mended).chain(lost)
+    // A letter's last bytes may have been misread as no-break spaces, which are trimmed from a cell.
+    let ends = ["\u{a0}", "\u{a0}\u{a0}"].into_iter().filter(|_| name.ends_with(|it: char| !it.is_ascii()));
+    let untrimmed = ends.flat_map(move |end| repeatedly(&format!("{name}{end}"), mended).collect_vec());
+    repeatedly(name, mended).chain(untrimmed).chain(lost)
 }
 
 fn repeatedly(
