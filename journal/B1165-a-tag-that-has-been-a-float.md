@@ -6,7 +6,7 @@
 
 **Cause.** `.0` was dropped from any number, and only a spreadsheet's 15 digits were known as rounding.
 
-**Fix.** A tag, an amount or a first balance of 2^53 or more is refused if it has decimals.
+**Fix.** A tag, an amount or a first balance of 2^53 or more is refused if it has decimals. For ids, see [B1167](B1167-an-id-that-has-been-a-float.md).
 
 **Left, with no fix.** Some programs write the rounded number with no decimals, such as `1234567890123456768` for `1234567890123456789`. That row is byte for byte the one that the manual prescribes for the first of these tags.
 Refusing every tag that a float can hold would stop true files. Half of those just above 2^53 are such, and so are most that a program makes from a time and a counter.

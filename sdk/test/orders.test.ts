@@ -206,6 +206,11 @@ test("B1161: a misread id is refused though its last no-break space was trimmed"
   for (const id of ["17 mensilitÃ", "18 ç´"]) await assert.rejects(queue.pay(order(id)), /may be/);
 });
 
+test("B1167: an id that has been a float is refused, and paid if its terms are others", async () => {
+  await assert.rejects(payAfter("other", "1234567890173456789", "1234567890173457000"), Invalid);
+  await payAfter("1234567890173456789", "other", "1234567890173457000");
+});
+
 test("B864: of two such ids that are asked for together, the second is refused", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);

@@ -45,6 +45,13 @@ export function valuesOf(form: string): Values {
     values.own.push(...rounded.map((each) => `rounds to ${each}`));
     values.sought.push(...rounded, `rounds to ${form}`);
   }
+  const whole = /^0*([1-9][0-9]{15,19})(?:\.0)?$/.exec(form)?.[1];
+  if (whole && !Number.isSafeInteger(Number(whole))) {
+    // Programs write a float by the fewest digits, or exactly.
+    const floats = [String(Number(whole)), String(BigInt(Number(whole)))];
+    values.own.push(...floats.map((each) => `rounds to ${each}`));
+    values.sought.push(...floats, `rounds to ${whole}`);
+  }
   for (const [year, month, day] of datesOf(form.replace(MIDNIGHT, ""))) {
     const date = (year?: number, day?: number) => `date ${year} ${month} ${day}`;
     values.own.push(date(year, day));

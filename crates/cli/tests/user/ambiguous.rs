@@ -306,6 +306,17 @@ fn b1161_a_misread_id_is_refused_though_it_ends_in_a_no_break_space() {
 }
 
 #[test]
+fn b1167_an_id_that_has_been_a_float_is_refused_whichever_form_was_paid_first() {
+    let scene = Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("1234567890173456789,dev:1,5\n9123456789017344.0,dev:1,5\n"));
+    for id in ["1234567890173457000", "1234567890173456896", "9123456789017345"] {
+        scene.refuses(&[(&format!("{id},dev:1,5\n"), "this id may be")]);
+    }
+    scene.shell.ok(&scene.pay_file("1234567890173456790,dev:1,5\n1234567890173456896,dev:1,6\n"));
+    assert_eq!(scene.paid(), [(5, 3), (6, 1)].into());
+}
+
+#[test]
 fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
     let scene = Scene::with_wallets(2);
     let statement =

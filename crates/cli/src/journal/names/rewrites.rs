@@ -30,8 +30,8 @@ impl Shared {
 
 /// `name` is in its plain form, and may be among the result.
 pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
-    let longer =
-        other_numbers(name).into_iter().filter(|it| it.len() > name.len()).map(|it| (it, Shared::Terms));
+    let longer = other_numbers(name).into_iter().filter(|it| it.len() > name.len());
+    let longer = longer.chain(before_a_float(name)).map(|it| (it, Shared::Terms));
     let earlier = unrounded(name).chain(questions::earlier_forms(name));
     forward_forms(name).chain(longer).chain(earlier.map(|it| (it, Shared::Payee)))
 }
@@ -51,6 +51,7 @@ pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
         sure.extend(padded.flat_map(|it| [formula(&it), it]));
         sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
         weak.extend(rounded(number));
+        weak.extend(as_a_float(number).into_iter().flat_map(|it| [format!("{it}.0"), it]));
         weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
     }
     weak.extend(other_numbers(name).into_iter().filter(|it| it.len() <= name.len()));
@@ -105,6 +106,26 @@ fn rounded(number: &str) -> [String; 2] {
         number.parse().unwrap_or(0_u128),
     );
     [number, number + unit / 2].map(|it| (it - it % unit).to_string())
+}
+
+/// A number that a float may not hold, as programs write that float: by the fewest digits, or exactly.
+fn as_a_float(number: &str) -> Vec<String> {
+    let float = number.parse().ok().filter(|it: &f64| *it >= (1_u64 << f64::MANTISSA_DIGITS) as f64);
+    float.map_or(Vec::new(), |it| vec![format!("{it}"), format!("{it:.0}")])
+}
+
+/// The numbers that round to this one, if it is written as a float is.
+fn before_a_float(name: &str) -> Vec<String> {
+    let number = name.strip_suffix(".0").unwrap_or(name);
+    if !table::is_digits(number)
+        || number.len() > LONGEST_NUMBER
+        || !as_a_float(number).iter().any(|it| it == number)
+    {
+        return Vec::new();
+    }
+    let float: f64 = number.parse().expect("it is digits");
+    let near = float.next_down() as u128..float.next_up() as u128;
+    near.filter(|it| *it as f64 == float).map(|it| it.to_string()).collect()
 }
 
 fn grouped(digits: &str, separator: &str) -> String {
