@@ -211,6 +211,11 @@ test("B1167: an id that has been a float is refused, and paid if its terms are o
   await payAfter("1234567890173456789", "other", "1234567890173457000");
 });
 
+test("B1168: a formula's text is refused though it was misread too", async () => {
+  await assert.rejects(payAfter("other", '="Löhne-1"', "LÃ¶hne-1"), Invalid);
+  await assert.rejects(payAfter("other", "LÃ¶hne-1", '="Löhne-1"'), Invalid);
+});
+
 test("B864: of two such ids that are asked for together, the second is refused", async () => {
   const [ledger, journal] = stage();
   const queue = await ledger.open(journal);

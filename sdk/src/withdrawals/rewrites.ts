@@ -24,7 +24,8 @@ const MONTHS = [
   "nov november lis ноя",
   "dec december dez déc dic gru дек",
 ].map((names) => plain(names).split(" "));
-const ORDERS = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "md", "dm"];
+/** `n` is a month's name. A second save takes `Jan-27` for a day, and writes `27-Jan`. */
+const ORDERS = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "yn", "md", "dm"];
 const MIDNIGHT = /[ T](0?0:00(:00)?|12:00:00 AM)$/;
 /** A date in a cell for numbers shows as its days since 30 December 1899. These are those of 2020 to 2049. */
 export const SERIALS = { first: 43_831, end: 54_789 };
@@ -33,11 +34,14 @@ const KEPT_DIGITS = 15;
 
 const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0-9]+/g) ?? [];
 
-/** `form` is an id's plain form. */
+/** Exports write an id as a formula, such as `="0017"`. That keeps it only until the file is next saved. */
+export const textOf = (id: string): string | undefined => /^="(.+)"$/.exec(id.trim())?.[1];
+
+/** `form` is an id's plain form. A formula is filed as its text is, and its text is what to seek by. */
 export function valuesOf(form: string): Values {
-  // As a formula, an id keeps its zeros until the file is next saved.
-  const text = /^="(.*)"$/.exec(form)?.[1];
-  const same = [...numbersOf(form), ...timesOf(form), ...(text ? [loose(text)] : [])];
+  const text = textOf(form);
+  if (text) return { own: [loose(text), ...valuesOf(text).own], sought: [] };
+  const same = [...numbersOf(form), ...timesOf(form)];
   const values = { own: same, sought: [...same] };
   if (form.length > KEPT_DIGITS && /^[1-9][0-9]{1,19}$/.test(form)) {
     const [number, unit] = [BigInt(form), 10n ** BigInt(form.length - KEPT_DIGITS)];
@@ -79,7 +83,8 @@ export function valuesOf(form: string): Values {
 
 /** 01/02/2027 and 02/01/2027 are two days to whoever writes both. */
 export function areSwapped(one: string, other: string): boolean {
-  const [[a, b], [c, d]] = [partsOf(one).map(Number), partsOf(other).map(Number)];
+  const numbersIn = (form: string) => partsOf(textOf(form) ?? form).map(Number);
+  const [[a, b], [c, d]] = [numbersIn(one), numbersIn(other)];
   const isDated = Math.max(a!, b!) > 12 && /[0-9]{4}/.test(`${one} ${other}`);
   return !isDated && a !== b && a === d && b === c;
 }
@@ -115,12 +120,13 @@ function datesOf(form: string): Day[] {
   const readers: Record<string, (part: string) => number> = {
     Y: (part) => (/^[0-9]{4}$/.test(part) && Number(part) >= 1900 ? Number(part) : 0),
     y: (part) => (/^[0-9]{2}$/.test(part) ? 2000 + Number(part) : 0),
-    m: (part) => upTo(12, part) || MONTHS.findIndex((names) => names.includes(part)) + 1,
+    m: (part) => upTo(12, part) || readers.n!(part),
+    n: (part) => MONTHS.findIndex((names) => names.includes(part)) + 1,
     d: (part) => upTo(31, part),
   };
   if (parts.length > 3 || !parts.some(readers.m!)) return [];
   return ORDERS.filter(({ length }) => length === parts.length).flatMap((order): Day[] => {
     const read = Object.fromEntries(parts.map((part, at) => [order[at]!, readers[order[at]!]!(part)]));
-    return Object.values(read).includes(0) ? [] : [[read.Y ?? read.y, read.m!, read.d]];
+    return Object.values(read).includes(0) ? [] : [[read.Y ?? read.y, read.m ?? read.n!, read.d]];
   });
 }

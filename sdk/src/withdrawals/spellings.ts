@@ -3,7 +3,7 @@
 import { loose, plain } from "./looks.js";
 import { type Terms, termsOf } from "./marks.js";
 import { hasLostALetter, recodingsOf } from "./recodings.js";
-import { areSwapped, valuesOf } from "./rewrites.js";
+import { areSwapped, textOf, valuesOf } from "./rewrites.js";
 
 export const differInCase = (one: string, other: string): boolean =>
   one !== other && one.toLowerCase() === other.toLowerCase();
@@ -42,7 +42,11 @@ export class Spellings {
   /** The ids that may have been changed into this one, or made from it. */
   alike(changed: string): string[] {
     const form = plain(changed);
-    const ids = this.#keysOf(changed).flatMap((key) => this.#under(key));
+    const find = (id: string) => this.#keysOf(id).flatMap((key) => this.#under(key));
+    const text = textOf(changed) ?? textOf(form);
+    // No saving changes the text and leaves the formula, so `="1.1"` is no form of `="1.10"`.
+    const mayBeSaved = (other?: string) => !other || loose(other) === loose(plain(text!));
+    const ids = [...find(changed), ...(text ? find(text).filter((id) => mayBeSaved(textOf(plain(id)))) : [])];
     return ids.filter((id) => !areSwapped(form, plain(id)));
   }
 

@@ -317,6 +317,25 @@ fn b1167_an_id_that_has_been_a_float_is_refused_whichever_form_was_paid_first() 
 }
 
 #[test]
+fn b1168_an_id_that_was_saved_twice_is_refused() {
+    let scene = Scene::with_wallets(2);
+    let pairs = [
+        ("=\"91745678901234567\"", "91745678901234500"),
+        ("=\"2027-01-17\"", "1/17/2027"),
+        ("=\"Löhne-1\"", "LÃ¶hne-1"),
+        ("LÃ¶hne-2", "=\"Löhne-2\""),
+        ("=\"1.10\"", "1.1"),
+        ("2028-01", "28-Jan"),
+    ];
+    scene.shell.ok(&scene.pay_file(&pairs.map(|(id, _)| format!("{id},dev:1,5\n")).concat()));
+    for (_, id) in pairs {
+        scene.refuses(&[(&format!("{id},dev:1,5\n"), "this id may be")]);
+    }
+    scene.shell.ok(&scene.pay_file("=\"1.1\",dev:1,5\n"));
+    assert_eq!(scene.paid(), [(5, 7)].into());
+}
+
+#[test]
 fn b1162_neither_a_statement_nor_another_wallets_row_is_paid() {
     let scene = Scene::with_wallets(2);
     let statement =

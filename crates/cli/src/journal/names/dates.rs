@@ -98,12 +98,14 @@ fn readings(name: &str) -> Vec<Date> {
         let year = part('y').map(|it| number(it, 2..3).map(|it| 2000 + it));
         let year = year.or(part('Y').map(|it| number(it, 4..5).filter(|it| *it >= 1900)));
         let day = part('d').map(|it| number(it, 1..3).filter(|it| (1..=31).contains(it)).map(|it| it as i8));
-        if year == Some(None) || day == Some(None) {
+        let is_ambiguous = *order == "ym" && number(parts[1], 1..3).is_some();
+        if year == Some(None) || day == Some(None) || is_ambiguous {
             return None;
         }
         Some(Date { year: year.flatten(), month: month(part('m')?)?, day: day.flatten() })
     };
-    let orders = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "md", "dm"];
+    // A second save takes `Jan-27` for a day, and writes `27-Jan`.
+    let orders = ["Ymd", "mdY", "dmY", "mdy", "dmy", "Ym", "mY", "my", "ym", "md", "dm"];
     orders.iter().filter(|order| order.len() == parts.len()).filter_map(read).collect()
 }
 
@@ -149,8 +151,8 @@ impl Date {
         let (days, mut forms) = (day.map_or(vec![String::new()], widths), Vec::new());
         for (y, m, d) in iproduct!(years, widths(month).into_iter().chain(names_of(month)), &days) {
             let join = |order: [&String; 3], by| order.into_iter().filter(|it| !it.is_empty()).join(by);
-            let orders =
-                [[&m, d, y], [d, &m, y], [y, &m, d]].into_iter().take(if y.len() == 4 { 3 } else { 2 });
+            let may_lead = y.len() == 4 || m.len() > 2 && day.is_none();
+            let orders = [[&m, d, y], [d, &m, y], [y, &m, d]].into_iter().take(if may_lead { 3 } else { 2 });
             if m.len() > 2 {
                 forms.extend(iproduct!(orders, ["-", "/", ".", " ", ""]).map(|(order, by)| join(order, by)));
                 forms.push(join([d, &format!("{m}."), y], "-"));

@@ -4,6 +4,7 @@
 //! into each other, are different ids. So a new one of those is refused if the journal has its other form.
 
 mod dates;
+mod formulas;
 mod looks;
 mod questions;
 mod recodings;
@@ -144,8 +145,10 @@ impl Journal {
             let own = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee));
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
             let others = has_others.then(|| {
-                let recoded = recodings::other_forms(wanted.name).flat_map(|it| [plain(&it), it]);
-                rewrites::other_forms(&name).chain(recoded.map(|it| (it, Shared::Payee)))
+                let recoded = formulas::through(wanted.name, |name| {
+                    recodings::other_forms(name).flat_map(|it| [plain(&it), it]).map(|it| (it, Shared::Payee))
+                });
+                rewrites::other_forms(&name).chain(recoded)
             });
             let all = own
                 .chain(others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0)))
@@ -184,7 +187,9 @@ fn check_apart(
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
     let pair = |(name, &index): (&String, &usize)| {
-        let recoded = recodings::forward_forms(all[index].name).map(|it| (plain(&it), Shared::Payee));
+        let recoded = formulas::through(all[index].name, |name| {
+            recodings::forward_forms(name).map(|it| (plain(&it), Shared::Payee))
+        });
         rewrites::forward_forms(name).chain(recoded).find_map(|(form, shared)| {
             let other =
                 *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;

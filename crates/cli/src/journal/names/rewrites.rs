@@ -4,6 +4,7 @@
 
 use itertools::{Itertools, iproduct};
 
+use super::formulas::{formula, text_of, through};
 use super::{dates, questions};
 use crate::journal::Terms;
 use crate::table::{self, SPREADSHEET_DIGITS};
@@ -30,25 +31,29 @@ impl Shared {
 
 /// `name` is in its plain form, and may be among the result.
 pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
-    let longer = other_numbers(name).into_iter().filter(|it| it.len() > name.len());
-    let longer = longer.chain(before_a_float(name)).map(|it| (it, Shared::Terms));
-    let earlier = unrounded(name).chain(questions::earlier_forms(name));
-    forward_forms(name).chain(longer).chain(earlier.map(|it| (it, Shared::Payee)))
+    through(name, move |text| {
+        let longer = other_numbers(text).into_iter().filter(move |it| it.len() > text.len());
+        let longer = longer.chain(before_a_float(text)).map(|it| (it, Shared::Terms));
+        // A spreadsheet that rounds a number does not make a formula of it.
+        let earlier = unrounded(name).chain(questions::earlier_forms(text));
+        rewritten(text).chain(longer).chain(earlier.map(|it| (it, Shared::Payee)))
+    })
 }
 
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
 pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
+    through(name, rewritten)
+}
+
+fn rewritten(name: &str) -> impl Iterator<Item = (String, Shared)> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
-    // As a formula, an id keeps its zeros until the file is next saved.
-    let formula = |text: &str| format!("=\"{text}\"");
-    let text = name.strip_prefix("=\"").and_then(|it| it.strip_suffix('"')).unwrap_or(name);
-    let mut sure = vec![unmarked.into(), format!("#{name}"), text.into(), formula(name)];
+    let mut sure = vec![unmarked.into(), format!("#{name}"), name.into()];
     sure.extend(name.contains('?').then(|| name.replace('?', "")));
     let mut weak = other_cases(name);
-    if table::is_digits(text) && text.len() <= LONGEST_NUMBER {
-        let number = text.trim_start_matches('0');
-        let padded = (number.len().max(1)..=LONGEST_NUMBER).map(|width| format!("{number:0>width$}"));
-        sure.extend(padded.flat_map(|it| [formula(&it), it]));
+    sure.extend(text_of(name).into_iter().flat_map(padded).map(|it| formula(&it)));
+    sure.extend(padded(name));
+    if table::is_digits(name) && name.len() <= LONGEST_NUMBER {
+        let number = name.trim_start_matches('0');
         sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
         weak.extend(rounded(number));
         weak.extend(as_a_float(number).into_iter().flat_map(|it| [format!("{it}.0"), it]));
@@ -62,6 +67,14 @@ pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
     }
     let with = |forms: Vec<String>, shared| forms.into_iter().map(move |it| (it, shared));
     with(sure, Shared::Payee).chain(with(weak, Shared::Terms))
+}
+
+/// A whole number with any count of zeros before it.
+fn padded(text: &str) -> impl Iterator<Item = String> {
+    let is_number = table::is_digits(text) && text.len() <= LONGEST_NUMBER;
+    let number = text.trim_start_matches('0');
+    let widths = (number.len().max(1)..=LONGEST_NUMBER).filter(move |_| is_number);
+    widths.map(move |width| format!("{number:0>width$}"))
 }
 
 pub fn cases(text: &str) -> [String; 3] {
