@@ -19,6 +19,7 @@ import {
 import { Books } from "../src/withdrawals/books.js";
 import type { Fact } from "../src/withdrawals/facts.js";
 import { cancelTag } from "../src/withdrawals/marks.js";
+import { recodingsOf } from "../src/withdrawals/recodings.js";
 import { Ledger, MemoryJournal, wallet } from "./ledger.js";
 import { chain } from "./pinned.js";
 
@@ -214,6 +215,13 @@ test("B1167: an id that has been a float is refused, and paid if its terms are o
 test("B1168: a formula's text is refused though it was misread too", async () => {
   await assert.rejects(payAfter("other", '="Löhne-1"', "LÃ¶hne-1"), Invalid);
   await assert.rejects(payAfter("other", "LÃ¶hne-1", '="Löhne-1"'), Invalid);
+});
+
+test("B1161: words beyond ASCII are recoded once, whatever number is before them", (context) => {
+  recodingsOf("17 Löhne im März");
+  const { mock } = context.mock.method(String.prototype, "normalize");
+  assert.ok(recodingsOf("18 Löhne im März").includes("18 LÃ¶hne im MÃ¤rz"));
+  assert.equal(mock.callCount(), 0);
 });
 
 test("B864: of two such ids that are asked for together, the second is refused", async () => {

@@ -43,20 +43,21 @@ export function hasLostALetter(id: string): boolean {
   return id.includes("\uFFFD") || !(isUrl || rest.every((each) => /^[^ =]+=/.test(each)));
 }
 
-/** Most ids differ only in a number at their end, which no encoding changes. */
-const byStart = new Map<string, string[]>();
-const REMEMBERED_STARTS = 1000;
+/** Most ids differ only in a number at their start or end, which no encoding changes. */
+const byMiddle = new Map<string, string[]>();
+const REMEMBERED_MIDDLES = 1000;
 
 /** The plain forms of the ids that this one, as it is spelt, may have been made from or into. */
 export function recodingsOf(id: string): string[] {
-  // A misreading can join the next character to a letter.
-  const start = /^.*\P{ASCII}.{0,2}/su.exec(id)?.[0];
-  if (start === undefined) return [];
-  if (byStart.size >= REMEMBERED_STARTS) byStart.clear();
-  // The dot keeps a space at the end.
-  const forms = byStart.get(start) ?? recode(start).map((each) => plain(`${each}.`).slice(0, -1));
-  byStart.set(start, forms);
-  return forms.map((each) => (each + id.slice(start.length)).replace(/\s+/g, " ").trim());
+  // A misreading can join the next character to a letter, or an accent to the one before.
+  const found = /.?\P{ASCII}(?:.*\P{ASCII})?.{0,2}/su.exec(id);
+  if (!found) return [];
+  const [start, middle, end] = [id.slice(0, found.index), found[0], id.slice(found.index + found[0].length)];
+  if (byMiddle.size >= REMEMBERED_MIDDLES) byMiddle.clear();
+  // The dots keep a space at either end.
+  const forms = byMiddle.get(middle) ?? recode(middle).map((each) => plain(`.${each}.`).slice(1, -1));
+  byMiddle.set(middle, forms);
+  return forms.map((each) => (start + each + end).replace(/\s+/g, " ").trim());
 }
 
 /** It may have been misread twice. */
