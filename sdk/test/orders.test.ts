@@ -195,10 +195,16 @@ test("B1161: a lost letter does not pass for the start of a query, even in a run
 test("B1166: a URL with any query is an id, and is not paid again without its mark", async () => {
   const queries = ["order-id=5", "12345", "filter[id]=5", "a.b=5", "id=5&back=/x?y=1"];
   const run = Array.from({ length: 300 }, (_, at) => `n=${100 + at}`);
-  const [queue] = await withOnlyTheIds([...queries, ...run].map((query) => `https://shop.example/o?${query}`));
+  const [queue] = await withOnlyTheIds(
+    [...queries, ...run].map((query) => `https://shop.example/o?${query}`),
+  );
   for (const query of ["order-id=5", "n=250"])
     await assert.rejects(queue.pay(order(`https://shop.example/o${query}`)), /may be/);
-  for (const id of ["https://shop.example/????-1", "https://shop.example/o?name=Wyp?ata", "2027-01/17-Wyp?ata"])
+  for (const id of [
+    "https://shop.example/????-1",
+    "https://shop.example/o?name=Wyp?ata",
+    "2027-01/17-Wyp?ata",
+  ])
     await assert.rejects(queue.pay(order(id)), /has lost a letter/);
 });
 
