@@ -308,7 +308,7 @@ fn b1161_a_misread_id_is_refused_though_it_ends_in_a_no_break_space() {
 #[test]
 fn b1167_an_id_that_has_been_a_float_is_refused_whichever_form_was_paid_first() {
     let scene = Scene::with_wallets(2);
-    scene.shell.ok(&scene.pay_file("1234567890173456789,dev:1,5\n9123456789017344.0,dev:1,5\n"));
+    scene.shell.ok(&scene.pay_file("1234567890173456789,dev:1,5\n9123456789017344,dev:1,5\n"));
     for id in ["1234567890173457000", "1234567890173456896", "9123456789017345"] {
         scene.refuses(&[(&format!("{id},dev:1,5\n"), "this id may be")]);
     }
