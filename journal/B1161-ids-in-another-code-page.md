@@ -12,7 +12,7 @@ A second test found that `miesi?c=17`, for `miesiąc=17`, passed for a query. So
 
 It also found that a last `à` is misread as `Ã` and a no-break space, which is trimmed from a cell. Such an id is now tried with that space too. So `17В`, with a Cyrillic letter, is alike to `17`: it is what Windows-1251 makes of that with a no-break space after it.
 
-**Cost.** A new id in which the `?` is meant must be spelt without it. The queue takes about 1 ms to recode an id beyond ASCII, in which its caller's event loop stands still. It remembers the result for the stretch from the first such letter to the last, so ids that differ only before or after that pay this once. Those that differ within it, as by a person's name, pay it each. `tessel pay` prepares 50,000 such rows in 3 to 5 s, where it took 1 to 1.6 s; that was measured before B1166 and B1168 added spellings.
+**Cost.** A new id in which the `?` is meant must be spelt without it. The queue takes about 1 ms to recode an id beyond ASCII, in which its caller's event loop stands still. It remembers the result for the stretch from the first such letter to the last, so ids that differ only before or after that pay this once. Then 3,000 orders in Russian take 1.9 times as long as in ASCII, with a longest stall of 0.8 s. Those that differ within it, as by a person's name, pay it each. `tessel pay` prepares 50,000 such rows in 3 to 5 s, where it took 1 to 1.6 s; that was measured before B1166 and B1168 added spellings.
 
 **Left.** Some encoders put the nearest letter in a lost one's place, as in `Wyplata` for `Wypłata`, and some misreadings drop bytes. What is left is an ordinary id. The journal holds only a hash of the first, so it cannot be compared with that. Filing each new id under its letters without their accents too would mend that for later payments. It changes the journal, and was not tried. No spreadsheet was run.
 
