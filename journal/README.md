@@ -915,3 +915,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1185](B1185-a-copy-that-was-judged-by-its-size.md) | The sound copy of a recent file was deleted, since the era's had the same size | Fixed |
 | [B1186](B1186-rot-in-one-of-two-copies.md) | One wrong bit in `store/outgoing` stopped a lone validator, though its era had a sound copy | Fixed |
 | [B1187](B1187-a-move-that-blamed-the-empty-disk.md) | A move off a full disk blamed the empty one | Fixed |
+| [B1166](B1166-a-url-refused-as-an-id.md) | A URL was refused as an id, and a half-paid file no longer finished | Fixed |
+| [B1167](B1167-an-id-that-has-been-a-float.md) | A long id that had been through a float was paid again | Fixed |
+| [B1168](B1168-an-id-that-was-saved-twice.md) | A file that was saved twice was paid again | Fixed |

@@ -359,7 +359,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 [B1091](B1091-a-copied-try.md), [B1092](B1092-a-payroll-by-a-stale-balance.md), [B1093](B1093-a-seal-that-could-not-follow-a-crowd.md),
 [B1094](B1094-max-fee-by-the-genesis.md), [B1095](B1095-an-earlier-build-paid-again.md), [B1160](B1160-a-tag-that-was-not-requested.md),
 [B1161](B1161-ids-in-another-code-page.md), [B1162](B1162-a-statement-paid-as-a-payroll.md), [B1163](B1163-a-look-up-that-never-ended.md),
-[B1164](B1164-the-same-day-a-year-later.md), [B1165](B1165-a-tag-that-has-been-a-float.md).
+[B1164](B1164-the-same-day-a-year-later.md), [B1165](B1165-a-tag-that-has-been-a-float.md), [B1166](B1166-a-url-refused-as-an-id.md),
+[B1167](B1167-an-id-that-has-been-a-float.md), [B1168](B1168-an-id-that-was-saved-twice.md).
 
 ## The clients and the withdrawal queue
 
