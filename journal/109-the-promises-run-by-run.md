@@ -25,6 +25,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 15 | ae0ab061 | 124 stories and 0 named tests, on 28 cores | 301240, `upgrade_with_epochs-282827` | 26 broken, 68 held, 1 not checked, 17 not run. Also failed: checkpoints-301240, was_asked_with_a_hole. The check itself: checkpoints-301240, forgeries_are_noticed. The check itself: plain-301240, forgeries_are_noticed. The check itself: torn_write-301240, story_took_hold. The check itself: upstream_in_the_past-301240, story_took_hold |
 | 16 | 0a196678 | 134 stories and 17 named tests, on 28 cores | 565483, `nemesis-565484`, `nemesis-565485`, `nemesis_quick-565484`, `nemesis_quick-565485`, `nemesis_small-565484`, `nemesis_small-565485`, `slow_restarts-565484`, `slow_restarts-565485` | 25 broken, 75 held, 1 not checked, 2 not run, 9 tests pass |
 | 17 | e1aa0efd | 147 stories and 0 named tests, on 28 cores | 327568, `nemesis-327569`, `nemesis-327570`, `nemesis_quick-327569`, `nemesis_quick-327570`, `nemesis_small-327569`, `nemesis_small-327570`, `slow_restarts-327569`, `slow_restarts-327570` | 4 broken, 47 held, 122 not checked, 84 not run, 46 open bug. Also failed: store_soak-327568, reboots_lose_nothing_shown |
+| 18 | bb7feee4 | 147 stories and 0 named tests, on 28 cores | 253591, `nemesis-253592`, `nemesis-253593`, `nemesis_quick-253592`, `nemesis_quick-253593`, `nemesis_small-253592`, `nemesis_small-253593`, `slow_restarts-253592`, `slow_restarts-253593` | 2 broken, 48 held, 122 not checked, 84 not run, 47 open bug |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -525,3 +526,18 @@ A model that wrote none of the product's code played these, on release builds an
 | 20d67d01 | Eight runs of the four nemesis stories (277761, 699325, 26031, 27355, 23888) | Held |
 | f2ef3e83 | 21 stories of seats, stores and the nemesis (493275), `store_soak` (552020), and five more (454279) | `checkpoints` failed once, on a right `busy`, and that check was widened. The rest held |
 | About 9d311ce4 | 11 stories of seats, stores and releases (587694), and four with `checkpoints` among them (681581) | Held |
+
+## Run 18, traced
+
+This was an independent check, by a model that wrote none of the product's code. It ran once at bb7feee4, on the release build that CI had installed, with the fresh seed 253591, and took 23 minutes on 28 cores. Builds and other tests shared the machine for part of it.
+No story, limit or seed was changed, and nothing was played again. **Changes after that commit were not checked.** They include fixes to how `tessel pay` and the SDK treat ids and tags.
+
+Of the 147 stories, 145 were clean. None was left out, broke down or missed its fault, and every forgery was noticed. No check found a lost payment or an honest validator's conflicting vote.
+`checkpoints` and `store_soak` held under [their new checks](changed-tests/two-stale-checks.md). The upgrades from bf61214a held, and so did `new_wire` and `new_rules`, whose two edited builds were made from b2149b57. The clients were at most 2.93 s late.
+
+| Story | Promises | What failed | Cause |
+|---|---|---|---|
+| `empty_disks` | P11 | Nothing was final for the 61 s that the story waits, after three disks came back empty | It is [B62](B62-a-third-of-empty-disks.md), which the story is written to show. The logs say that fewer than two thirds had answered with their signing records |
+| `slow_restarts_rebooted` | P8 | Nine times, nothing was final for about 60 s, until the story stopped waiting | It is [B850](B850-a-wait-for-witnesses.md), which the story is written to show. Each time three or five validators had rebooted while two of the seven were down, and they waited for witnesses. The chain went on within 12 s of the operators' vouching |
+
+**Not run:** the named tests, quick and slow, which are all that checks 84 of the promises. CI passed at that commit, and its results are not counted here. Another 122 promises have no check in the black box. The run upgraded only from bf61214a, and its soak lasted ten minutes.
