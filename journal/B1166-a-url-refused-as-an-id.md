@@ -8,10 +8,14 @@
 
 **Fix.** A `?` is meant if any key follows it, or if it is the only one of a URL. Since that could be a lost letter too, letters are tried in its place.
 
-If the journal has one of a file's ids with a `?` that would be refused now, an earlier build began that file, and its other rows are taken. An id with one `?` vouches only for others with one, so that it does not let a lost word through. The queue needs no such rule: it finishes the orders that it has, and refuses a new one alone.
+An id that the journal has is taken whatever its `?`. The error names a new one, which alone must be changed.
+
+**What failed.** At first one such known id vouched for all the file's other rows, so that a file which an earlier build began would finish untouched. A second independent test, by a model, paid rows twice by that: a full-width `？` is filed as `?`, so it let lost letters through. That rule was taken out.
+
+That test also showed that the wider rule for queries lets more lost letters pass, as in `blok-?/id=17` for `blok-Б/id=17`. That is the open part of B1161.
 
 An id that differs from an earlier one by a `?` that was taken out is refused.
 
-**Cost.** The command line tries one more spelling for each character of a new id, and 296 for each of its first two `?`. If an earlier build paid only rows with one `?`, a row with several must be changed. The error names it.
+**Cost.** The command line tries one more spelling for each character of a new id, and 296 for each of its first two `?`. Ids that are URLs take it 3.6 times as long to prepare. The queue tries each letter that its ids have had, so 1,000 URLs took 17.5 s after 2,100 different letters, where they took 0.8 s.
 
 **Tests.** `b1166_…` in the command line's `ambiguous`, `B1166` in the SDK's `orders`, and the pairs in `sdk/test/rewritten-ids.json`.

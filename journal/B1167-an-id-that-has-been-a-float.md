@@ -11,3 +11,5 @@
 **Cost.** For a new id that is written as a float is, the command line tries each number that rounds to it: up to 2,049 below 2^64. Long ids that count up are refused more often than before, if their payments are equal or the queue keeps only the earlier id. A word before them gets them paid.
 
 **Tests.** `b1167_…` in the command line's `ambiguous`, `B1167` in the SDK's `orders`, and the pairs in `sdk/test/rewritten-ids.json`.
+
+An independent test, by a model, measured `pay --check` on 20,000 rows. Ids that count up within a millisecond, as Snowflake ids do, take 3.3 times the processor time. Ids that are all exact floats of 64 bits take 34 s, where they took 1.5 s.

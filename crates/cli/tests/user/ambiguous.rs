@@ -279,20 +279,20 @@ fn b1166_a_url_with_any_query_is_an_id_and_is_not_paid_again_without_its_mark() 
 }
 
 #[test]
-fn b1166_a_file_that_an_earlier_build_began_is_finished_whatever_its_marks() {
+fn b1166_a_paid_id_with_a_mark_is_taken_and_vouches_for_no_other() {
     let scene = &Scene::with_wallets(2);
     let rows = |ids: &[&str]| String::from_iter(ids.iter().map(|id| format!("{id},dev:1,5\n")));
     ["late? 1", "????-1"].iter().for_each(|name| pay_as_of_old(scene, name));
     scene.shell.ok(&scene.pay_file(&rows(&["Wypłata-3", "Аванс-4"])));
     scene.refuses(&[
         (&rows(&["late? 2"]), "has lost a letter"),
-        (&rows(&["late? 1", "Wyp?ata-3"]), "line 2: this id may be"),
+        (&rows(&["late? 1", "Wyp?ata-3"]), "line 2: the id has lost a letter"),
+        (&rows(&["late? 1", "?-5"]), "line 2: the id has lost a letter"),
         (&rows(&["late? 1", "?????-4"]), "line 2: the id has lost a letter"),
         (&rows(&["late 1", "late 2"]), "line 1: this id may be"),
     ]);
-    scene.shell.ok(&scene.pay_file(&rows(&["late? 2", "late? 1"])));
-    scene.shell.ok(&scene.pay_file(&rows(&["????-1", "??????-2"])));
-    assert_eq!(scene.paid(), [(5, 6)].into());
+    scene.shell.ok(&scene.pay_file(&rows(&["late 2", "late? 1", "????-1"])));
+    assert_eq!(scene.paid(), [(5, 5)].into());
 }
 
 #[test]

@@ -24,7 +24,6 @@ use super::tries::{BAR, OPEN};
 use super::{Journal, Terms};
 use crate::table;
 pub use looks::plain;
-use questions::Lost;
 use rewrites::Shared;
 
 /// How many numbers are tried for all of a file's ids that look rounded. Ids that end in zeros by chance need two each.
@@ -56,7 +55,7 @@ impl Journal {
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         let rows = Rows::from_iter(all.iter().enumerate().map(|(index, it)| (plain(it.name), index)));
-        let mut ids = self.identify_here(all, &rows, Lost::Nothing, &at)?;
+        let mut ids = self.identify_here(all, &rows, false, &at)?;
         for (wanted, (id, _)) in
             all.iter().zip(&mut ids).filter(|(it, (id, known))| *known && *id == hash(it.name))
         {
@@ -74,7 +73,7 @@ impl Journal {
             }
             let (other, wanted) =
                 (Self::in_folders(self.places, folders), new.iter().map(|&it| all[it]).collect_vec());
-            let there = other.identify_here(&wanted, &rows, Lost::Several, |index| at(new[index]));
+            let there = other.identify_here(&wanted, &rows, true, |index| at(new[index]));
             let used = there.and_then(|there| match there.iter().position(|(_, is_known)| *is_known) {
                 Some(index) => bail!("{}: the wallet has used this id there", at(new[index])),
                 None => Ok(()),
@@ -100,12 +99,12 @@ impl Journal {
         Ok(())
     }
 
-    /// A new name may seem to have lost as much as is `allowed`.
+    /// Another chain's journal `takes_any_mark`, since this chain's has judged each `?` already.
     fn identify_here(
         &self,
         all: &[Wanted],
         rows: &Rows,
-        allowed: Lost,
+        takes_any_mark: bool,
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         // A million rows have too many spellings to keep.
@@ -158,14 +157,16 @@ impl Journal {
         };
         let spellings: Vec<_> = all.par_iter().map(spellings).collect();
         let known = self.terms_of(&HashSet::from_iter(spellings.iter().flatten().map(|it| it.0)))?;
-        // Earlier builds took any `?`. If one has begun these rows, the rest are taken as it took those.
-        let marked = || all.iter().enumerate().filter(|(_, it)| it.name.contains('?'));
-        let begun = marked().filter(|&(index, it)| {
-            let name = plain(it.name);
-            spellings[index].iter().any(|(id, other, _)| *other == name && known.contains_key(id))
-        });
-        let allowed = begun.map(|(_, it)| questions::lost(it.name)).fold(allowed, Lost::max);
-        if let Some((index, _)) = marked().find(|(_, it)| questions::lost(it.name) > allowed) {
+        // Earlier builds took any `?`, so only a new id is refused for one.
+        let is_doubtful = |&index: &usize| {
+            let is_known = |name: String| {
+                spellings[index].iter().any(|(id, other, _)| *other == name && known.contains_key(id))
+            };
+            !takes_any_mark
+                && questions::has_lost_a_letter(all[index].name)
+                && !is_known(plain(all[index].name))
+        };
+        if let Some(index) = (0..all.len()).find(is_doubtful) {
             bail!(
                 "{}: the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and \
                  save its file as UTF-8. If the ? is meant, take it out of this id alone, which is not paid as it stands",

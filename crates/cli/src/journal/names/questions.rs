@@ -14,23 +14,14 @@ const LONE_SIGNS: &str = "€№年月日号";
 /// At how many of a name's marks those are tried.
 const MOST_MARKS: usize = 2;
 
-/// How many letters a name seems to have lost.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lost {
-    Nothing,
-    One,
-    Several,
-}
-
 /// A `?` that begins a query is meant: one with a key, as in `?order-id=5`, or the only one of a URL.
-pub fn lost(name: &str) -> Lost {
+pub fn has_lost_a_letter(name: &str) -> bool {
     let is_word = |text: &str| !text.is_empty() && !text.contains(' ');
     let has_key = |rest: &str| rest.split_once('=').is_some_and(|(key, _)| is_word(key));
     match Vec::from_iter(name.split('?'))[..] {
-        [_, ref rest @ ..] if rest.iter().copied().all(has_key) => Lost::Nothing,
-        [url, query] if url.contains("://") && is_word(query) => Lost::Nothing,
-        [_, _] => Lost::One,
-        _ => Lost::Several,
+        [_, ref rest @ ..] if rest.iter().copied().all(has_key) => false,
+        [url, query] => !(url.contains("://") && is_word(query)),
+        _ => true,
     }
 }
 
