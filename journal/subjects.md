@@ -224,7 +224,7 @@ Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind
 [B674](B674-old-balances-across-epochs.md), [B800](B800-a-leaver-that-fetched-no-more.md), [B801](B801-catching-up-on-one-core.md),
 [B821](B821-no-place-for-an-honest-askers-state.md), [B823](B823-five-that-stayed-behind.md),
 [B672](B672-a-closing-block-left-undecided.md), [B1056](B1056-headers-ahead-of-a-needed-vote.md), [B1030](B1030-a-long-hold-on-a-full-core.md),
-[B1062](B1062-a-checkpoint-that-was-passed-over.md), [B1153](B1153-a-founder-with-one-dead-fellow.md).
+[B1062](B1062-a-checkpoint-that-was-passed-over.md), [B1153](B1153-a-founder-with-one-dead-fellow.md), [B1157](B1157-a-checkpoint-past-the-first-epoch.md).
 
 ## The store
 

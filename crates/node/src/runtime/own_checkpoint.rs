@@ -58,7 +58,7 @@ pub(super) fn recall(
     let ids = |handovers: &[Handover]| Vec::from_iter(handovers.iter().map(Handover::begins));
     let (shared, later) = own.handovers.split_at_checked(earlier.len())?;
     let then = chain.at_genesis().through(shared).ok()?;
-    let lately = then.through(later).ok()?;
+    let lately = chain.at_genesis().through(&own.handovers).ok()?;
     // Any that it does not know may be the only one that is up with a store.
     let knows_all = then.members().number_of(key).is_some()
         && lately.members().iter().all(|(number, it)| then.members().get(number) == Some(it));

@@ -65,8 +65,19 @@ fn b774_a_newcomer_that_has_lost_its_store_comes_back_though_no_upstream_is_up()
 
 #[test]
 fn b1062_so_does_one_whose_config_names_a_checkpoint_from_before_its_seat() {
+    come_back_past_a_checkpoint_of(0);
+}
+
+#[test]
+fn b1157_and_so_it_does_if_that_checkpoint_is_of_a_later_epoch() {
+    come_back_past_a_checkpoint_of(1);
+}
+
+/// Or of a later epoch, on a busy machine.
+fn come_back_past_a_checkpoint_of(epoch: usize) {
     let network = Network::found();
-    let checkpoint = async || network.nodes[&1].handle().store().checkpoint().unwrap();
+    let latest = || network.nodes[&1].handle().store().checkpoint().unwrap();
+    let checkpoint = async || latest().filter(|it| it.handovers.len() >= epoch);
     let early = crate::evidence::run(until("a block is final", checkpoint));
     let (runtime, mut network) = after_a_rotation(network);
     let own = network.configs[4].data.join("checkpoint.json");
