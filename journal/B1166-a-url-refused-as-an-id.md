@@ -6,13 +6,13 @@
 
 **Cause.** A query was known only by a key of letters, digits and `_`. The rule took no notice of what the journal had, and nothing tied an id to the same without its `?`.
 
-**Fix.** A `?` is meant if any key follows it, or if it is the only one of a URL. Since that could be a lost letter too, letters are tried in its place.
+**Fix.** A `?` is meant if a key follows it, or if it is the only one of a URL. Since that could be a lost letter too, letters are tried in its place.
 
 An id that the journal has is taken whatever its `?`. The error names a new one, which alone must be changed.
 
 **What failed.** At first one such known id vouched for all the file's other rows, so that a file which an earlier build began would finish untouched. A second independent test, by a model, paid rows twice by that: a full-width `？` is filed as `?`, so it let lost letters through. That rule was taken out.
 
-That test also showed that the wider rule for queries lets more lost letters pass, as in `blok-?/id=17` for `blok-Б/id=17`. That is the open part of B1161.
+Any key at all also counted at first, and that test paid `blok-?/id=17` after `blok-Б/id=17`. A key now has only letters, digits and `_.-[]%`. A rare letter that is lost from a URL with no query still passes, which is the open part of B1161.
 
 An id that differs from an earlier one by a `?` that was taken out is refused.
 

@@ -10,7 +10,7 @@ If they do agree, their signatures still differ. `send` and `pay` salt each sign
 The command that does not find it exits 1, or holds the row back, as when any other equal transfer takes its nonce. Its journal notes that. Two commands with one id sign alike, so both rightly show the receipt.
 The salt is hashed into the key's secret prefix, so the signature is plain Ed25519, and a known salt reveals nothing. Tries of earlier builds are found by their signatures too.
 
-At first a few failures ended the asking, so one second of 502s let a twin pass, as an independent test by a model showed. A node is now asked for the whole 10 s, unless it refuses: with a redirect, a 501, or a 4xx other than 408 or 429. One refusal was at first final, so a single 404 let a twin pass, as the next test showed. A node that refuses gets the few tries that it always had.
+At first a few failures ended the asking, so one second of 502s let a twin pass, as an independent test by a model showed. A node is now asked for the whole 10 s, unless it refuses: with a 501, or a 4xx other than 408 or 429. One refusal was at first final, so a single 404 let a twin pass, as the next test showed. A node that refuses gets the few tries that it always had.
 
 **Cost.** One more request after each receipt, or for each block of a payroll, of up to 2 MB. Nodes that hang or fail on it cost each command 10 s, and a payroll that once a minute. So does a node that is down, if all the others refuse. A gateway that refuses it costs 0.4 s for each block. Earlier builds cannot read a journal that has noted such a transfer.
 

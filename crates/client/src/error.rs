@@ -90,7 +90,7 @@ impl Error {
             Self::Unreachable(why) => {
                 let has_status =
                     |start| why.strip_prefix(HTTP_STATUS).is_some_and(|it| it.starts_with(start));
-                ["3", "4", "501"].into_iter().any(has_status) && !has_status("408") && !has_status("429")
+                ["4", "501"].into_iter().any(has_status) && !has_status("408") && !has_status("429")
             }
             _ => false,
         }

@@ -40,7 +40,7 @@ const encodeWestern = createSinglebyteEncoder("windows-1252");
 export function hasLostALetter(id: string): boolean {
   const [start = "", ...rest] = id.split("?");
   const isUrl = start.includes("://") && rest.length === 1 && /^[^ ]+$/.test(rest[0]!);
-  return id.includes("\uFFFD") || !(isUrl || rest.every((each) => /^[^ =]+=/.test(each)));
+  return id.includes("\uFFFD") || !(isUrl || rest.every((each) => /^[\w.[\]%-]+=/.test(each)));
 }
 
 /** Most ids differ only in a number at their start or end, which no encoding changes. */

@@ -274,6 +274,7 @@ fn b1166_a_url_with_any_query_is_an_id_and_is_not_paid_again_without_its_mark() 
         ("https://shop.example/????-1,dev:1,5\n", "has lost a letter"),
         ("https://shop.example/o?name=Wyp?ata,dev:1,5\n", "has lost a letter"),
         ("2027-01/17-Wyp?ata,dev:1,5\n", "has lost a letter"),
+        ("blok-?/id=17,dev:1,5\n", "has lost a letter"),
     ]);
     assert_eq!(scene.paid(), [(5, 5)].into());
 }

@@ -17,7 +17,8 @@ const MOST_MARKS: usize = 2;
 /// A `?` that begins a query is meant: one with a key, as in `?order-id=5`, or the only one of a URL.
 pub fn has_lost_a_letter(name: &str) -> bool {
     let is_word = |text: &str| !text.is_empty() && !text.contains(' ');
-    let has_key = |rest: &str| rest.split_once('=').is_some_and(|(key, _)| is_word(key));
+    let is_key = |key: &str| key.chars().all(|it| it.is_ascii_alphanumeric() || "_.-[]%".contains(it));
+    let has_key = |rest: &str| rest.split_once('=').is_some_and(|(key, _)| is_word(key) && is_key(key));
     match Vec::from_iter(name.split('?'))[..] {
         [_, ref rest @ ..] if rest.iter().copied().all(has_key) => false,
         [url, query] => !(url.contains("://") && is_word(query)),
