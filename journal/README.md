@@ -919,3 +919,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1167](B1167-an-id-that-has-been-a-float.md) | A long id that had been through a float was paid again | Fixed |
 | [B1168](B1168-an-id-that-was-saved-twice.md) | A file that was saved twice was paid again | Fixed |
 | [B1157](B1157-a-checkpoint-past-the-first-epoch.md) | A node passed over its own checkpoint if its config named one from after the first epoch | Fixed |
+| [B1158](B1158-two-fetches-of-tlc.md) | Two steps of CI fetched TLC at once, and one failed | Fixed |

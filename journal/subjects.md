@@ -466,7 +466,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 
 Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
 [B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md), [B1068](B1068-two-stale-checks.md),
-[B1200](B1200-operate-hid-the-release.md).
+[B1200](B1200-operate-hid-the-release.md), [B1158](B1158-two-fetches-of-tlc.md).
 
 ## Testing and audits
 
