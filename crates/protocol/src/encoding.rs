@@ -141,6 +141,25 @@ impl Hash {
     pub fn of(domain: &str, value: &impl BorshSerialize) -> Self {
         Self(Sha256::digest(encode(&(domain, value))).into())
     }
+
+    /// The same of many values, a few at a time so that their bytes stay in the processor's cache.
+    pub(crate) fn of_each(domain: &str, values: impl IntoIterator<Item: BorshSerialize>) -> Vec<[u8; 32]> {
+        let (mut values, mut bytes) = (values.into_iter().peekable(), Vec::new());
+        let mut hashes = Vec::with_capacity(values.size_hint().0);
+        while values.peek().is_some() {
+            bytes.clear();
+            let spans = Vec::from_iter(values.by_ref().take(64).map(|value| {
+                let start = bytes.len();
+                (domain, value).serialize(&mut bytes).expect("a vector takes any write");
+                start..bytes.len()
+            }));
+            hashes.extend(tessel_sha256::hash_each(
+                &[],
+                &Vec::from_iter(spans.into_iter().map(|it| &bytes[it])),
+            ));
+        }
+        hashes
+    }
 }
 
 /// The Borsh encoding of a value.

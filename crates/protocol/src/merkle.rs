@@ -4,11 +4,9 @@
 //! partner moves up unchanged. The number of leaves must be committed to beside the root.
 
 use sha2::{Digest, Sha256};
+use tessel_sha256::{LEAF_PREFIX, PARENT_PREFIX};
 
 use crate::Hash;
-
-const LEAF_PREFIX: u8 = 0;
-const PARENT_PREFIX: u8 = 1;
 
 /// The hash of a leaf whose content is `pieces`, joined.
 pub fn leaf(pieces: &[&[u8]]) -> Hash {
@@ -24,7 +22,21 @@ pub fn parent(left: &Hash, right: &Hash) -> Hash {
 
 /// The [`leaf`] of each of many short contents. Together they take a fraction of the time.
 pub fn leaves<const BYTES: usize>(contents: &[[u8; BYTES]]) -> Vec<Hash> {
-    tessel_sha256::hash_each(LEAF_PREFIX, BYTES, contents.as_flattened()).into_iter().map(Hash).collect()
+    subtrees(0, contents)
+}
+
+/// The same for contents of any length.
+pub fn long_leaves(contents: &[impl AsRef<[u8]>]) -> Vec<Hash> {
+    let contents = Vec::from_iter(contents.iter().map(AsRef::as_ref));
+    tessel_sha256::hash_each(&[LEAF_PREFIX], &contents).into_iter().map(Hash).collect()
+}
+
+/// The root over each 2^`height` leaves with these contents. The last may have fewer.
+pub fn subtrees<const BYTES: usize>(height: u32, contents: &[[u8; BYTES]]) -> Vec<Hash> {
+    let (whole, rest) = contents.split_at(contents.len() >> height << height);
+    let mut roots = Vec::from_iter(tessel_sha256::roots(height, whole).into_iter().map(Hash));
+    roots.extend((!rest.is_empty()).then(|| Tree::new(leaves(rest)).root()));
+    roots
 }
 
 /// Likewise the [`parent`] of each pair, or the node itself if it has no partner.
@@ -39,7 +51,7 @@ pub fn parents(pairs: impl Iterator<Item = (Hash, Option<Hash>)>) -> Vec<Hash> {
         }
         above.push(left);
     }
-    let hashes = tessel_sha256::hash_each(PARENT_PREFIX, 64, joined.as_flattened().as_flattened());
+    let hashes = tessel_sha256::parents(joined.as_flattened().as_flattened().as_chunks().0);
     places.into_iter().zip(hashes).for_each(|(place, hash)| above[place] = Hash(hash));
     above
 }
@@ -48,7 +60,7 @@ pub fn parents(pairs: impl Iterator<Item = (Hash, Option<Hash>)>) -> Vec<Hash> {
 pub fn above(level: &[Hash]) -> Vec<Hash> {
     let (pairs, alone) = level.split_at(level.len() & !1);
     let joined = Vec::from_iter(pairs.iter().map(|hash| hash.0));
-    let hashes = tessel_sha256::hash_each(PARENT_PREFIX, 64, joined.as_flattened());
+    let hashes = tessel_sha256::parents(joined.as_flattened().as_chunks().0);
     let mut above = Vec::from_iter(hashes.into_iter().map(Hash));
     above.reserve_exact(alone.len());
     above.extend(alone);

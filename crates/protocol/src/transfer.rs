@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 use crate::verified_before::Claim;
 use crate::{Address, Chain, ChainId, Hash, Scheme, Slot, TransferId, Verified, WalletSignature, decimal};
 
+const ID_DOMAIN: &str = "tessel/transfer";
 /// One bad signature has at most this many checked singly.
 const GROUP_SIGNATURES: usize = 32;
 
@@ -38,7 +39,12 @@ pub struct Transfer {
 
 impl Transfer {
     pub fn id(&self) -> TransferId {
-        TransferId(Hash::of("tessel/transfer", self).0)
+        TransferId(Hash::of(ID_DOMAIN, self).0)
+    }
+
+    /// The [id](Self::id) of each. Together they take a fraction of the time.
+    pub fn ids<'a>(transfers: impl IntoIterator<Item = &'a Self>) -> Vec<TransferId> {
+        Hash::of_each(ID_DOMAIN, transfers).into_iter().map(TransferId).collect()
     }
 
     /// What leaves the sender's account, unless that overflows.

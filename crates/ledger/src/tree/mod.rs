@@ -77,7 +77,7 @@ pub(crate) fn tree_over(accounts: &[Account]) -> merkle::Tree {
 
 /// The hash of each group of these accounts' leaves. Only the last may be short.
 fn hash_groups(contents: &[[u8; 48]]) -> Vec<Hash> {
-    (0..GROUP_LEVEL).fold(merkle::leaves(contents), |level, _| merkle::above(&level))
+    merkle::subtrees(GROUP_LEVEL, contents)
 }
 
 impl Span {
@@ -231,9 +231,13 @@ impl Tree {
         })
     }
 
+    #[inline]
     pub fn get(&self, number: AccountNumber) -> Option<Account> {
-        let address = self.addresses.get(number)?;
-        Some(self.way_to(number).last()?.0.funds(number)?.of(address))
+        let (address, mut node, mut span) = (self.addresses.get(number)?, &self.top, Span::whole(self.len()));
+        while let Node::Fork(fork) = node {
+            (node, span) = (&fork.content[span.quarter_of(number)], span.quarter(0));
+        }
+        Some(node.funds(number)?.of(address))
     }
 
     /// In order, from the first of a leaf.
