@@ -1,9 +1,10 @@
 //! A block's transfers in full, and the tree that receipts are read from.
 
-use std::collections::{HashMap, HashSet, hash_map::Entry};
+use std::collections::hash_map::Entry;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use tessel_protocol::{Account, AccountNumber, ChainId, Hash, Slot, Transfer, TransferId, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, split_stamp, write_number};
@@ -19,8 +20,8 @@ pub struct Transfers {
     /// Each transfer's, in the same order.
     pub(crate) senders: Arc<[AccountNumber]>,
     tree: merkle::Tree,
-    /// Positions, sorted by id. Made on first use, since a vote does not wait for it.
-    by_id: OnceLock<Vec<u32>>,
+    /// Positions, by the first bytes of their ids. Made on first use, since a vote does not wait for it.
+    by_id: OnceLock<Vec<u64>>,
 }
 
 impl Transfers {
@@ -68,13 +69,17 @@ impl Transfers {
     }
 
     pub fn position(&self, id: &TransferId) -> Option<u32> {
-        let id_at = |&position: &u32| &self.ids[position as usize];
+        let entry = |id: &TransferId, position: u32| {
+            u64::from(u32::from_le_bytes(id.0.as_chunks().0[0])) << 32 | u64::from(position)
+        };
         let by_id = self.by_id.get_or_init(|| {
-            let mut positions: Vec<u32> = (0..).take(self.len()).collect();
-            positions.sort_unstable_by_key(id_at);
-            positions
+            let mut entries = Vec::from_iter(self.ids.iter().zip(0..).map(|(id, place)| entry(id, place)));
+            entries.sort_unstable();
+            entries
         });
-        by_id.binary_search_by_key(&id, id_at).ok().map(|found| by_id[found])
+        let alike = &by_id[by_id.partition_point(|&it| it < entry(id, 0))..];
+        let mut positions = alike.iter().take_while(|&&it| it <= entry(id, u32::MAX)).map(|&it| it as u32);
+        positions.find(|&position| self.ids[position as usize] == *id)
     }
 
     /// The siblings on the way from a transfer's leaf to the root.
@@ -89,8 +94,9 @@ impl Transfers {
 
     /// What the body leaves implicit: each sender's first nonce, in order of appearance.
     pub fn nonces(&self) -> Vec<u8> {
-        let (mut seen, mut nonces) = (HashSet::new(), Vec::new());
-        for transfer in self.list.iter().filter(|transfer| seen.insert(transfer.from)) {
+        let (mut seen, mut nonces) = (HashSet::with_capacity(self.len()), Vec::new());
+        for (transfer, _) in self.list.iter().zip(&*self.senders).filter(|&(_, &sender)| seen.insert(sender))
+        {
             write_number(transfer.nonce, &mut nonces);
         }
         nonces
@@ -125,7 +131,7 @@ impl Transfers {
             numbers.push(compact.from);
             sender.nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
         }
-        let ids = list.iter().map(Transfer::id).collect();
+        let ids = Transfer::ids(&list);
         nonces
             .is_empty()
             .then(|| Self::new(slot, split_stamp(body).0, body.len(), list, ids, numbers))
