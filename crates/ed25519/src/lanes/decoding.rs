@@ -65,10 +65,7 @@ impl Pending {
         let x = x.replaced(x.is_odd() ^ x_is_odd, Element::ZERO.splat().loose().minus(x.loose()));
         let (sum, difference) = (y.loose().plus(x.loose()), y.loose().minus(x.loose()));
         let product = x.times(y).tight().times(TWICE_D.splat()).tight();
-        for lane in 0..LANES {
-            let (y_plus_x, y_minus_x) = (sum.lane(lane), difference.lane(lane));
-            points.push(Addend { y_plus_x, y_minus_x, twice_dxy: product.lane(lane) });
-        }
+        points.extend(Tight::scatter([sum, difference, product]));
         Some(())
     }
 }

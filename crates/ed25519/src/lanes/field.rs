@@ -27,6 +27,10 @@ pub struct Tight([Limb; 5]);
 #[derive(Clone, Copy)]
 pub struct Loose(pub [Limb; 5]);
 
+/// The fifteen limbs of three [`Tight`] numbers of one lane. To transpose eight is much cheaper than to gather each limb.
+#[derive(Clone, Copy)]
+pub struct Triple([__m512i; 2]);
+
 /// Five limbs, written out. `array::from_fn` is not built for these instructions, and may be left as a call.
 macro_rules! limbs {
     (|$i:ident| $limb:expr) => { limbs!($i, $limb, 0 1 2 3 4) };
@@ -46,10 +50,36 @@ pub fn from_words(words: [u64; LANES]) -> Limb {
     _mm512_setr_epi64(a, b, c, d, e, f, g, h)
 }
 
+#[cfg(test)]
 #[target_feature(enable = "avx512f,avx512ifma")]
 #[inline]
 pub fn word(limb: Limb, lane: usize) -> u64 {
     _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_permutexvar_epi64(splat(lane as u64), limb))) as u64
+}
+
+/// Exchanges the rows of 8 by 8 words with their columns.
+#[target_feature(enable = "avx512f,avx512ifma")]
+#[inline]
+pub fn transpose(rows: [__m512i; LANES]) -> [__m512i; LANES] {
+    let (mut twos, mut fours, mut columns) = (rows, rows, rows);
+    for i in [0, 2, 4, 6] {
+        twos[i] = _mm512_unpacklo_epi64(rows[i], rows[i + 1]);
+        twos[i + 1] = _mm512_unpackhi_epi64(rows[i], rows[i + 1]);
+    }
+    for i in [0, 1, 4, 5] {
+        (fours[i], fours[i + 2]) = deal(twos[i], twos[i + 2]);
+    }
+    for i in 0..4 {
+        (columns[i], columns[i + 4]) = deal(fours[i], fours[i + 4]);
+    }
+    columns
+}
+
+/// The even quarters of both, and the odd ones.
+#[target_feature(enable = "avx512f,avx512ifma")]
+#[inline]
+fn deal(a: __m512i, b: __m512i) -> (__m512i, __m512i) {
+    (_mm512_shuffle_i64x2::<0b10_00_10_00>(a, b), _mm512_shuffle_i64x2::<0b11_01_11_01>(a, b))
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
@@ -87,7 +117,8 @@ fn carry(a: [Limb; 5]) -> Tight {
 fn fold(columns: [Limb; 10]) -> Loose {
     Loose(limbs!(|i| {
         let top = columns[i + 5];
-        add(add(columns[i], top), add(add(top, top), _mm512_slli_epi64::<4>(top)))
+        // The bits that go round are zeros. With a shift, the compiler would make a slower multiplication of this.
+        add(add(columns[i], top), add(_mm512_rol_epi64::<1>(top), _mm512_rol_epi64::<4>(top)))
     }))
 }
 
@@ -118,6 +149,7 @@ impl Tight {
         Self(limbs!(|i| from_words(lanes.map(|lane| lane.0[i]))))
     }
 
+    #[cfg(test)]
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
     pub fn lane(&self, lane: usize) -> Element {
@@ -128,6 +160,29 @@ impl Tight {
     #[inline]
     pub fn loose(self) -> Loose {
         Loose(self.0)
+    }
+
+    /// Three numbers for each lane, from where they lie in memory.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[inline]
+    pub fn gather(triples: [&Triple; LANES]) -> [Self; 3] {
+        let mut squares = [[splat(0); LANES]; 2];
+        for (lane, triple) in triples.into_iter().enumerate() {
+            [squares[0][lane], squares[1][lane]] = triple.0;
+        }
+        let [a0, a1, a2, a3, a4, b0, b1, b2] = transpose(squares[0]);
+        let [b3, b4, c0, c1, c2, c3, c4, _] = transpose(squares[1]);
+        [Self([a0, a1, a2, a3, a4]), Self([b0, b1, b2, b3, b4]), Self([c0, c1, c2, c3, c4])]
+    }
+
+    /// The reverse of [`Self::gather`].
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[inline]
+    pub fn scatter([a, b, c]: [Self; 3]) -> impl Iterator<Item = Triple> {
+        let ([a0, a1, a2, a3, a4], [b0, b1, b2, b3, b4], [c0, c1, c2, c3, c4]) = (a.0, b.0, c.0);
+        let (first, second) =
+            (transpose([a0, a1, a2, a3, a4, b0, b1, b2]), transpose([b3, b4, c0, c1, c2, c3, c4, c4]));
+        first.into_iter().zip(second).map(|(first, second)| Triple([first, second]))
     }
 
     /// `other` in the lanes of `mask`, and this in the rest.

@@ -2,12 +2,13 @@
 //!
 //! A signature `(R, s)` of key `A` is valid if both points decode, `s` is below the group's order, and
 //! `8 (R + kA - sB)` is neutral, where `k` is the SHA-512 of `R`, `A` and the message. A batch adds those up, each
-//! times a random weight. Hashes and scalars are the libraries'. Only the field and the points are ours.
+//! times a random weight.
 //!
 //! All of it is safe Rust. The one unsafe step is to call in from code that was built for any processor.
 
-mod buckets;
+mod challenges;
 mod decoding;
+mod factor;
 mod field;
 mod point;
 mod sum;
@@ -16,8 +17,8 @@ use std::collections::HashMap;
 
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand::{CryptoRng, RngExt};
-use sha2::{Digest, Sha512};
 
+use self::factor::Factor;
 use crate::Claim;
 
 const LANES: usize = 8;
@@ -38,24 +39,31 @@ struct Equation {
 
 impl Equation {
     /// `None` if some `s` is not below the group's order.
+    #[target_feature(enable = "avx512f,avx512ifma")]
     fn of(claims: &[Claim], rng: &mut impl CryptoRng) -> Option<Self> {
-        let (mut points, mut factors) = (vec![ED25519_BASEPOINT_COMPRESSED.0], vec![Scalar::ZERO]);
-        let (mut places, mut commitments) = (HashMap::with_capacity(claims.len()), Vec::new());
+        let (mut points, mut factors) = (vec![ED25519_BASEPOINT_COMPRESSED.0], vec![Factor::default()]);
+        let (mut places, mut commitments) =
+            (HashMap::with_capacity(claims.len()), Vec::with_capacity(claims.len()));
         let weights: Vec<_> = claims.iter().map(|_| rng.random::<u128>() >> 1).collect();
-        for (&Claim { key, message, signature }, &weight) in claims.iter().zip(&weights) {
-            let (r, s) = (signature.first_chunk::<32>()?, signature.last_chunk()?);
-            let s = Scalar::from_canonical_bytes(*s).into_option()?;
-            let hash = Sha512::new().chain_update(r).chain_update(key).chain_update(message).finalize();
+        let hashes = claims.chunks(LANES).flat_map(|claims| challenges::of(claims));
+        for ((&Claim { key, signature, .. }, &weight), hash) in claims.iter().zip(&weights).zip(hashes) {
+            let (r, s) = (signature.first_chunk::<32>()?, signature.last_chunk::<32>()?);
+            // The order is just above 2^252.
+            if s[31] >= 0x10 {
+                Scalar::from_canonical_bytes(*s).into_option()?;
+            }
             let place = *places.entry(key).or_insert_with(|| {
                 points.push(*key);
-                factors.push(Scalar::ZERO);
+                factors.push(Factor::default());
                 factors.len() - 1
             });
-            factors[place] += Scalar::from(weight) * Scalar::from_bytes_mod_order_wide(&hash.into());
-            factors[0] -= Scalar::from(weight) * s;
+            factors[place].add(weight, &hash);
+            factors[0].add(weight, s);
             commitments.push(*r);
         }
         points.append(&mut commitments);
+        let mut factors = Vec::from_iter(factors.iter().map(Factor::reduced));
+        factors[0] = -factors[0];
         Some(Self { points, factors, weights })
     }
 }

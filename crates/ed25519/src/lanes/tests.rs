@@ -9,10 +9,12 @@ use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::{Scalar, traits::VartimeMultiscalarMul};
 use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use sha2::{Digest, Sha512};
 
 use super::field::{Element, Loose, Tight, from_words, word};
 use super::point::Points;
-use super::{LANES, decoding::decode, is_supported, sum};
+use super::{Factor, LANES, challenges, decoding::decode, is_supported, sum};
+use crate::Claim;
 
 const MOST_TIGHT: u64 = (1 << 52) - 1;
 const MOST_LOOSE: u64 = (267 << 52) - 1;
@@ -37,6 +39,7 @@ tests! {
     every_spelling_of_a_number_has_one_canonical_form: canonical_forms,
     points_decode_as_the_library_has_it_in_every_lane: decodings,
     sums_of_products_equal_the_librarys_for_extreme_digits_and_small_orders: sums_of_products,
+    each_lane_hashes_its_claim_as_the_library_does: hashes,
 }
 
 fn p() -> BigUint {
@@ -158,7 +161,7 @@ fn decodings(rng: &mut StdRng) {
         for place in 0..=2 * LANES {
             let mut group = vec![point(rng).compress().0; place + rng.random_range(1..4)];
             group[place] = encoding;
-            let both = decode(&group).map(|all| Points::neutral().plus_or_minus(&all[place], 0b10));
+            let both = decode(&group).map(|all| Points::neutral().plus_or_minus([&all[place]; LANES], 0b10));
             assert_eq!(both.map(|both| [encode(&both, 0), encode(&both, 1)]), wanted, "{encoding:?}");
         }
     }
@@ -208,7 +211,42 @@ fn sums_of_products(rng: &mut StdRng) {
         assert!((0..LANES).all(|lane| encode(&got, lane) == wanted.compress()), "{count} points");
     }
     for (order, point) in EIGHT_TORSION.iter().enumerate() {
-        let got = Points::neutral().plus_or_minus(&decode(&[point.compress().0]).unwrap()[0], 0);
+        let got = Points::neutral().plus_or_minus([&decode(&[point.compress().0]).unwrap()[0]; LANES], 0);
         assert_eq!((got.is_neutral() != 0, got.doubled(3).is_neutral()), (order == 0, u8::MAX));
+    }
+}
+
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn hashes(rng: &mut StdRng) {
+    for count in (0..=LANES).cycle().take(900) {
+        let draw = |_| (digits::<128>(rng), *[32, 32, 32, 0, 31, 33, 64].choose(rng).unwrap());
+        let drawn = Vec::from_iter((0..count).map(draw));
+        let claims = Vec::from_iter(drawn.iter().map(|(bytes, length)| Claim {
+            key: bytes.last_chunk().unwrap(),
+            message: &bytes[40..][..*length],
+            signature: bytes.first_chunk().unwrap(),
+        }));
+        for (Claim { key, message, signature }, got) in claims.iter().zip(challenges::of(&claims)) {
+            assert_eq!(got, Sha512::digest([&signature[..32], &key[..], message].concat()).0);
+        }
+    }
+}
+
+#[test]
+fn a_factor_is_the_librarys_sum_even_of_many_of_the_largest_products() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for count in (0..300).chain([70_000]) {
+        let (mut factor, mut wanted) = (Factor::default(), Scalar::ZERO);
+        for _ in 0..count {
+            let (weight, long, short) = match count % 4 {
+                0 => (u128::MAX, [0xff; 64], [0xff; 32]),
+                _ => (u128::from_le_bytes(digits(rng)), digits(rng), digits(rng)),
+            };
+            factor.add(weight, &long);
+            factor.add(weight, &short);
+            wanted += Scalar::from(weight)
+                * (Scalar::from_bytes_mod_order_wide(&long) + Scalar::from_bytes_mod_order(short));
+        }
+        assert_eq!(factor.reduced(), wanted, "{count} products");
     }
 }
