@@ -6,34 +6,29 @@
 
 mod attempt;
 mod command;
+mod dispatcher;
 mod signer;
 
-use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
 use anyhow::{Result, anyhow};
-use futures_util::{StreamExt, stream::SelectAll};
-use tessel_client::{Client, Endpoint, Pipeline, Verifier};
-use tessel_protocol::{Chain, SignedTransfer, Slot, Time, ValidatorId};
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use tessel_protocol::{Chain, SignedTransfer, Slot, Time};
+use tokio::sync::mpsc;
 
-use self::attempt::Replies;
 pub use self::command::{Options, run};
+use self::dispatcher::{Dispatcher, Verifiers};
 use self::signer::Signer;
 use crate::caller::{Call, Directory};
 use crate::gauges::Gauges;
-use crate::record::Reply;
+use crate::wallets::Wallets;
 use crate::workload::Row;
-use crate::{clock, wallets::Wallets};
 
 const ROWS_PER_CHUNK: usize = 256;
 /// More than the largest burst, so that no row waits for its signature.
 const CHUNKS_AHEAD: usize = 256;
-const MOST_LANES: usize = 4;
-const CALLS_PER_BATCH: usize = 4096;
+const MOST_THREADS: usize = 8;
 
 pub struct Clients {
     pub chain: Arc<Chain>,
@@ -65,18 +60,6 @@ struct Prepared {
     signed: SignedTransfer,
 }
 
-/// One thread's clients, each with a connection to each node that it has called.
-struct Session {
-    clients: Arc<Clients>,
-    verifiers: Arc<Verifiers>,
-    /// By client, and then by node.
-    links: [OnceLock<Vec<Link>>; 256],
-}
-
-/// By [`Directory::sides_of`], since a verifier follows the handovers of one branch only.
-type Verifiers = Mutex<HashMap<Vec<Option<usize>>, Verifier>>;
-type Link = OnceLock<Option<(Client, Pipeline)>>;
-
 impl Clients {
     /// Sends the numbered rows, and hands the calls to `finish` once they are over or given up.
     pub fn run(
@@ -84,27 +67,25 @@ impl Clients {
         rows: impl Iterator<Item = (u32, Row)> + Send,
         finish: impl FnMut(&[(Row, Call)]) -> Result<()> + Send,
     ) -> Result<()> {
-        let (verifiers, clients, finish) = (Arc::<Verifiers>::default(), Arc::new(self), Mutex::new(finish));
-        let lane = |prepared| {
-            let (clients, verifiers) = (Arc::clone(&clients), Arc::clone(&verifiers));
-            let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifiers, clients });
+        let (verifiers, finish) = (Verifiers::default(), Mutex::new(finish));
+        let dispatch = |prepared| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(
-                session
-                    .dispatch(prepared, |calls| finish.lock().unwrap_or_else(PoisonError::into_inner)(calls)),
-            )
+            let finish = |calls: &[_]| finish.lock().unwrap_or_else(PoisonError::into_inner)(calls);
+            runtime.block_on(Dispatcher::new(&self, &verifiers).run(prepared, finish))
         };
         thread::scope(|scope| {
-            let (mut queues, mut lanes) = (Vec::new(), Vec::new());
-            for _ in 0..thread::available_parallelism()?.get().div_ceil(2).min(MOST_LANES) {
+            let (mut queues, mut threads) = (Vec::new(), Vec::new());
+            for _ in 0..thread::available_parallelism()?.get().div_ceil(2).min(MOST_THREADS) {
                 let (queue, prepared) = mpsc::channel(CHUNKS_AHEAD);
                 queues.push(queue);
-                lanes.push(
-                    thread::Builder::new().name("clients".into()).spawn_scoped(scope, || lane(prepared))?,
+                threads.push(
+                    thread::Builder::new()
+                        .name("clients".into())
+                        .spawn_scoped(scope, || dispatch(prepared))?,
                 );
             }
-            clients.sign_ahead(rows, queues);
-            lanes.into_iter().try_for_each(|lane| lane.join().map_err(|_| anyhow!("the clients panicked"))?)
+            self.sign_ahead(rows, queues);
+            threads.into_iter().try_for_each(|it| it.join().map_err(|_| anyhow!("the clients panicked"))?)
         })
     }
 
@@ -130,94 +111,4 @@ impl Clients {
             }
         }
     }
-}
-
-impl Session {
-    async fn dispatch(
-        self: &Arc<Self>,
-        mut prepared: mpsc::Receiver<Vec<Prepared>>,
-        finish: impl Fn(&[(Row, Call)]) -> Result<()>,
-    ) -> Result<()> {
-        let (session, began) = (Arc::clone(self), clock::now());
-        // The calls that are over wait here only as long as `finish` takes.
-        let (done, mut calls) = mpsc::channel(CALLS_PER_BATCH);
-        let mut sender = JoinSet::new();
-        sender.spawn(async move {
-            let Clients { start, progress, .. } = &*session.clients;
-            while let Some(chunk) = prepared.recv().await {
-                for item in chunk {
-                    let due = *start + u64::from(item.row.at_ms);
-                    if due > clock::now() {
-                        sleep(clock::until(due)).await;
-                    }
-                    // Sent from this one task, a wallet's transfers reach a node in order.
-                    let replies = session.send(item.row.node, &item);
-                    progress.sent.fetch_add(1, Relaxed);
-                    progress.lateness_ms.fetch_max(clock::now().since(due.max(began)), Relaxed);
-                    let (session, done) = (Arc::clone(&session), done.clone());
-                    tokio::spawn(
-                        async move { done.send((item.row, session.follow(item, replies).await)).await },
-                    );
-                }
-            }
-        });
-        let mut batch = Vec::new();
-        while calls.recv_many(&mut batch, CALLS_PER_BATCH).await > 0 {
-            self.clients.progress.done.fetch_add(batch.len() as u64, Relaxed);
-            finish(&batch)?;
-            batch.clear();
-        }
-        Ok(())
-    }
-
-    async fn follow(&self, item: Prepared, first: Replies) -> Call {
-        let Clients { directory, give_up, start, progress, .. } = &*self.clients;
-        let note = |step| {
-            progress.gauges.add("from_due_ms", step, clock::now().since(*start + u64::from(item.row.at_ms)))
-        };
-        note("sent");
-        let mut call = Call::new(item.number, item.row.node, clock::now(), directory);
-        let mut attempts = SelectAll::from_iter([first]);
-        while !call.is_over() {
-            let wake = call.wake().unwrap_or(*give_up).min(*give_up);
-            tokio::select! {
-                biased;
-                Some((node, reply)) = attempts.next() => {
-                    if reply == Some(Reply::Pending) {
-                        note("accepted");
-                    }
-                    call.hear(clock::now(), node, reply, directory);
-                }
-                () = sleep(clock::until(wake)) => {
-                    if wake == *give_up {
-                        break;
-                    }
-                    attempts.push(self.send(call.resend(clock::now(), directory), &item));
-                }
-            }
-        }
-        call
-    }
-
-    fn send(&self, node: ValidatorId, item: &Prepared) -> Replies {
-        let (urls, number) = (&self.clients.urls, item.row.client);
-        let links = self.links[usize::from(number)].get_or_init(|| vec![Link::new(); urls.len()]);
-        let connect = || {
-            let url = &urls[node.index()];
-            let endpoint = Endpoint::from_address(url, source_address(number, url)).ok()?;
-            let mut verifiers = self.verifiers.lock().unwrap_or_else(PoisonError::into_inner);
-            let verifier = verifiers.entry(self.clients.directory.sides_of(node).into());
-            let client = Client::at(
-                endpoint,
-                verifier.or_insert_with(|| Verifier::new(Arc::clone(&self.clients.chain))).clone(),
-            );
-            Some((client.clone(), client.pipeline()))
-        };
-        attempt::send(node, links[node.index()].get_or_init(connect).as_ref(), item)
-    }
-}
-
-/// A host has addresses to spare only on loopback. Elsewhere its clients share the one that it has.
-fn source_address(client: u8, url: &str) -> Option<IpAddr> {
-    (client > 0 && url.starts_with("http://127.")).then_some(Ipv4Addr::new(127, 1, client, 1).into())
 }
