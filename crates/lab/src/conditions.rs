@@ -3,6 +3,7 @@
 use rand::{Rng, RngExt};
 use tessel_protocol::ValidatorId;
 
+use crate::crowding::Crowding;
 use crate::messages::Kinds;
 use crate::scenario::{Action, Behaviour, Impairment, Network, Scenario};
 
@@ -28,6 +29,8 @@ pub struct Lot {
     pub side: Option<u8>,
     pub impairment: Impairment,
     pub skew_ms: i64,
+    /// The factor of `slow`.
+    slow: Option<f64>,
     pub disk_ms: u32,
     pub job_ms: u32,
     pub muted: Kinds,
@@ -83,6 +86,7 @@ impl Conditions {
                 _ if !action.names(validator) => {}
                 Action::Delay { impairment, .. } => lot.impairment = *impairment,
                 Action::ClockSkew { ms, .. } => lot.skew_ms = *ms,
+                Action::Slow { factor, .. } => lot.slow = (*factor > 1.0).then_some(*factor),
                 Action::SlowDisk { ms, .. } => lot.disk_ms = *ms,
                 Action::SlowJobs { ms, .. } => lot.job_ms = *ms,
                 Action::Mute { kinds, .. } => lot.muted = Kinds::of(kinds),
@@ -104,6 +108,11 @@ impl Conditions {
 
     pub fn of(&self, validator: ValidatorId) -> &Lot {
         &self.lots[validator.index()]
+    }
+
+    /// When a validator has its processors, unless it always does.
+    pub fn crowding(&self, validator: ValidatorId, seed: u64) -> Option<Crowding> {
+        self.of(validator).slow.map(|factor| Crowding::new(seed, validator, factor))
     }
 
     /// How many sides the partition has: none if there is none.

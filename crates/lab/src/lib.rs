@@ -9,6 +9,7 @@ pub mod caller;
 pub mod check;
 pub mod clock;
 pub mod conditions;
+pub mod crowding;
 pub mod drill;
 pub mod epochs;
 pub mod explore;

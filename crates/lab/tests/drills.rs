@@ -56,11 +56,21 @@ impl Drill {
     }
 }
 
-/// How many validator processes name this folder.
+/// The folders in `/proc` of the validator processes that name this folder.
+fn validators_in(folder: &Path) -> Vec<PathBuf> {
+    let is_ours = |line: String| line.contains("\0validator\0") && line.contains(folder.to_str().unwrap());
+    let all = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    all.filter(|it| fs::read_to_string(it.join("cmdline")).is_ok_and(is_ours)).collect()
+}
+
 fn processes_in(folder: &Path) -> usize {
-    let command_line = |entry: fs::DirEntry| fs::read_to_string(entry.path().join("cmdline")).ok();
-    let lines = fs::read_dir("/proc").unwrap().flatten().filter_map(command_line);
-    lines.filter(|line| line.contains("\0validator\0") && line.contains(folder.to_str().unwrap())).count()
+    validators_in(folder).len()
+}
+
+/// A row of `time.md`, with a cell for each phase.
+fn cells<'a>(time: &'a str, label: &str) -> Vec<&'a str> {
+    let row = time.lines().find_map(|line| line.strip_prefix(&format!("| {label} | "))?.strip_suffix(" |"));
+    row.unwrap_or_else(|| panic!("{label} is not in {time}")).split(" | ").collect()
 }
 
 fn wait_until(what: &str, condition: impl Fn() -> bool) {
@@ -166,6 +176,39 @@ fn twins_fork_the_chain_and_are_convicted() {
 }
 
 #[test]
+fn a_slow_validator_is_stopped_and_continued_by_turns_until_that_ends() {
+    let drill =
+        Drill::new(json!({"validators": 4, "duration_s": 12, "load": {"per_second": 20, "wallets": 100},
+        "faults": [{"at_s": 0, "do": "slow", "validators": [2], "factor": 2},
+            {"at_s": 6, "do": "slow", "validators": [2], "factor": 1}]}));
+    let mut process = drill.command("drill", "out").stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
+    let mut await_fault = || assert!(said.any(|line| line.unwrap().ends_with("slow")));
+    await_fault();
+    let validators = validators_in(drill.folder.path());
+    let stopped = || {
+        let is_stopped = |it: &&PathBuf| fs::read_to_string(it.join("stat")).unwrap().contains(") T ");
+        Vec::from_iter(
+            validators.iter().filter(is_stopped).map(|it| fs::read_to_string(it.join("cmdline")).unwrap()),
+        )
+    };
+    for _ in 0..3 {
+        wait_until(
+            "it alone is stopped",
+            || matches!(&stopped()[..], [it] if it.contains("site.json\x002\0")),
+        );
+        wait_until("it runs", || stopped().is_empty());
+    }
+    await_fault();
+    wait_until("it runs", || stopped().is_empty());
+    for _ in 0..40 {
+        std::thread::sleep(Duration::from_millis(7));
+        assert!(stopped().is_empty());
+    }
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
 fn a_drill_that_is_killed_leaves_nothing_running() {
     let drill = Drill::new(json!({"validators": 4, "duration_s": 600,
         "faults": [{"at_s": 0, "do": "pause", "validators": [0]}]}));
@@ -212,6 +255,18 @@ fn hosts_need_no_controller_and_one_can_lose_power() {
     let (code, report) = merge();
     assert_eq!((code, &report["transfers"]["finalized"]), (0, &json!(280)));
     assert_eq!(report["rejoin_ms"]["count"], 1);
+    let time = fs::read_to_string(drill.path("out/time.md")).unwrap();
+    assert!(time.contains("Hosts: 4.") && cells(&time, "1")[0].starts_with("Host "), "{time}");
+    assert_eq!(cells(&time, "Offered a second"), ["20"]);
+    assert_eq!(
+        cells(&time, "**The wait**"),
+        [format!("**{} / {}**", report["wait_ms"]["p50"], report["wait_ms"]["p99"])]
+    );
+    for row in
+        ["Reported", "idle", "stolen", "**All threads run**", "Mbit/s sent", "Datagrams received a second"]
+    {
+        assert!(cells(&time, row)[0].starts_with(char::is_numeric), "{row} in {time}");
+    }
 
     fs::remove_dir_all(drill.path("hosts/1")).unwrap();
     let (code, report) = merge();

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::process::{Child, Command, Stdio};
-use std::{os::unix::process::CommandExt, path::Path};
+use std::{os::unix::process::CommandExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
@@ -35,6 +35,8 @@ struct Member<'a> {
     site: &'a Site,
     id: ValidatorId,
     processes: Vec<Process>,
+    /// It is `slow`, and stopped until its next turn.
+    is_stalled: bool,
 }
 
 /// It is killed when dropped. If the drill itself is killed, the kernel sees to that.
@@ -45,7 +47,7 @@ impl<'a> Fleet<'a> {
     pub fn start(site: &'a Site, past: &[Fault]) -> Result<Self> {
         let mut conditions = Conditions::new(&site.scenario);
         past.iter().for_each(|fault| conditions.apply(&fault.action));
-        let member = |id| Member { site, id, processes: Vec::new() };
+        let member = |id| Member { site, id, processes: Vec::new(), is_stalled: false };
         let mut members: Vec<_> = site.validators().into_iter().map(member).collect();
         members.par_iter_mut().try_for_each(|member| member.conform(&conditions))?;
         Ok(Self { site, conditions, members })
@@ -64,11 +66,26 @@ impl<'a> Fleet<'a> {
         }
         self.members.par_iter_mut().try_for_each(|member| match action {
             Action::Partition { .. } | Action::Heal {} => member.conform_twins(conditions),
-            Action::Delay { .. } | Action::ClockSkew { .. } => Ok(()),
+            Action::Delay { .. } | Action::ClockSkew { .. } | Action::Slow { .. } => Ok(()),
             _ if !action.names(member.id) => Ok(()),
             _ if fault.outside => member.conform(conditions),
             _ => member.suffer(action).and_then(|()| member.conform(conditions)),
         })
+    }
+
+    /// Stops or continues the validators that are `slow`. Returns how long it is until that must be done again.
+    pub fn crowd(&mut self) -> Option<Duration> {
+        let now_ns = clock::now().since(self.site.layout.genesis) * 1_000_000;
+        let next = |member: &mut Member| {
+            let turn =
+                self.conditions.crowding(member.id, self.site.layout.seed).map(|it| it.running(now_ns));
+            let is_stalled = turn.as_ref().is_some_and(|turn| now_ns < turn.start);
+            if std::mem::replace(&mut member.is_stalled, is_stalled) != is_stalled {
+                member.stop_or_continue(&self.conditions);
+            }
+            turn.map(|turn| Duration::from_nanos(if is_stalled { turn.start } else { turn.end } - now_ns))
+        };
+        self.members.iter_mut().filter_map(next).min()
     }
 
     /// Records the processes that have ended by themselves, and returns what they last said.
@@ -171,9 +188,14 @@ impl Member<'_> {
             }
             self.processes.push(self.spawn(twin)?);
         }
-        let signal = if lot.paused { Signal::SIGSTOP } else { Signal::SIGCONT };
-        self.processes.iter().for_each(|process| process.signal(signal));
+        self.stop_or_continue(conditions);
         Ok(())
+    }
+
+    fn stop_or_continue(&self, conditions: &Conditions) {
+        let signal =
+            if conditions.of(self.id).paused || self.is_stalled { Signal::SIGSTOP } else { Signal::SIGCONT };
+        self.processes.iter().for_each(|process| process.signal(signal));
     }
 
     /// A twin begins as a copy of the first one's disk, and ends with its side of the partition.

@@ -64,7 +64,8 @@ impl Host {
             fleet.reap(&log)?.iter().for_each(|death| display.say(death));
             display.show(&progress);
             busiest = load_per_core().unwrap_or(0.0).max(busiest);
-            thread::sleep(faults.peek().map_or(TICK, |fault| clock::until(start + fault.at_ms()).min(TICK)));
+            let next_fault = faults.peek().map(|fault| clock::until(start + fault.at_ms()));
+            thread::sleep(fleet.crowd().into_iter().chain(next_fault).fold(TICK, Duration::min));
         }
         let end = clock::now();
         drop((fleet, display));
@@ -174,7 +175,7 @@ impl Host {
             start: Arc::new(start.into()),
         };
         let mut probe = HostProbe::default();
-        Ok(sampler.start(&self.site.scenario, move |gauges| probe.poll(gauges)))
+        Ok(sampler.start(&self.site.scenario, move |gauges| probe.poll(gauges))?)
     }
 
     fn start_clients(&self, start: Time, progress: Arc<Progress>) -> Result<thread::JoinHandle<Result<()>>> {
@@ -194,7 +195,7 @@ impl Host {
             progress,
         };
         let site = Arc::clone(&self.site);
-        Ok(thread::spawn(move || {
+        Ok(thread::Builder::new().name("signer".into()).spawn(move || {
             let Site { scenario, layout, host, .. } = &*site;
             let client_hosts = layout.client_hosts(scenario);
             let rows = ((0..).zip(scenario.rows(layout.seed))).filter(|(number, row)| {
@@ -207,7 +208,7 @@ impl Host {
                 });
                 log.write(&lines.collect::<Vec<_>>())
             })
-        }))
+        })?)
     }
 }
 

@@ -1,20 +1,27 @@
 //! Who runs what. Every host works this out for itself from the same few facts, so a drill needs no
 //! controller.
 
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tessel_node::devnet;
-use tessel_protocol::{Hash, Time, ValidatorId};
+use tessel_protocol::{Hash, Height, Time, ValidatorId};
 
 use crate::conditions::Instance;
 use crate::scenario::{Action, Group, Scenario};
 
 /// How many nodes of other hosts a host's clients turn to when their own let them down.
 const FALLBACK_NODES: usize = 32;
+
+/// A wallet with so many rows has several in most blocks.
+const BUSY_WALLET_ROWS: usize = 2_000;
+/// How many hosts check each block in full, and for how many heights in a row.
+const CHECKERS: usize = 6;
+const CHECKED_IN_A_ROW: usize = 8;
 
 /// What all the hosts of one drill agree on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -118,11 +125,93 @@ impl Layout {
             .collect()
     }
 
+    /// For each host that is wanted, the rows that its clients send and their nodes. The rows of one node are together,
+    /// and so are those of one busy wallet, since such rows have neighbouring places in a block.
+    pub fn calls(
+        &self,
+        scenario: &Scenario,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<(u32, ValidatorId)>> {
+        let (client_hosts, mut rows_of) = (self.client_hosts(scenario), HashMap::<u32, usize>::new());
+        let mut calls = vec![Vec::new(); self.hosts.len()];
+        for (number, row) in (0..).zip(scenario.rows(self.seed)) {
+            let host = client_hosts[self.host_of(row.node)];
+            if is_wanted(host) {
+                calls[host].push((number, row.node, row.from));
+            }
+        }
+        let order = |mut own: Vec<(u32, ValidatorId, u32)>| {
+            rows_of.clear();
+            own.iter().for_each(|&(.., from)| *rows_of.entry(from).or_default() += 1);
+            own.sort_by_cached_key(|&(_, node, from)| {
+                (node, (rows_of[&from] >= BUSY_WALLET_ROWS).then_some(from))
+            });
+            own.into_iter().map(|(number, node, _)| (number, node)).collect()
+        };
+        calls.into_iter().map(order).collect()
+    }
+
+    /// Says at which heights it falls to a host to check the signatures and the roots. Every host has the same bytes, so
+    /// a few are enough, drawn from those that no fault will set back. Where the chain may fork, each must check its own.
+    pub fn share_of_checks(&self, scenario: &Scenario, host: usize) -> impl Fn(Height) -> bool + use<> {
+        let is_spared =
+            |it| scenario.is_honest(it) && !scenario.faults.iter().any(|fault| fault.action.names(it));
+        let spared =
+            Vec::from_iter((0..self.hosts.len()).filter(|&it| self.validators_of(it).any(is_spared)));
+        let may_fork = scenario.faults.iter().any(|fault| matches!(fault.action, Action::Partition { .. }));
+        move |height| {
+            let first = height.0 as usize / CHECKED_IN_A_ROW;
+            let checker = |turn| spared[(first + turn * spared.len() / CHECKERS) % spared.len()];
+            may_fork || spared.len() <= CHECKERS || (0..CHECKERS).any(|turn| checker(turn) == host)
+        }
+    }
+
     /// The nodes to which a host's clients turn.
     pub fn second_choices(&self, scenario: &Scenario, host: usize) -> Vec<ValidatorId> {
         scenario
             .ids()
             .take(scenario.validators + scenario.standby)
             .sample(&mut Xoshiro256PlusPlus::seed_from_u64(self.seed ^ host as u64), FALLBACK_NODES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// For each of 1,000 heights, the hosts that check it.
+    fn checkers(hosts: usize, faults: Value) -> Vec<Vec<usize>> {
+        let scenario = json!({"validators": 5 * hosts, "duration_s": 9, "faults": faults});
+        let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+        let layout = Layout {
+            scenario: digest(&scenario),
+            validators: scenario.validators,
+            seed: 1,
+            genesis: Time(0),
+            clock_behind_ms: 0,
+            hosts: vec![String::new(); hosts],
+            base_port: 0,
+            real_network: false,
+        };
+        let shares = Vec::from_iter((0..hosts).map(|host| layout.share_of_checks(&scenario, host)));
+        (0..1_000).map(|height| (0..hosts).filter(|&host| shares[host](Height(height))).collect()).collect()
+    }
+
+    #[test]
+    fn six_hosts_that_no_fault_touches_check_each_block() {
+        let checkers = checkers(240, json!([{"at_s": 1, "do": "kill", "validators": ["0-299"]}]));
+        assert!(checkers.iter().all(|hosts| hosts.len() == 6 && hosts[0] >= 60));
+        assert!((0..240).all(|host| checkers.iter().filter(|hosts| hosts.contains(&host)).count() <= 48));
+    }
+
+    #[test]
+    fn every_host_checks_every_block_if_they_are_few_or_may_fork() {
+        let partition = json!([{"at_s": 1, "do": "partition", "sides": [[0], [1]]}]);
+        let outage = json!([{"at_s": 1, "do": "restart", "validators": ["0-99"]}]);
+        for (hosts, faults) in [(6, json!([])), (20, partition), (20, outage)] {
+            assert!(checkers(hosts, faults).iter().all(|checkers| checkers.len() == hosts));
+        }
     }
 }

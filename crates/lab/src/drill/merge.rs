@@ -83,10 +83,15 @@ pub(super) fn combine(scenario: &Scenario, archives: &mut Vec<Archive>, out: &Pa
     let clock_slack_ms = if layout.hosts.len() > 1 { CLOCK_SLACK_MS } else { 0 };
     let mut record = Record { seed: layout.seed, start, end, clock_slack_ms, ..Record::default() };
     fs::create_dir_all(out.join("traces"))?;
+    record.hosts = scenario.ids().map(|node| layout.host_of(node) as u32).collect();
+    record.entries.reserve(archives.iter().map(|archive| archive.entries.len()).sum());
+    let calls = layout.calls(scenario, |_| true);
     for archive in archives {
-        record.entries.append(&mut archive.entries);
-        record.answers.append(&mut archive.answers);
-        record.resent.append(&mut archive.resent);
+        let (answers, resent) =
+            archive.take_answers(calls.get(archive.part.host).context("a record is of no host")?)?;
+        record.entries.extend(std::mem::take(&mut archive.entries));
+        record.answers.extend(answers);
+        record.resent.extend(resent);
         record.evidence.append(&mut archive.evidence);
         record.executions.append(&mut archive.executions);
         record.readings.append(&mut archive.readings);

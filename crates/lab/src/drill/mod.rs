@@ -40,7 +40,7 @@ use crate::{clock, report, wallets::Wallets};
 /// What the lab's clock shows at a given start time, so that the seed alone draws the leaders.
 const NOMINAL_START: Time = Time(1_750_000_000_000);
 /// The genesis is this many slots earlier. Validators that are up by then begin with the same round in every run.
-const WARM_UP_SLOTS: u64 = 5;
+const WARM_UP_SLOTS: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -117,7 +117,7 @@ pub fn run(options: Options) -> Result<bool> {
     if options.data.is_none() && (end.is_ok() || options.start.is_none()) {
         fleet::remove(&site.data)?;
     }
-    let sealed = Archive::seal(&site.records, end?).context("cannot seal the record")?;
+    let sealed = Archive::seal(&site.records, &site.scenario, end?).context("cannot seal the record")?;
     if site.layout.hosts.len() > 1 {
         println!("This host's record is {}. Gather them all, and run `tessel-lab merge`.", sealed.display());
         return Ok(true);

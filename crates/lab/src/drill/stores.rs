@@ -8,17 +8,20 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::Result;
 use rayon::prelude::*;
 use tessel_ledger::State;
-use tessel_protocol::{Checkpoint, Header, Round, Time, encode};
+use tessel_protocol::{Checkpoint, Header, Height, Round, Time, encode};
 use tessel_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::host::Host;
 use super::log::{Line, Log};
 use super::site::Site;
-use crate::check::execute;
+use crate::check::execute_some;
 use crate::epochs::Epochs;
 use crate::record::{Entry, Fact};
 use crate::stores::{Reopener, StoredBlock, read_final, take_stock};
+
+/// A host checks so many of its last blocks in full, whoever else should, since it may be the only one to have them.
+const OWN_LAST_BLOCKS: u32 = 4;
 
 /// A folder of the final blocks that a host's honest validators stored. Each file is named by the hash
 /// of its content, so copies that agree are one file, and one that a power cut tore is known for that.
@@ -59,15 +62,16 @@ impl Shelf {
     }
 
     fn blocks(&self) -> Result<Vec<StoredBlock>> {
-        let mut blocks = Vec::new();
-        for entry in fs::read_dir(&self.0)? {
+        let read = |entry: std::io::Result<fs::DirEntry>| {
             let path = entry?.path();
             let bytes = fs::read(&path)?;
-            if path == self.path(&bytes) {
-                blocks.push(borsh::from_slice(&bytes)?);
-            }
-        }
-        Ok(blocks)
+            Ok((path == self.path(&bytes)).then(|| borsh::from_slice(&bytes)).transpose()?)
+        };
+        Vec::from_iter(fs::read_dir(&self.0)?)
+            .into_par_iter()
+            .map(read)
+            .filter_map(Result::transpose)
+            .collect()
     }
 }
 
@@ -97,12 +101,19 @@ impl Host {
         log: &Log,
     ) -> Result<()> {
         let Site { scenario, layout, .. } = &*self.site;
-        let mut executions = execute(epochs, self.wallets.accounts(), blocks);
+        let is_share = layout.share_of_checks(scenario, self.site.host);
+        let top = blocks.iter().map(|block| block.header.height).max().unwrap_or_default();
+        let is_checked = |height: Height| is_share(height) || height + OWN_LAST_BLOCKS > top;
+        let mut executions = execute_some(epochs, self.wallets.accounts(), blocks, is_checked);
         if layout.hosts.len() > 1 {
             // The record must be small enough to carry home. Receipts will tell where the workload's own transfers are.
             let last_valid_slot = scenario.last_valid_slot(&self.chain, start);
-            let id = |row| self.wallets.transfer(&row, &self.chain, last_valid_slot).id();
-            let workload: HashSet<_> = scenario.rows(layout.seed).map(id).collect();
+            let stored = executions.iter().flat_map(|execution| execution.transfers.values());
+            let turns: HashSet<_> = stored.map(|transfer| (transfer.from, transfer.nonce)).collect();
+            let rows = Vec::from_iter(scenario.rows(layout.seed)).into_par_iter();
+            let rows = rows.filter(|row| turns.contains(&(self.wallets.address(row.from), row.nonce)));
+            let workload: HashSet<_> =
+                rows.map(|row| self.wallets.transfer(&row, &self.chain, last_valid_slot).id()).collect();
             for execution in &mut executions {
                 execution.transfers.retain(|_, transfer| !workload.contains(&transfer.id()));
             }

@@ -88,7 +88,8 @@ impl Wire for ImpairedWire {
             let line = self.line.get_or_insert_with(|| {
                 let ((line, arrivals), socket, epoch) =
                     (mpsc::sync_channel(1024), Arc::clone(&self.socket), self.epoch);
-                std::thread::spawn(move || hold_back(&arrivals, &socket, epoch));
+                let thread = std::thread::Builder::new().name("lab-delay".into());
+                thread.spawn(move || hold_back(&arrivals, &socket, epoch)).expect("a thread can be started");
                 line
             });
             // That thread ends only when this wire is dropped.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tessel_protocol::{Round, Time, ValidatorId};
 
-use super::{Spread, Subject};
+use super::{Spread, Subject, time::ranks};
 use crate::check::Fate;
 use crate::record::{Block, Fact, Stage};
 
@@ -41,6 +41,14 @@ pub struct Legs {
     /// Until the node that gave the receipt reported the block.
     pub cut_to_reported_ms: Spread,
     pub reported_to_verified_ms: Spread,
+}
+
+/// How the blocks of one stretch went among the validators.
+pub(super) struct Progress {
+    /// The ms until half, 90% and the last of those who reached a stage had, and their number. Each is the blocks' median.
+    pub stages: BTreeMap<Stage, [u32; 4]>,
+    /// The last hundredth to report each block, and after how many ms.
+    pub last: Vec<(ValidatorId, u32)>,
 }
 
 impl Journeys {
@@ -102,6 +110,24 @@ impl Journeys {
             transfers: Legs::of(&legs),
             slowest_transfers: Legs::of(&legs[legs.len() * 99 / 100..]),
         })
+    }
+
+    pub fn progress(&self, span: &Range<Time>) -> Progress {
+        let (mut blocks, mut last) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let within = self.0.values().filter(|journey| span.contains(&journey.cut));
+        for (&stage, times) in within.flat_map(|journey| &journey.stages) {
+            let own = ranks(times.values().copied().collect());
+            blocks.entry(stage).or_default().extend(own.map(|[a, b, c]| [a, b, c, times.len() as u32]));
+            if stage == Stage::Reported {
+                let mut times = Vec::from_iter(times.iter().map(|(&who, &ms)| (who, ms)));
+                times.sort_unstable_by_key(|&(who, ms)| (ms, who));
+                last.extend(&times[times.len() * 99 / 100..]);
+            }
+        }
+        let medians = |blocks: Vec<[u32; 4]>| {
+            std::array::from_fn(|at| Spread::of(blocks.iter().map(|block| block[at].into())).p50 as u32)
+        };
+        Progress { stages: blocks.into_iter().map(|(stage, it)| (stage, medians(it))).collect(), last }
     }
 
     fn legs(&self, fate: &Fate, start: Time, cuts: &[Time]) -> Option<[u64; 4]> {

@@ -26,45 +26,67 @@ pub struct GaugeLine<'a> {
     busiest_sum_per_s: f64,
 }
 
-pub fn lines<'a>(phase: &'a str, readings: &'a [Reading], span: &Range<Time>) -> Vec<GaugeLine<'a>> {
-    let mut seconds = BTreeMap::<Source, f64>::new();
-    let mut gauges = BTreeMap::<&str, BTreeMap<Source, Histogram>>::new();
-    for Reading { source, span: own, gauges: read } in readings {
-        let length_ms = own.end.since(own.start);
-        if span.contains(&(own.start + length_ms / 2)) {
-            *seconds.entry(*source).or_default() += length_ms as f64 / 1e3;
-            for (name, histogram) in read {
-                gauges.entry(name).or_default().entry(*source).or_default().merge(histogram);
-            }
-        }
-    }
-    let line = |(gauge, sources): (_, BTreeMap<Source, Histogram>)| {
-        let rates = sources.iter().map(|(source, own)| (source, own.total as f64 / seconds[source]));
-        let (busiest, most) = rates.max_by(|a, b| a.1.total_cmp(&b.1))?;
-        let is_alike = |it: &Source| std::mem::discriminant(it) == std::mem::discriminant(busiest);
-        let all_seconds: f64 = seconds.iter().filter(|(it, _)| is_alike(it)).map(|(_, it)| it).sum();
-        let mut all = Histogram::default();
-        sources.values().for_each(|own| all.merge(own));
-        Some(GaugeLine {
-            phase,
-            gauge,
-            count_per_s: rounded(all.count() as f64 / all_seconds),
-            sum_per_s: rounded(all.total as f64 / all_seconds),
-            p50: all.percentile(50),
-            p99: all.percentile(99),
-            max: all.max,
-            max_at: number(sources.iter().max_by_key(|(_, own)| own.max)?.0),
-            busiest: number(busiest),
-            busiest_sum_per_s: rounded(most),
-        })
-    };
-    gauges.into_iter().filter_map(line).collect()
+/// The readings of one stretch, added up.
+pub struct Stretch<'a> {
+    /// How long each source measured.
+    seconds: BTreeMap<Source, f64>,
+    gauges: BTreeMap<&'a str, BTreeMap<Source, Histogram>>,
 }
 
-fn number(source: &Source) -> u32 {
-    match *source {
-        Source::Validator(validator) => validator.0.into(),
-        Source::Host(host) => host,
+impl<'a> Stretch<'a> {
+    pub fn of(readings: &'a [Reading], span: &Range<Time>) -> Self {
+        let mut stretch = Self { seconds: BTreeMap::new(), gauges: BTreeMap::new() };
+        for Reading { source, span: own, gauges } in readings.iter().filter(|it| span.contains(&it.middle()))
+        {
+            *stretch.seconds.entry(*source).or_default() += own.end.since(own.start) as f64 / 1e3;
+            for (name, histogram) in gauges {
+                stretch.gauges.entry(name).or_default().entry(*source).or_default().merge(histogram);
+            }
+        }
+        stretch
+    }
+
+    /// What follows `prefix` in the names that have it.
+    pub fn members(&self, prefix: &str) -> impl Iterator<Item = &'a str> {
+        self.gauges.keys().filter_map(move |name| name.strip_prefix(prefix))
+    }
+
+    /// The sum in a second, for every source of the kind that has this gauge.
+    pub fn rates(&self, gauge: &str) -> impl Iterator<Item = (Source, f64)> {
+        self.alike(gauge)
+            .map(|(source, seconds, own)| (source, own.map_or(0, |it| it.total) as f64 / seconds))
+    }
+
+    pub fn all(&self, gauge: &str) -> Option<Histogram> {
+        let mut all = Histogram::default();
+        self.gauges.get(gauge)?.values().for_each(|own| all.merge(own));
+        Some(all)
+    }
+
+    fn alike(&self, gauge: &str) -> impl Iterator<Item = (Source, f64, Option<&Histogram>)> {
+        let sources = self.gauges.get(gauge);
+        let kind = sources.and_then(|it| it.keys().next()).map(std::mem::discriminant);
+        let alike = self.seconds.iter().filter(move |(it, _)| Some(std::mem::discriminant(*it)) == kind);
+        alike.map(move |(source, &seconds)| (*source, seconds, sources.and_then(|it| it.get(source))))
+    }
+
+    pub fn lines(&self, phase: &'a str) -> impl Iterator<Item = GaugeLine<'a>> {
+        self.gauges.iter().filter_map(move |(&gauge, sources)| {
+            let (busiest, most) = self.rates(gauge).max_by(|a, b| a.1.total_cmp(&b.1))?;
+            let (all, seconds) = (self.all(gauge)?, self.alike(gauge).map(|it| it.1).sum::<f64>());
+            Some(GaugeLine {
+                phase,
+                gauge,
+                count_per_s: rounded(all.count() as f64 / seconds),
+                sum_per_s: rounded(all.total as f64 / seconds),
+                p50: all.percentile(50),
+                p99: all.percentile(99),
+                max: all.max,
+                max_at: sources.iter().max_by_key(|(_, own)| own.max)?.0.number(),
+                busiest: busiest.number(),
+                busiest_sum_per_s: rounded(most),
+            })
+        })
     }
 }
 

@@ -1,22 +1,25 @@
-//! What a run writes: `report.json`, `outcomes.csv`, `blocks.csv`, `returns.csv`, `gauges.csv`, `genesis.json`, `evidence/` and `timeline.svg`.
+//! What a run writes: `report.json`, `outcomes.csv`, `blocks.csv`, `returns.csv`, `gauges.csv`, `time.md`, `genesis.json`, `evidence/` and `timeline.svg`.
 
 mod breakdown;
+mod distance;
 mod figures;
 mod gauges;
 mod plot;
 mod returns;
+mod time;
 
 use std::collections::{BTreeSet, HashMap};
 use std::{fmt, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use serde::Serialize;
 use tessel_protocol::{Chain, Rules, Slot, Time, ValidatorId};
 
 use self::breakdown::Journeys;
 pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use self::returns::{ReturnFigures, Returns};
-use crate::check::{Outcome, Verdict, Violation, check};
+use crate::check::{Fate, Outcome, Verdict, Violation, check};
 use crate::record::{Block, Fact, Record};
 use crate::scenario::{Scenario, ms, seats::node_of};
 use crate::wallets::Wallets;
@@ -116,12 +119,21 @@ impl Subject<'_> {
         scenario.phases.iter().zip(ends).map(|(phase, end)| (&*phase.name, ms(phase.at_s)..end))
     }
 
+    /// The last phase also has the rows that are due as the load ends.
+    fn fates_due(&self, span_ms: &Range<u64>) -> impl Iterator<Item = &Fate<'_>> {
+        let end = if span_ms.end >= self.scenario.duration_ms() { u64::MAX } else { span_ms.end };
+        let due = span_ms.start..end;
+        self.verdict.fates.iter().filter(move |fate| due.contains(&fate.row.at_ms.into()))
+    }
+
     fn report(&self, journeys: &Journeys) -> Report {
         let Self { scenario, record, verdict, .. } = self;
-        let phases = self.phases().map(|(name, span_ms)| PhaseFigures {
+        let phases = Vec::from_iter(self.phases()).into_par_iter().map(|(name, span_ms)| PhaseFigures {
             name: name.into(),
             figures: Figures::of(self, journeys, span_ms),
         });
+        let (whole, phases) =
+            rayon::join(|| Figures::of(self, journeys, 0..scenario.duration_ms()), || phases.collect());
         let unknown =
             scenario.unknown.keys().map(|field| format!("the scenario's field `{field}` was ignored"));
         let returns = Returns::of(self);
@@ -130,14 +142,14 @@ impl Subject<'_> {
             seed: record.seed,
             validators: scenario.validators,
             violations: verdict.violations.clone(),
-            whole: Figures::of(self, journeys, 0..scenario.duration_ms()),
+            whole,
             recoveries_ms: verdict.recoveries_ms.clone(),
             rejoin_ms: returns.until_first_vote_ms(),
             returns: returns.figures(),
             forked: verdict.history.fork.is_some(),
             culprits: verdict.culprits.clone(),
             epochs: self.epochs(),
-            phases: phases.collect(),
+            phases,
             notes: record.notes.iter().chain(&verdict.notes).cloned().chain(unknown).collect(),
         }
     }
@@ -170,8 +182,8 @@ impl Subject<'_> {
     fn write_gauges(&self, path: &Path) -> Result<()> {
         let (mut table, Record { start, readings, .. }) = (csv::Writer::from_path(path)?, self.record);
         for (name, ms) in [("", 0..self.scenario.duration_ms())].into_iter().chain(self.phases()) {
-            let lines = gauges::lines(name, readings, &(*start + ms.start..*start + ms.end));
-            lines.iter().try_for_each(|line| table.serialize(line))?;
+            let stretch = gauges::Stretch::of(readings, &(*start + ms.start..*start + ms.end));
+            stretch.lines(name).try_for_each(|line| table.serialize(line))?;
         }
         Ok(table.flush()?)
     }
@@ -182,6 +194,7 @@ impl Subject<'_> {
         Returns::of(self).write(self.record.start, &out.join("returns.csv"))?;
         if !self.record.readings.is_empty() {
             self.write_gauges(&out.join("gauges.csv"))?;
+            fs::write(out.join("time.md"), time::page(self, report, journeys))?;
         }
         write_json(&out.join("report.json"), report)?;
         write_json(&out.join("genesis.json"), self.chain.genesis())?;

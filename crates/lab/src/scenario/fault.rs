@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_protocol::ValidatorId;
 
 use super::Amendment;
 use crate::messages::Kind;
+
+/// Beyond this a `slow` validator would run for less than a millisecond at a time. Use `pause` instead.
+const MOST_SLOW_FACTOR: f64 = 20.0;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
@@ -86,6 +89,11 @@ pub enum Action {
         validators: Group,
         ms: i64,
     },
+    /// Their processors are so many times slower, in bursts as on a crowded host. A factor of 1 ends it.
+    Slow {
+        validators: Group,
+        factor: f64,
+    },
     /// Each write to their stores takes up to this much longer. Only the simulator can do this.
     SlowDisk {
         validators: Group,
@@ -149,7 +157,11 @@ impl Fault {
                     "the delay at {at} s is negative, or its loss is not a percentage"
                 )
             }
-            Action::Wipe { .. }
+            Action::Slow { factor, .. } if !(1.0..=MOST_SLOW_FACTOR).contains(factor) => {
+                bail!("the slow at {at} s needs a factor from 1 to {MOST_SLOW_FACTOR}")
+            }
+            Action::Slow { .. }
+            | Action::Wipe { .. }
             | Action::SnapshotDisk { .. }
             | Action::RestoreDisk { .. }
             | Action::Change(_)
@@ -199,6 +211,7 @@ macro_rules! groups_of {
             | Action::Claim { validators }
             | Action::SnapshotDisk { validators }
             | Action::RestoreDisk { validators, .. }
+            | Action::Slow { validators, .. }
             | Action::SlowDisk { validators, .. }
             | Action::SlowJobs { validators, .. }
             | Action::Mute { validators, .. }

@@ -1,7 +1,7 @@
 //! Blocks that the nodes' own ledger built, with real signatures, and then one thing wrong in each.
 
 use bytes::Bytes;
-use tessel_lab::check::execute;
+use tessel_lab::check::{execute, execute_some};
 use tessel_lab::epochs::Epochs;
 use tessel_lab::record::Execution;
 use tessel_lab::stores::StoredBlock;
@@ -112,6 +112,21 @@ fn the_two_ledgers_agree_on_good_blocks_in_any_order_and_on_both_sides_of_a_fork
     let executions = execute(&Epochs::new(&DEVNET.chain), DEVNET.accounts.clone(), &blocks);
     assert_eq!(executions.len(), 13);
     assert!(executions.iter().all(|it| it.flaw.is_none() && it.transfers.len() == 3), "{executions:?}");
+}
+
+#[test]
+fn a_host_that_checks_only_some_heights_finds_their_flaws_and_any_wrong_body() {
+    let some = |blocks: &[StoredBlock]| {
+        let executions =
+            execute_some(&Epochs::new(&DEVNET.chain), DEVNET.accounts.clone(), blocks, |it| it.0 % 4 == 0);
+        Vec::from_iter(executions.into_iter().map(|it| (it.block.height.0, it.flaw.is_some())))
+    };
+    let mut blocks = blocks(12);
+    assert_eq!(some(&blocks), [(4, false), (8, false), (12, false)]);
+    blocks[11].header.state.root = Hash::ZERO;
+    assert_eq!(some(&blocks), [(4, false), (8, false), (12, true)]);
+    blocks[5].body = blocks[6].body.clone();
+    assert_eq!(some(&blocks), [(6, true), (4, false)]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
 use super::Growth;
-use crate::gauges::Gauges;
+use crate::gauges::{Gauges, HOST_STATES};
 
 /// `/proc/stat` counts in hundredths of a second.
 const STAT_UNIT_US: u64 = 10_000;
@@ -34,7 +34,9 @@ impl ThreadProbe {
                 && let Ok(name) = fs::read_to_string(folder.join("comm"))
                 && let Ok(schedstat) = File::open(folder.join("schedstat"))
             {
-                self.threads.insert(folder, Thread { name: name.trim().into(), schedstat, totals_us: None });
+                // The threads of a pool count as one.
+                let name = name.trim().trim_end_matches(|it: char| it.is_ascii_digit() || it == '-').into();
+                self.threads.insert(folder, Thread { name, schedstat, totals_us: None });
             }
         }
         // Threads that live for one job are seen only here.
@@ -75,11 +77,11 @@ impl HostProbe {
         self.threads.poll(gauges, ["client_thread_us", "client_thread_wait_us"]);
         let read = |file| fs::read_to_string(file).unwrap_or_default();
         let mut add = |family, member: &str, total| self.growth.add(gauges, family, member, total);
-        if let [user, nice, system, _idle, _, irq, soft_irq, stolen] =
+        if let [user, nice, system, idle, disk, irq, soft_irq, stolen] =
             numbers(&read("/proc/stat")).take(8).collect::<Vec<_>>()[..]
         {
-            add("host_us", "busy", (user + nice + system + irq + soft_irq) * STAT_UNIT_US);
-            add("host_us", "stolen", stolen * STAT_UNIT_US);
+            let totals = [user + nice, system + irq + soft_irq, disk, idle, stolen];
+            HOST_STATES.iter().zip(totals).for_each(|(state, it)| add("host_us", state, it * STAT_UNIT_US));
         }
         let snmp = read("/proc/net/snmp");
         if let [names, totals] = snmp.lines().filter_map(|it| it.strip_prefix("Udp:")).collect::<Vec<_>>()[..]

@@ -1,10 +1,10 @@
-//! What a drill measures in order to explain its waits. None of it is checked. `docs/develop/testing.md` lists the gauges.
+//! What a drill measures in order to explain its waits. None of it is checked.
 
 mod kernel;
 mod node;
 
 use std::sync::{Arc, OnceLock};
-use std::{thread, time::Duration};
+use std::{io, thread, time::Duration};
 
 use tessel_protocol::Time;
 
@@ -34,11 +34,10 @@ impl Sampler {
         self,
         scenario: &Scenario,
         mut poll: impl FnMut(&Gauges) + Send + 'static,
-    ) -> thread::JoinHandle<()> {
-        let phases = scenario.phases.iter().map(|phase| ms(phase.at_s));
-        let borders: Vec<_> = phases.chain([0, scenario.duration_ms()]).collect();
+    ) -> io::Result<thread::JoinHandle<()>> {
+        let borders = borders_ms(scenario);
         let (duration_ms, mut since) = (scenario.duration_ms(), clock::now());
-        thread::spawn(move || {
+        thread::Builder::new().name("lab-gauges".into()).spawn(move || {
             while self.start.get().is_none_or(|&start| since < start + duration_ms) {
                 thread::sleep(TICK);
                 poll(&self.gauges);
@@ -53,6 +52,11 @@ impl Sampler {
             }
         })
     }
+}
+
+/// No reading reaches across one of these times of the scenario.
+pub fn borders_ms(scenario: &Scenario) -> Vec<u64> {
+    scenario.phases.iter().map(|phase| ms(phase.at_s)).chain([0, scenario.duration_ms()]).collect()
 }
 
 /// Turns totals that only grow into what they grew by in each tick.
