@@ -103,6 +103,10 @@ enum Command {
 
 impl Command {
     fn run(self, format: Format) -> Result<Printout> {
+        // A devnet has handlers of its own.
+        if std::process::id() == 1 && !matches!(self, Self::Devnet(_)) {
+            tessel_node::heed_signals()?;
+        }
         match self {
             Self::Devnet(arguments) => block_on(arguments.run(format)),
             Self::Send(arguments) => block_on(arguments.run(format)),

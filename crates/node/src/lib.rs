@@ -33,5 +33,7 @@ pub use approval::ApprovalFile;
 pub use config::Config;
 pub use keys::{Keys, PASSWORD_FILE_VARIABLE};
 pub use retirement::Retirement;
-pub use runtime::{Clock, Hooks, Node, Trace, Vitals, WrapJob, WrapMachine, WrapWire, now, run};
+pub use runtime::{
+    Clock, Hooks, Node, Trace, Vitals, WrapJob, WrapMachine, WrapWire, heed_signals, now, run,
+};
 pub use vouching::Vouching;

@@ -24,6 +24,7 @@ mod secrets;
 mod shares;
 mod shell;
 mod stalls;
+mod stopping;
 mod upgrades;
 mod vouching;
 mod wallets;

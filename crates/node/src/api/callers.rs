@@ -34,11 +34,14 @@ const FREE_DESCENDANTS: usize = 16;
 pub(super) const MOST_DESCENDANTS: usize = 2_048;
 /// The same for a client that prefers to fetch each run of headers once.
 const BRIEF_DESCENDANTS: usize = 8;
+const STOPPING: Rejection =
+    Rejection::Busy("it is stopping, and a transfer that it has taken may still be paid");
 
 pub struct Callers {
     limits: Limits,
     transfers_per_point: AtomicU32,
     next_holder: AtomicU64,
+    is_stopping: AtomicBool,
     accounts: Mutex<HashMap<IpAddr, Arc<Account>>>,
     pub connections: Arc<Quota>,
     pub seats: Arc<Quota>,
@@ -82,6 +85,7 @@ impl Callers {
             limits: limits.clone(),
             transfers_per_point: AtomicU32::new(1),
             next_holder: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
             accounts: Mutex::default(),
             connections: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
             seats: Quota::new(Resource::Seats, 0, 0),
@@ -161,6 +165,11 @@ impl Connection {
         !caller.is_streaming.load(Relaxed) && !caller.reads_late.swap(true, Relaxed)
     }
 
+    /// The node stops, so a route that waits gives up when it is next polled.
+    pub fn dismiss(&self) {
+        lock(&self.current).0.all.is_stopping.store(true, Relaxed);
+    }
+
     pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {
         lock(&self.current).0.poll_evicted(cx)
     }
@@ -176,9 +185,10 @@ impl Caller {
         self.all.connections.check(self.client())
     }
 
-    /// Ends when the connection must close to make room for others. For the connection's own task.
+    /// Ends when the connection must close to make room for others, or as the node stops. For the connection's own task.
     pub async fn evicted(&self) -> Rejection {
-        poll_fn(|cx| self.poll_evicted(cx)).await
+        let is_stopping = || self.all.is_stopping.load(Relaxed);
+        poll_fn(|cx| if is_stopping() { Poll::Ready(STOPPING) } else { self.poll_evicted(cx) }).await
     }
 
     fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {

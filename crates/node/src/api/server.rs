@@ -11,7 +11,7 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{self, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::callers::Connection;
 use super::socket::Socket;
@@ -29,11 +29,17 @@ const CLOSING_CONNECTIONS: usize = 64;
 const BACKLOG_CONNECTIONS: i32 = 4_096;
 /// Files that the API leaves for the store and the rest of the node.
 const SPARE_FILES: usize = 512;
+/// How long clients have to read their last answers.
+const LAST_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
-/// The running API. Dropping it closes every connection, and must not be done on an async thread.
+/// Turns true when the node stops. Each connection holds one, so the server can tell when all have closed.
+type Closing = watch::Receiver<bool>;
+
+/// The running API. Dropping it answers whoever waits and closes every connection, and must not be done on an async thread.
 pub struct Server {
     runtime: Option<Runtime>,
     handle: runtime::Handle,
+    closing: watch::Sender<bool>,
 }
 
 impl Server {
@@ -50,9 +56,16 @@ impl Server {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, BACKLOG_CONNECTIONS)?;
         let sockets = Arc::new(Semaphore::new(limits.connections + CLOSING_CONNECTIONS));
-        runtime.spawn(accept(TcpListener::from_std(listener)?, Api::start(node, &limits), sockets));
+        let (listener, closing) = (TcpListener::from_std(listener)?, watch::Sender::new(false));
+        runtime.spawn(accept(listener, Api::start(node, &limits), sockets, closing.subscribe()));
         drop(entered);
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), closing })
+    }
+
+    /// A call that closes the port, and tells whoever waits to ask another node. It does not block.
+    pub fn closer(&self) -> impl FnOnce() + Send + use<> {
+        let closing = self.closing.clone();
+        move || _ = closing.send_replace(true)
     }
 
     /// For the rest of the node's async work, which needs no threads of its own.
@@ -64,6 +77,10 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
+            self.closer()();
+            runtime.block_on(async {
+                _ = tokio::time::timeout(LAST_ANSWERS_WITHIN, self.closing.closed()).await
+            });
             runtime.shutdown_timeout(Duration::from_secs(5));
         }
     }
@@ -90,10 +107,15 @@ fn affordable(wanted: usize) -> io::Result<usize> {
     Ok(room.min(wanted))
 }
 
-async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>) {
+async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>, mut closing: Closing) {
     let router = routes::router(Arc::clone(&api));
     while let Ok(file) = Arc::clone(&sockets).acquire_owned().await {
-        let (socket, peer) = match listener.accept().await {
+        let accepted = tokio::select! {
+            biased;
+            _ = closing.changed() => return,
+            accepted = listener.accept() => accepted,
+        };
+        let (socket, peer) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "the API could not accept a connection");
@@ -101,12 +123,12 @@ async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>) {
                 continue;
             }
         };
-        let served = serve(socket, api.callers.connect(peer.ip()).into(), router.clone());
+        let served = serve(socket, api.callers.connect(peer.ip()).into(), router.clone(), closing.clone());
         tokio::spawn(async { (served.await, file).0 });
     }
 }
 
-async fn serve(socket: TcpStream, connection: Arc<Connection>, router: Router) {
+async fn serve(socket: TcpStream, connection: Arc<Connection>, router: Router, mut closing: Closing) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         let caller = connection.caller(request.headers());
@@ -118,7 +140,18 @@ async fn serve(socket: TcpStream, connection: Arc<Connection>, router: Router) {
     let mut socket = Socket::new(socket, Arc::clone(&connection));
     let work = async {
         // Whatever ended the connection is the client's affair, and logging it would let anyone fill the log.
-        drop(http.serve_connection(TokioIo::new(&mut socket), service).await);
+        {
+            let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(&mut socket), service));
+            tokio::select! {
+                biased;
+                _ = &mut served => {}
+                _ = closing.changed() => {
+                    connection.dismiss();
+                    served.as_mut().graceful_shutdown();
+                    drop(served.await);
+                }
+            }
+        }
         socket.finish().await;
     };
     in_turns(&connection, work).await

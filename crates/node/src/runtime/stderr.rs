@@ -57,7 +57,7 @@ pub(super) fn dropped_lines() -> u64 {
     DROPPED.load(Relaxed)
 }
 
-fn drain() {
+pub(super) fn drain() {
     let (done, written) = mpsc::channel();
     if QUEUE.try_send(Item::Flush(done)).is_ok() {
         _ = written.recv_timeout(LAST_WORDS_WITHIN);
