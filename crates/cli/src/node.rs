@@ -32,7 +32,7 @@ pub struct Init {
     /// Where the HTTP API listens.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     http: SocketAddr,
-    /// Where datagrams are received. [default: any address, of IPv6 too if peers.txt has one, and the port of --address, or else of peers.txt]
+    /// Where datagrams are received. [default: any address, of IPv6 too if peers.txt has one or a name, and the port of --address, or else of peers.txt]
     #[arg(long, value_name = "IP:PORT")]
     udp: Option<SocketAddr>,
     /// This machine's public address, if peers.txt has another for it, or none. It is announced to the others.
@@ -120,15 +120,19 @@ impl Init {
     /// Any address of the family that the peers file needs. Every validator's `init` makes the same choice.
     fn usual_udp(&self, peers: &[PeerAddress], listed_port: u16) -> Result<SocketAddr> {
         let port = self.address.map_or(listed_port, |address| address.port());
-        if peers.iter().any(PeerAddress::is_ipv6) {
-            return Ok((Ipv6Addr::UNSPECIFIED, port).into());
-        }
+        let lists_ipv6 = peers.iter().any(PeerAddress::is_ipv6);
         ensure!(
-            self.address.is_none_or(|address| address.is_ipv4()),
-            "{PEERS_FILE} lists no IPv6 address, so the others listen on IPv4 alone and could not reach this one; \
+            lists_ipv6 || self.address.is_none_or(|address| address.is_ipv4()),
+            "{PEERS_FILE} lists no IPv6 address, and if the others listen on IPv4 alone they cannot reach this one; \
              give an IPv4 --address, or --udp '[::]:{port}' once they all listen on IPv6"
         );
-        Ok((Ipv4Addr::UNSPECIFIED, port).into())
+        // A name may have an address of either family, now or later.
+        let needs_both = lists_ipv6 || peers.iter().any(|it| matches!(it, PeerAddress::Named { .. }));
+        Ok(if needs_both {
+            (Ipv6Addr::UNSPECIFIED, port).into()
+        } else {
+            (Ipv4Addr::UNSPECIFIED, port).into()
+        })
     }
 }
 

@@ -5,6 +5,7 @@
 //! connection, so there is nothing to set up again after a restart or a partition. [`directory`] finds
 //! out where each peer is and what it runs, and does no IO.
 
+mod binding;
 pub mod directory;
 mod erasure;
 mod keys;
@@ -12,6 +13,7 @@ pub mod shards;
 pub mod transport;
 mod version;
 
+pub use binding::{bind_tcp, bind_udp, reachable};
 pub use keys::NetworkSecret;
 pub use transport::{Datagram, MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, Priority, Wire};
 pub use version::{Release, Versions};

@@ -448,6 +448,8 @@ fn init_never_announces_an_address_at_which_it_or_its_peers_cannot_listen() {
     shell.write("net/peers.txt", "192.0.2.1:7400\n[2001:db8::1]:7400\n");
     listens_on_both(init);
     listens_on_both(&moved);
+    shell.write("net/peers.txt", "192.0.2.1:7400\nbob.example.org:7400\n");
+    listens_on_both(init);
 }
 
 /// The end of docs/operate/forks.md.

@@ -33,7 +33,7 @@ impl Trail {
     }
 
     /// The oldest first, so that adding them in turn makes the same trail.
-    fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+    pub fn addresses(&self) -> impl DoubleEndedIterator<Item = SocketAddr> {
         self.0.iter().rev().copied()
     }
 }

@@ -9,9 +9,11 @@
 //! The first shows that the validator is there now. So announcements need no order, and an old one, a wrong clock, an empty
 //! disk or a bystander's address changes nothing. By the second, a key that runs twice stays with the copy that came first.
 //!
-//! Whoever gets no answer asks others for the silent peer's announcement, and greets it there.
+//! Whoever gets no answer asks others for the silent peer's announcement, and greets it there. It also greets the other
+//! addresses of that peer's name, and moves to one of those by the same two rules.
 
 mod former;
+mod listing;
 mod note;
 
 use std::net::SocketAddr;
@@ -78,13 +80,19 @@ impl Entry {
 /// A peer has answered at another address than its present one.
 struct Claim {
     announcement: Option<Announcement>,
-    since: Instant,
+    address: SocketAddr,
+    until: Instant,
     challenge_at: Instant,
 }
 
 struct Peer {
     entry: Entry,
     trail: Trail,
+    /// All the addresses of its name.
+    named: Vec<SocketAddr>,
+    /// Whether its present address has ever sent a token back, and whether it has yet to send the last.
+    has_answered: bool,
+    owes_echo: bool,
     /// The secrets behind the tokens for other addresses, and for its present one. Each serves for one answer.
     salts: [u64; 2],
     claim: Option<Claim>,
@@ -102,6 +110,9 @@ impl Peer {
         Self {
             entry: Entry::default(),
             trail: Trail::default(),
+            named: Vec::new(),
+            has_answered: false,
+            owes_echo: false,
             salts: rand::random(),
             claim: None,
             // In a fixed order, validators that start together would all greet the same peer.
@@ -182,24 +193,6 @@ impl Directory {
         std::mem::take(&mut self.effects)
     }
 
-    /// The same as [`Self::list`], unless that founder's number has gone to another.
-    pub fn list_founder(&mut self, id: ValidatorId, address: SocketAddr) {
-        if self.is_founder(id) {
-            self.list(id, address);
-        } else {
-            self.peers[id.index()].trail.add_as_oldest(address);
-        }
-    }
-
-    /// The address from the peers file, or from the registry. It counts unless the peer has announced another.
-    pub fn list(&mut self, id: ValidatorId, address: SocketAddr) {
-        if id == self.me {
-            self.peers[id.index()].entry.listed = Some(address);
-            self.peers[id.index()].trail.add(address);
-        }
-        self.change(id, |entry| entry.listed = Some(address));
-    }
-
     /// Gives this validator an address to announce, unless it has one.
     pub fn announce(&mut self, sign: impl FnOnce() -> Option<Announcement>) {
         self.announcement = self.announcement.or_else(sign);
@@ -207,9 +200,11 @@ impl Directory {
 
     /// Another address than its own, if a third or more of the validators send this one's messages there.
     pub fn displaced_to(&self) -> Option<SocketAddr> {
-        let own = self.peers[self.me.index()].entry.address()?;
+        let me = &self.peers[self.me.index()];
+        let own = me.entry.address()?;
+        let is_own = |it: &SocketAddr| *it == own || (me.entry.announced.is_none() && me.named.contains(it));
         let mut others =
-            Vec::from_iter(self.peers.iter().filter_map(|it| it.entry.sends_to).filter(|&it| it != own));
+            Vec::from_iter(self.peers.iter().filter_map(|it| it.entry.sends_to).filter(|it| !is_own(it)));
         others.sort_unstable();
         let most = others.chunk_by(PartialEq::eq).max_by_key(|same| same.len())?;
         (3 * most.len() >= self.chain.size()).then_some(most[0])
@@ -230,7 +225,7 @@ impl Directory {
         edit(&mut peer.entry);
         peer.entry.listed.into_iter().chain(peer.entry.address()).for_each(|it| peer.trail.add(it));
         if let Some(address) = peer.entry.address().filter(|&address| Some(address) != before) {
-            peer.salts = rand::random();
+            (peer.salts, peer.has_answered) = (rand::random(), false);
             self.effects.push(Effect::Route { peer: id, address });
         }
     }
@@ -245,6 +240,7 @@ impl Directory {
             self.challenge(id);
             if self.peers[id.index()].unanswered > 0 {
                 self.ask_after(id);
+                self.try_named(id, None);
             }
             let peer = &mut self.peers[id.index()];
             (peer.unanswered, peer.unsettled) = (peer.unanswered + 1, peer.unsettled + 1);
@@ -254,10 +250,15 @@ impl Directory {
 
     fn try_claim(&mut self, id: ValidatorId, now: Instant) {
         let peer = &mut self.peers[id.index()];
-        if let Some(claim) = peer.claim.take_if(|claim| claim.since + CONTEST <= now) {
-            if self.adopt(id, claim.announcement) {
-                let address = self.peers[id.index()].entry.address();
-                tracing::info!(peer = %id, address = address.map(tracing::field::display), "a peer has moved");
+        if let Some(claim) = peer.claim.take_if(|claim| claim.until <= now) {
+            let has_moved = if claim.announcement.is_none() && peer.named.contains(&claim.address) {
+                self.change(id, |entry| (entry.listed, entry.announced) = (Some(claim.address), None));
+                true
+            } else {
+                self.adopt(id, claim.announcement)
+            };
+            if has_moved {
+                tracing::info!(peer = %id, address = %claim.address, "a peer has moved");
                 self.challenge(id);
             }
         } else if let Some(claim) = peer.claim.as_mut().filter(|claim| claim.challenge_at <= now) {
@@ -320,7 +321,10 @@ impl Directory {
         let refresh = (REFRESH_GAP * self.peers.len() as u32).max(SHORTEST_REFRESH);
         let peer = &mut self.peers[from.index()];
         let address = peer.entry.address_by(announcement);
-        let proved = address.filter(|&address| echo == Some(peer.token(address)));
+        let named = if announcement.is_none() { peer.named.clone() } else { Vec::new() };
+        let proved =
+            echo.and_then(|echo| address.into_iter().chain(named).find(|&it| peer.token(it) == echo));
+        let may_be_elsewhere = peer.owes_echo && announcement.is_none() && echo.is_none();
         if proved.is_some() || peer.entry.release.is_none() {
             peer.entry.release = Some(release);
         }
@@ -331,21 +335,27 @@ impl Directory {
             if !peer.entry.sends_elsewhere {
                 (peer.unsettled, peer.greet_at) = (0, now + refresh.mul_f32(rand::random_range(0.5..1.5)));
             }
-            if peer.entry.address() != Some(address) {
-                if peer.claim.as_ref().is_none_or(|claim| claim.announcement != announcement) {
-                    peer.claim = Some(Claim { announcement, since: now, challenge_at: now });
+            let is_named = |it: SocketAddr| announcement.is_none() && peer.named.contains(&it);
+            if peer.entry.address() == Some(address) {
+                (peer.has_answered, peer.owes_echo) = (true, false);
+                // One machine may well answer at two addresses of its name.
+                if peer.claim.take().is_some_and(|it| it.address != address && !is_named(it.address))
+                    && !std::mem::replace(&mut peer.was_seen_twice, true)
+                {
+                    tracing::warn!(peer = %from, %address, "a peer's key also runs at a second address, which is ignored");
                 }
-            } else if peer
-                .claim
-                .take()
-                .is_some_and(|it| peer.entry.address_by(it.announcement) != Some(address))
-                && !std::mem::replace(&mut peer.was_seen_twice, true)
-            {
-                tracing::warn!(peer = %from, %address, "a peer's key also runs at a second address, which is ignored");
+            } else if peer.claim.as_ref().is_none_or(|claim| claim.announcement != announcement) {
+                // Of a name's addresses, one that has never answered has no right to be kept.
+                let is_contested = peer.has_answered || !peer.entry.address().is_some_and(is_named);
+                let until = if is_contested { now + CONTEST } else { now };
+                peer.claim = Some(Claim { announcement, address, until, challenge_at: now });
             }
         }
-        if let (Some(address), Some(_)) = (address, token) {
+        if let (Some(address), Some(_)) = (proved.or(address), token) {
             self.greet(from, address, proved.is_none(), token);
+            if may_be_elsewhere {
+                self.try_named(from, token);
+            }
         }
     }
 
@@ -358,6 +368,7 @@ impl Directory {
 
     fn greet(&mut self, to: ValidatorId, address: SocketAddr, wants_echo: bool, echo: Option<u64>) {
         let peer = &mut self.peers[to.index()];
+        peer.owes_echo |= wants_echo && peer.entry.address() == Some(address);
         let greeting = Greeting {
             release: self.release.clone(),
             announcement: self.announcement,

@@ -67,6 +67,12 @@ impl Network {
         self.nodes.insert(port, node);
     }
 
+    /// Everyone looks this validator's name up.
+    fn name(&mut self, id: u16, ports: &[u16]) {
+        let addresses = Vec::from_iter(ports.iter().copied().map(at));
+        self.nodes.values_mut().for_each(|node| node.list_founder(ValidatorId(id), &addresses));
+    }
+
     fn relocate(&mut self, id: u16, port: u16) {
         self.nodes.retain(|_, node| node.me.0 != id);
         self.start(id, port, Some(self.signed(id, port)));
@@ -260,7 +266,7 @@ fn b1063_a_founder_that_has_moved_and_left_is_called_where_its_old_images_are() 
     let (leaver, key) = (ValidatorId(3), fixture::entry(3).network_key);
     let mut node = Directory::new(later.into(), ValidatorId(0), release("a"), None, Instant::now());
     node.list_again(vec![(leaver, key, at(99))]);
-    node.list_founder(leaver, at(4));
+    node.list_founder(leaver, &[at(4)]);
     assert_eq!(node.whereabouts().last(), Some(&(leaver, key, at(4))));
     node.take_effects();
     assert_eq!(former_ports(&mut node, Instant::now()), [99].into());
@@ -296,11 +302,11 @@ fn b1150_a_leavers_addresses_are_called_after_its_number_has_gone_to_another() {
     let start =
         |chain: &Arc<Chain>| Directory::new(Arc::clone(chain), ValidatorId(0), release("a"), None, now);
     let mut running = start(&chain);
-    running.list_founder(number, at(4));
+    running.list_founder(number, &[at(4)]);
     running.follow(Arc::clone(&later), now);
     let mut newcomer = start(&later);
     [&mut running, &mut newcomer].into_iter().for_each(|node| node.list(number, at(50)));
-    newcomer.list_founder(number, at(4));
+    newcomer.list_founder(number, &[at(4)]);
     for node in [&mut running, &mut newcomer] {
         assert_eq!(node.whereabouts().last().map(|it| it.2), Some(at(50)));
         assert_eq!(former_ports(node, now), [4].into());
@@ -335,9 +341,9 @@ fn b1150_every_address_that_a_member_has_had_is_called_in_each_slot_and_after_a_
     let mut node = Directory::new(Arc::clone(&network.chain), ValidatorId(1), release("a"), None, since);
     node.adopt(ValidatorId(0), Some(network.signed(0, 60)));
     node.list_again(network.nodes[&2].whereabouts());
-    network.chain.validators().for_each(|peer| node.list_founder(peer, at(peer.0 + 1)));
+    network.chain.validators().for_each(|peer| node.list_founder(peer, &[at(peer.0 + 1)]));
     assert_eq!(former_ports(&mut node, since), [1, 50].into());
-    node.list_founder(ValidatorId(2), at(50));
+    node.list_founder(ValidatorId(2), &[at(50)]);
     assert_eq!(former_ports(&mut node, since + slot), [1, 3].into());
 }
 
@@ -354,4 +360,39 @@ fn b184_a_validator_whose_seat_a_copy_has_taken_learns_where_that_is() {
     network.nodes.remove(&50);
     network.run(60);
     assert_eq!((network.ports_of(0), network.nodes[&1].displaced_to()), (vec![1; 3], None));
+}
+
+#[test]
+fn b1342_a_peer_is_found_at_whichever_address_of_its_name_answers() {
+    let mut network = Network::of_four();
+    network.nodes.remove(&1);
+    network.name(0, &[50, 51, 52]);
+    network.run(60);
+    // The first has never answered, so there is no contest. The second move has one.
+    for (port, seconds) in [(52, 1), (51, 9), (50, 9)] {
+        network.nodes.retain(|_, node| node.me.0 != 0);
+        network.start(0, port, None);
+        network.name(0, &[50, 51, 52]);
+        network.run(seconds);
+        assert_eq!(network.ports_of(0), [port; 3]);
+        network.run(30);
+        assert_eq!(network.nodes[&port].displaced_to(), None);
+    }
+}
+
+#[test]
+fn b1342_a_peer_stays_where_it_answers_though_its_name_turns_or_a_copy_runs_at_another_address() {
+    let mut network = Network::of_four();
+    network.start(0, 50, None);
+    for ports in [[50, 1], [1, 50]].repeat(5) {
+        network.name(0, &ports);
+        network.run(30);
+    }
+    assert_eq!(network.routes, 0);
+
+    let (chain, now) = (Arc::clone(&network.chain), network.now);
+    let mut restarted = Directory::new(chain, ValidatorId(1), release("a"), None, now);
+    restarted.list_again(network.nodes[&2].whereabouts());
+    restarted.list_founder(ValidatorId(0), &[at(50), at(1)]);
+    assert_eq!(restarted.peers[0].entry.address(), Some(at(1)));
 }

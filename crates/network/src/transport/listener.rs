@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, os::fd::AsFd, sync::Arc};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{SockRef, Type};
 
 use super::socket::BUFFER_BYTES;
 use super::system::{self, Filled};
@@ -90,11 +90,9 @@ fn prepare(socket: &UdpSocket, bytes: usize) -> usize {
 }
 
 fn bind_beside(first: &UdpSocket) -> io::Result<UdpSocket> {
-    let address = first.local_addr()?;
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?.into();
-    if !(system::share_port(first) && system::share_port(&socket)) {
-        return Err(io::ErrorKind::Unsupported.into());
-    }
-    SockRef::from(&socket).bind(&address.into())?;
-    Ok(socket)
+    let share = |socket: &socket2::Socket| match system::share_port(first) && system::share_port(socket) {
+        true => Ok(()),
+        false => Err(io::ErrorKind::Unsupported.into()),
+    };
+    crate::binding::bind(first.local_addr()?, Type::DGRAM, share).map(Into::into)
 }

@@ -120,7 +120,7 @@ impl UdpWire {
         let mut address = self.socket.local_addr()?;
         let mut bind = |port| {
             address.set_port(port);
-            UdpSocket::bind(address)
+            crate::bind_udp(address)
         };
         let spare = bind(self.spare_port).or_else(|_| bind(0))?;
         spare.set_nonblocking(true)?;

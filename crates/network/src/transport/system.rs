@@ -34,7 +34,7 @@ mod linux {
     }
 
     /// Says whether more sockets can now be bound to this one's port, and would share what comes by its source.
-    pub fn share_port(socket: &UdpSocket) -> bool {
+    pub fn share_port(socket: &impl std::os::fd::AsFd) -> bool {
         setsockopt(socket, sockopt::ReusePort, &true).is_ok()
     }
 
@@ -87,7 +87,7 @@ mod portable {
 
     pub fn prepare_to_receive(_: &UdpSocket, _: usize) {}
 
-    pub fn share_port(_: &UdpSocket) -> bool {
+    pub fn share_port(_: &impl std::os::fd::AsFd) -> bool {
         false
     }
 

@@ -12,12 +12,11 @@ use anyhow::Result;
 use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_network::Versions;
 use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK, Whereabouts};
 use tessel_network::transport::Transport;
+use tessel_network::{Versions, reachable};
 use tessel_protocol::{ValidatorId, encode};
 
-use super::peers::reachable;
 use crate::files;
 
 /// A peer can move often, and each write is synced.

@@ -1,21 +1,64 @@
 //! Looking up peers' names, side by side. A name whose servers are silent holds up no other.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessel_network::{directory::Directory, reachable};
+use tessel_protocol::ValidatorId;
+
+use super::hooks::LookUp;
 
 /// How often names are looked up again, so that a peer can move.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 /// A name that has never had an address is tried again after a second, and then after twice as long, up to this.
 const RETRY_AT_MOST: Duration = Duration::from_secs(8);
 
-/// Calls `look_up` for each name again and again, for as long as `goes_on` says. It says whether it has found all that it may.
+/// Runs until the directory is gone. A name that fails keeps its last addresses.
+pub(super) fn resolve(
+    names: BTreeMap<String, Vec<(ValidatorId, u16)>>,
+    local: SocketAddr,
+    directory: Weak<Mutex<Directory>>,
+    addresses_of: LookUp,
+) {
+    let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
+    let look_up = move |host: &str| {
+        let mut found = usable(addresses_of(host), local);
+        if found.is_empty() {
+            tracing::warn!(
+                host,
+                "a peer has no address that {local} can reach; `udp` at [::] reaches both families"
+            );
+            return false;
+        }
+        for &(peer, port) in &names[host] {
+            found.iter_mut().for_each(|address| address.set_port(port));
+            directory.upgrade().inspect(|directory| directory.lock().list_founder(peer, &found));
+        }
+        true
+    };
+    keep_resolving(&hosts, look_up, |pause| {
+        thread::sleep(pause);
+        if watched.strong_count() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+}
+
+/// Those of IPv4 come first, since a validator may not listen on IPv6. The directory tries the others if one is silent.
+fn usable(mut addresses: Vec<SocketAddr>, local: SocketAddr) -> Vec<SocketAddr> {
+    addresses.retain(|&address| reachable(address, local).is_some());
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    addresses
+}
+
+/// Calls `look_up` for each name again and again, for as long as `goes_on` says. It says whether it has found an address.
 ///
 /// The system's resolver cannot be interrupted, so each call has a thread, and each name one call at a time.
 /// After the first round they are spread out. All at once, 1,200 of them delay a slot.
-pub(super) fn keep_resolving(
+fn keep_resolving(
     names: &[String],
     look_up: impl Fn(&str) -> bool + Send + Sync + 'static,
     mut goes_on: impl FnMut(Duration) -> ControlFlow<()>,
@@ -58,6 +101,15 @@ mod tests {
     use parking_lot::RwLock;
 
     use super::*;
+
+    #[test]
+    fn b166_a_name_with_both_kinds_of_address_is_tried_by_ipv4_first() {
+        let [six, four, on_six, on_four] =
+            ["[2001:db8::1]:0", "192.0.2.1:0", "[::]:7400", "0.0.0.0:7400"].map(|it| it.parse().unwrap());
+        assert_eq!(usable(vec![six, four], on_six), [four, six]);
+        assert_eq!(usable(vec![six, four], on_four), [four]);
+        assert_eq!(usable(vec![six], on_four), []);
+    }
 
     #[test]
     fn silent_names_hold_up_no_other_and_have_one_call_each() {

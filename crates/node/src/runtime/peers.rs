@@ -1,10 +1,10 @@
 //! A validator's link to the others.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
-use std::{ops::ControlFlow, path::PathBuf, thread};
+use std::{path::PathBuf, thread};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use tessel_client::{Upstream, Validators};
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
-use tessel_network::{Release, Versions};
+use tessel_network::{Release, Versions, bind_udp};
 use tessel_protocol::{Chain, MAX_VALIDATORS, Registry, ValidatorId, encode};
 use tessel_replica::{Input, Message, Recipients};
 
@@ -20,7 +20,7 @@ use super::CoreInbox;
 use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
 use super::inbox::{Letter, Senders};
-use super::names::keep_resolving;
+use super::names::resolve;
 use super::porter::Porter;
 use crate::Keys;
 use crate::config::ValidatorConfig;
@@ -28,7 +28,6 @@ use crate::founding::{self, PeerAddress};
 use crate::handle::Handle;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
-const ROUTES_COME_WITHIN: Duration = Duration::from_secs(120);
 
 /// All that the link takes but a number. It is made at the start, so that a mistake shows long before a seat depends on it.
 pub(super) struct Berth {
@@ -57,8 +56,7 @@ impl Berth {
     ) -> Result<Self> {
         let (keys, listed) =
             (Keys::read(&config.key)?, founding::read_peers(&config.peers, node.chain().at_genesis())?);
-        let socket =
-            UdpSocket::bind(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
+        let socket = bind_udp(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
         Ok(Self {
             config,
             keys,
@@ -115,7 +113,7 @@ impl Peers {
     pub fn start(berth: Berth, chain: &Arc<Chain>, me: ValidatorId, inbox: Arc<CoreInbox>) -> Result<Self> {
         let Berth { config, keys, listed, socket, file, node, counters, wrap, look_up, directory: link } =
             berth;
-        let (secret, local) = (&keys.network_secret(), config.udp);
+        let (secret, local) = (&keys.network_secret(), socket.local_addr()?);
         let tallies = Arc::clone(&counters);
         let porters = Arc::new(CoreInbox::new(MAX_VALIDATORS));
         let for_porter = Arc::clone(&porters);
@@ -142,7 +140,7 @@ impl Peers {
         for (peer, listed) in chain.at_genesis().validators().zip(listed) {
             match listed {
                 PeerAddress::Named { host, port } => names.entry(host).or_default().push((peer, port)),
-                PeerAddress::Fixed(address) => directory.lock().list_founder(peer, address),
+                PeerAddress::Fixed(address) => directory.lock().list_founder(peer, &[address]),
             }
         }
         if !names.is_empty() {
@@ -234,82 +232,4 @@ impl Peers {
 
 fn mail(Delivery { from, run, message, .. }: Delivery) -> (ValidatorId, Letter) {
     (from, Letter { encoded: message, run })
-}
-
-/// The address in the form that a socket bound to `local` can send to, if it has one.
-pub(super) fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
-    match (address, local) {
-        (SocketAddr::V4(address), SocketAddr::V6(_)) => {
-            Some((address.ip().to_ipv6_mapped(), address.port()).into())
-        }
-        (SocketAddr::V6(_), SocketAddr::V4(_)) => None,
-        _ => Some(address),
-    }
-}
-
-/// Runs until the directory is gone. A name that fails keeps its last address.
-fn resolve(
-    names: BTreeMap<String, Vec<(ValidatorId, u16)>>,
-    local: SocketAddr,
-    directory: Weak<Mutex<Directory>>,
-    addresses_of: LookUp,
-) {
-    let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
-    let began = Instant::now();
-    let look_up = move |host: &str| {
-        let addresses = addresses_of(host);
-        let Some(found) = choose(&addresses, local, |address| has_route(local, address)) else {
-            tracing::warn!(host, "a peer has no address that {local} can reach");
-            return false;
-        };
-        if let Some(directory) = directory.upgrade() {
-            names[host]
-                .iter()
-                .for_each(|&(peer, port)| directory.lock().list_founder(peer, (found.ip(), port).into()));
-        }
-        is_settled(found, &addresses, began.elapsed())
-    };
-    keep_resolving(&hosts, look_up, |pause| {
-        thread::sleep(pause);
-        if watched.strong_count() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
-}
-
-/// Of a name's addresses, one of IPv4 comes first if this host can send there. A validator listens on IPv6 only if told to.
-fn choose(
-    addresses: &[SocketAddr],
-    local: SocketAddr,
-    has_route: impl Fn(SocketAddr) -> bool,
-) -> Option<SocketAddr> {
-    let usable = addresses.iter().filter_map(|&address| Some((address, reachable(address, local)?)));
-    let best = usable.min_by_key(|&(address, target)| !(address.is_ipv4() && has_route(target)));
-    best.map(|(address, _)| address)
-}
-
-/// Just after a boot, an IPv4 address that was passed over may only be waiting for its route.
-fn is_settled(found: SocketAddr, addresses: &[SocketAddr], since_start: Duration) -> bool {
-    found.is_ipv4() || addresses.iter().all(SocketAddr::is_ipv6) || since_start >= ROUTES_COME_WITHIN
-}
-
-/// It sends nothing.
-fn has_route(local: SocketAddr, peer: SocketAddr) -> bool {
-    UdpSocket::bind((local.ip(), 0)).and_then(|socket| socket.connect((peer.ip(), local.port()))).is_ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn b166_a_name_with_both_kinds_of_address_is_reached_by_ipv4_unless_this_host_has_none() {
-        let [six, four, on_six, on_four] =
-            ["[2001:db8::1]:0", "192.0.2.1:0", "[::]:7400", "0.0.0.0:7400"].map(|it| it.parse().unwrap());
-        assert_eq!(choose(&[six, four], on_six, |_| true), Some(four));
-        assert_eq!(choose(&[six, four], on_six, |_| false), Some(six));
-        assert_eq!(choose(&[six, four], on_four, |_| false), Some(four));
-        assert_eq!(choose(&[six], on_four, |_| true), None);
-        assert!(!is_settled(six, &[six, four], Duration::ZERO) && is_settled(six, &[six], Duration::ZERO));
-        assert!(is_settled(six, &[six, four], ROUTES_COME_WITHIN));
-        assert!(has_route(on_four, "127.0.0.1:0".parse().unwrap()));
-    }
 }
