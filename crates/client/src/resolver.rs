@@ -16,14 +16,26 @@ type LookUp = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
 type Call = watch::Receiver<Option<Result<Vec<SocketAddr>, String>>>;
 
 /// Each name has one look-up at a time, on a thread of its own. All who ask meanwhile share its answer.
+#[derive(Clone)]
 pub(crate) struct Resolver {
     look_up: LookUp,
-    calls: Mutex<BTreeMap<String, Call>>,
+    calls: Arc<Mutex<BTreeMap<String, Call>>>,
+    /// How often it has been told to begin at the next address.
+    turns: usize,
 }
 
 impl Resolver {
     pub fn system() -> Self {
-        Self { look_up: Arc::new(|name| Ok((name, 0).to_socket_addrs()?.collect())), calls: Mutex::default() }
+        Self {
+            look_up: Arc::new(|name| Ok((name, 0).to_socket_addrs()?.collect())),
+            calls: Arc::default(),
+            turns: 0,
+        }
+    }
+
+    /// For when the first address takes connections, and is of no use.
+    pub fn turned(&self) -> Self {
+        Self { turns: self.turns.wrapping_add(1), ..self.clone() }
     }
 
     fn call(&self, name: &str) -> io::Result<Call> {
@@ -44,10 +56,17 @@ impl Resolver {
 
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let call = self.call(name.as_str());
+        let (call, turns) = (self.call(name.as_str()), self.turns);
         Box::pin(async move {
             let answer = call?.wait_for(Option::is_some).await?.clone();
-            Ok(Box::new(answer.transpose()?.into_iter().flatten()) as Addrs)
+            let mut addresses = answer.transpose()?.unwrap_or_default();
+            if turns > 0 && !addresses.is_empty() {
+                // Sorted, so that each comes first in turn, and stays so, whatever order the name's servers give.
+                addresses.sort_unstable();
+                let first = turns % addresses.len();
+                addresses.rotate_left(first);
+            }
+            Ok(Box::new(addresses.into_iter()) as Addrs)
         })
     }
 }
@@ -79,6 +98,17 @@ mod tests {
         let mut calls: Vec<_> = calls.try_iter().collect();
         calls.sort();
         assert_eq!(calls, ["living", "living", "silent"]);
+    }
+
+    #[test]
+    fn b1343_each_address_of_a_name_comes_first_in_turn() {
+        let addresses = [2, 0, 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let first = Resolver { look_up: Arc::new(move |_| Ok(addresses.into())), ..Resolver::system() };
+        let port = |it: Resolver| {
+            runtime().block_on(it.resolve("a".parse().unwrap())).unwrap().next().unwrap().port()
+        };
+        let resolvers = std::iter::successors(Some(first), |it| Some(it.turned()));
+        assert_eq!(Vec::from_iter(resolvers.take(4).map(port)), [2, 1, 2, 0]);
     }
 
     /// B39, from its other side: if a look-up needs none of those threads, it cannot hold one.

@@ -1,6 +1,6 @@
 //! What a follower asks of a node that it follows, and what a node that lies can cost it in memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use reqwest::{Method, Response, header::CONTENT_TYPE};
@@ -17,10 +17,10 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// A problem is a code and a sentence or two.
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
 
-/// A node that is followed. Nothing that it returns has been verified. Clones share one budget of bytes.
+/// A node that is followed. Nothing that it returns has been verified. Clones share their connections, and one budget of bytes.
 #[derive(Clone)]
 pub struct Upstream {
-    endpoint: Endpoint,
+    endpoint: Arc<Mutex<Arc<Endpoint>>>,
     budget: Arc<Semaphore>,
 }
 
@@ -48,11 +48,26 @@ impl Upstream {
     }
 
     pub fn at(endpoint: Endpoint) -> Self {
-        Self { endpoint, budget: Arc::new(Semaphore::new(BUDGET_BYTES)) }
+        Self { endpoint: Mutex::new(endpoint.into()).into(), budget: Arc::new(Semaphore::new(BUDGET_BYTES)) }
+    }
+
+    fn endpoint(&self) -> Arc<Endpoint> {
+        Arc::clone(&self.endpoint.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Later calls look the name up again, and begin at its next address. Those under way go on.
+    pub fn dial_anew(&self) -> Result<(), Error> {
+        let next = self.endpoint().dialled_anew()?;
+        *self.endpoint.lock().unwrap_or_else(PoisonError::into_inner) = next.into();
+        Ok(())
+    }
+
+    pub async fn status(&self) -> Result<crate::NodeStatus, Error> {
+        self.get("/v1/status").await
     }
 
     pub fn url(&self) -> String {
-        self.endpoint.url()
+        self.endpoint().url()
     }
 
     /// Carries an encoded request for catching up, and returns the encoded answer if the node has one
@@ -67,7 +82,7 @@ impl Upstream {
     }
 
     async fn post_bytes(&self, path: &str, body: Vec<u8>, max_bytes: usize) -> Result<Bytes, Error> {
-        let post = self.endpoint.request(Method::POST, path).timeout(PATIENCE);
+        let post = self.endpoint().request(Method::POST, path).timeout(PATIENCE);
         let response = post.header(CONTENT_TYPE, "application/octet-stream").body(body).send().await;
         Ok(self.receive(response.map_err(Error::unreachable)?, max_bytes).await?.bytes.into())
     }
@@ -75,7 +90,7 @@ impl Upstream {
     /// Submits transfers. Returns for each whether the node took it or refused it for good, so that there is
     /// no use in sending it again.
     pub async fn forward(&self, batch: &[SignedTransfer]) -> Result<Vec<bool>, Error> {
-        let post = self.endpoint.request(Method::POST, "/v1/transfers/batch?wait_ms=0").timeout(PATIENCE);
+        let post = self.endpoint().request(Method::POST, "/v1/transfers/batch?wait_ms=0").timeout(PATIENCE);
         let response = post.json(&Batch { transfers: batch.to_vec() }).send().await;
         // A transfer that is already final comes back with its receipt, whose proof may be long.
         let answer = match self.receive(response.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await {
@@ -110,13 +125,13 @@ impl Upstream {
     }
 
     async fn get<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let get = self.endpoint.request(Method::GET, path).timeout(PATIENCE);
+        let get = self.endpoint().request(Method::GET, path).timeout(PATIENCE);
         let answer = self.receive(get.send().await.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await?;
         parse(&answer.bytes)
     }
 
     async fn post(&self, path: &str, value: &impl Serialize) -> Result<(), Error> {
-        let post = self.endpoint.request(Method::POST, path).timeout(PATIENCE);
+        let post = self.endpoint().request(Method::POST, path).timeout(PATIENCE);
         let response = post.json(value).send().await.map_err(Error::unreachable)?;
         self.receive(response, MAX_PROBLEM_BYTES).await.map(drop)
     }
@@ -133,7 +148,7 @@ impl Upstream {
             answer.charge.merge(self.charge(chunk.len())?);
             answer.bytes.extend_from_slice(&chunk);
         }
-        if status.is_success() { Ok(answer) } else { Err(self.endpoint.problem(status, &answer.bytes)) }
+        if status.is_success() { Ok(answer) } else { Err(self.endpoint().problem(status, &answer.bytes)) }
     }
 
     fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {

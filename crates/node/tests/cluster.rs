@@ -1,5 +1,6 @@
 //! Whole nodes, on real sockets and disks, in one process.
 
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
@@ -221,6 +222,46 @@ fn followers_in_a_row_answer_and_are_ready_whatever_their_clocks_show() {
             std::thread::sleep(Duration::from_millis(50));
         }
     }
+}
+
+fn follow(folder: &Path, http: SocketAddr, upstreams: &[SocketAddr]) -> Node {
+    let config = Config::follower(folder, upstreams.iter().map(|it| format!("http://{it}")).collect(), http);
+    start(&config.write(&folder.join(format!("follower{}", http.port()))).unwrap())
+}
+
+/// The relay does what a name does: a connection stays with the node that it first led to.
+#[test]
+fn b1343_a_follower_leaves_a_stalled_upstream_that_still_answers() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path(), 1).remove(0);
+    let [source, old, name, own] = devnet::free_addresses(4).unwrap()[..] else { panic!() };
+    let (validator, between) = (start(&config), follow(folder.path(), source, &[config.http]));
+    let stalling = follow(folder.path(), old, &[source]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(name)).unwrap();
+    let (target, leads_to) = tokio::sync::watch::channel(old);
+    runtime.spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let far = tokio::net::TcpStream::connect(*leads_to.borrow());
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far.await?).await });
+        }
+    });
+    let follower = follow(folder.path(), own, &[name]);
+    let hops = || runtime.block_on(Endpoint::new(&follower.url()).unwrap().status()).unwrap().hops;
+    let await_hops = |wanted| {
+        let began = Instant::now();
+        while hops() != wanted {
+            assert!(began.elapsed() < PATIENCE, "{:?} hops, and not {wanted:?}", hops());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    await_hops(Some(3));
+    between.stop().unwrap();
+    await_hops(None);
+    target.send(config.http).unwrap();
+    await_hops(Some(1));
+    pay(&follower, 0);
+    assert!(!stalling.has_stopped() && !validator.has_stopped());
 }
 
 #[test]

@@ -58,6 +58,10 @@ pub struct NodeStatus {
     pub detail: Option<String>,
     /// Null for a follower.
     pub validator: Option<ValidatorId>,
+    /// How often a transfer is passed on from here until a validator has it: 0 at a validator. Null if no upstream is well.
+    #[serde(default)]
+    #[schema(maximum = 255)]
+    pub hops: Option<u8>,
     pub validators: usize,
     pub quorum: usize,
     /// When slot 0 started.

@@ -1,9 +1,11 @@
 //! A follower's link to the nodes that it follows, over their public API.
 
 mod forwarder;
+mod ways;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,7 +15,7 @@ use tessel_protocol::{Chain, Evidence, Round, ValidatorId, encode};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, Question, Recipients, Request};
 use tokio::runtime::Handle;
 
-use self::forwarder::Forwarder;
+use self::{forwarder::Forwarder, ways::Ways};
 use super::CoreInbox;
 use super::inbox::Senders;
 use crate::config::FollowerConfig;
@@ -38,6 +40,7 @@ struct Calls {
 
 pub(super) struct Upstreams {
     upstreams: Vec<Calls>,
+    ways: Arc<Ways>,
     chain: Arc<Chain>,
     inbox: Arc<CoreInbox>,
     runtime: Handle,
@@ -50,14 +53,14 @@ impl Upstreams {
         inbox: Arc<CoreInbox>,
         runtime: Handle,
     ) -> Result<Self> {
-        let upstream = |(id, url): (u16, &String)| {
+        let upstream = |url: &String| {
             let (client, (pieces, states, asks, offences)) = (Upstream::new(url)?, Default::default());
-            let forwarder =
-                Forwarder::new(ValidatorId(id), client.clone(), Arc::clone(&inbox), runtime.clone());
+            let forwarder = Forwarder::new(client.clone(), Arc::clone(&inbox), runtime.clone());
             Ok(Calls { client, pieces, states, asks, offences, forwarder })
         };
         Ok(Self {
-            upstreams: (0..).zip(&config.upstreams).map(upstream).collect::<Result<_>>()?,
+            upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
+            ways: Ways::new(config.upstreams.len()).into(),
             chain,
             inbox,
             runtime,
@@ -66,6 +69,13 @@ impl Upstreams {
 
     pub fn clients(&self) -> Vec<Upstream> {
         self.upstreams.iter().map(|it| it.client.clone()).collect()
+    }
+
+    /// Keeps asking each upstream how it is.
+    pub fn watch(&self, node: &crate::handle::Handle) {
+        for (id, client) in (0..).map(ValidatorId).zip(self.clients()) {
+            self.runtime.spawn(Arc::clone(&self.ways).watch(node.clone(), id, client));
+        }
     }
 
     /// The replica has gone on to this epoch.
@@ -87,7 +97,11 @@ impl Upstreams {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = Arc::clone(match message.bare() {
             Message::Transfers { batch: Some(batch), offers, .. } => {
-                return upstream.forwarder.send(renewed_for, *batch, &Vec::from_iter(offers.transfers()));
+                let transfers = Vec::from_iter(offers.transfers());
+                for place in self.ways.choose(to, renewed_for, Instant::now(), self.chain.slot_duration()) {
+                    self.upstreams[place].forwarder.send(renewed_for, (to, *batch), &transfers);
+                }
+                return;
             }
             Message::Ask(Request::Pieces { source, .. }) if source.state().is_some() => &upstream.states,
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,

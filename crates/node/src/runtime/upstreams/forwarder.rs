@@ -30,8 +30,10 @@ const MAX_TRANSFERS_UNDER_WAY: usize = 2 * MAX_BATCH_TRANSFERS;
 /// Beyond this a batch is lost, as a datagram might be, and the replica sends it again.
 const MAX_WAITING_TRANSFERS: usize = 8 * MAX_BATCH_TRANSFERS;
 
+/// The upstream that the replica meant a batch for, which may be another, and the batch's number.
+type Label = (ValidatorId, u32);
+
 pub struct Forwarder {
-    to: ValidatorId,
     client: Upstream,
     inbox: Arc<CoreInbox>,
     runtime: Handle,
@@ -39,12 +41,12 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn new(to: ValidatorId, client: Upstream, inbox: Arc<CoreInbox>, runtime: Handle) -> Arc<Self> {
-        Arc::new(Self { to, client, inbox, runtime, queue: Mutex::default() })
+    pub fn new(client: Upstream, inbox: Arc<CoreInbox>, runtime: Handle) -> Arc<Self> {
+        Arc::new(Self { client, inbox, runtime, queue: Mutex::default() })
     }
 
     /// `round` is the one for which the pool last renewed its transfers.
-    pub fn send(self: &Arc<Self>, round: Round, batch: u32, transfers: &[SignedTransfer]) {
+    pub fn send(self: &Arc<Self>, round: Round, batch: Label, transfers: &[SignedTransfer]) {
         self.queue.lock().push(Instant::now(), round, batch, transfers);
         self.start_calls();
     }
@@ -70,13 +72,15 @@ impl Forwarder {
             .batches
             .iter()
             .filter(|batch| taken.split_off(..batch.length).is_some_and(|its_own| !its_own.contains(&false)));
-        let received = whole.map(|batch| encode(&Message::Received { batch: batch.number }));
-        self.inbox.post(Senders::Upstreams, received.map(|message| (self.to, bytes::Bytes::from(message))));
+        let received = whole.map(|&Batch { label: (to, batch), .. }| {
+            (to, bytes::Bytes::from(encode(&Message::Received { batch })))
+        });
+        self.inbox.post(Senders::Upstreams, received);
     }
 }
 
 struct Batch {
-    number: u32,
+    label: Label,
     length: usize,
 }
 
@@ -103,7 +107,7 @@ struct Queue {
 }
 
 impl Queue {
-    fn push(&mut self, now: Instant, round: Round, number: u32, transfers: &[SignedTransfer]) {
+    fn push(&mut self, now: Instant, round: Round, label: Label, transfers: &[SignedTransfer]) {
         self.expire(now);
         if round != self.round {
             for stale in self.transfers.drain(..) {
@@ -118,7 +122,7 @@ impl Queue {
         }
         let length = self.transfers.len() - before;
         if length > 0 {
-            self.batches.push_back(Batch { number, length });
+            self.batches.push_back(Batch { label, length });
         }
     }
 
@@ -174,7 +178,8 @@ mod tests {
     fn under_way(round_trip: Duration, is_taken: bool) -> Vec<usize> {
         let (mut queue, mut now) = (Queue::default(), Instant::now());
         let trip = |round| {
-            (0..1_000).for_each(|batch| queue.push(now, Round(round), batch, &seven(batch)));
+            (0..1_000)
+                .for_each(|batch| queue.push(now, Round(round), (ValidatorId(0), batch), &seven(batch)));
             let loads: Vec<_> = std::iter::from_fn(|| queue.start_call(now)).collect();
             now += round_trip;
             for load in &loads {
@@ -199,7 +204,7 @@ mod tests {
     fn a_transfer_is_sent_again_at_once_if_it_was_refused_and_after_a_second_if_it_was_taken() {
         let (mut queue, start) = (Queue::default(), Instant::now());
         let renew = |queue: &mut Queue, round, now| {
-            queue.push(now, Round(round), round, &seven(0));
+            queue.push(now, Round(round), (ValidatorId(0), round), &seven(0));
             queue.start_call(now)
         };
         let first = renew(&mut queue, 1, start).unwrap();

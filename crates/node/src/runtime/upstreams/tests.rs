@@ -1,3 +1,4 @@
+use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -35,6 +36,11 @@ struct Bench {
 
 impl Bench {
     async fn new() -> Self {
+        Self::behind(&[]).await
+    }
+
+    /// The node is listed after these.
+    async fn behind(others: &[SocketAddr]) -> Self {
         let seen = Arc::new(Mutex::new(Vec::new()));
         let noted = Arc::clone(&seen);
         let node = Router::new().fallback(async move |Json(Batch { transfers }): Json<Batch>| {
@@ -44,14 +50,15 @@ impl Bench {
             Json(json!({ "transfers": Vec::from_iter(nonces.map(|nonce| json!({ "retry": nonce == REFUSED }))) }))
         });
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let config = FollowerConfig { upstreams: vec![format!("http://{}", listener.local_addr().unwrap())] };
+        let listed = [others, &[listener.local_addr().unwrap()]].concat();
+        let config = FollowerConfig { upstreams: listed.iter().map(|it| format!("http://{it}")).collect() };
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
                 let (socket, service) = (TokioIo::new(socket), TowerToHyperService::new(node.clone()));
                 tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(socket, service));
             }
         });
-        let (chain, inbox) = (fixture::chain(4), CoreInbox::new(1).into());
+        let (chain, inbox) = (fixture::chain(4), CoreInbox::new(listed.len()).into());
         Self { upstreams: Upstreams::new(&config, chain, inbox, Handle::current()).unwrap(), seen }
     }
 
@@ -76,6 +83,7 @@ impl Bench {
             batches.into_iter().map(|batch| encode(&Message::Received { batch })).collect();
         for _ in 0..3_000 {
             while let Ok(Some(Next::Mail(mail))) = self.upstreams.inbox.next(Duration::ZERO) {
+                assert_eq!(mail.from, UPSTREAM);
                 assert!(owed.remove(&mail.content.encoded[..]), "{:?}", mail.content.encoded);
             }
             if owed.is_empty() {
@@ -117,4 +125,16 @@ async fn what_still_waits_when_the_pool_renews_its_transfers_is_dropped() {
     bench.send_for(Round(2), [5_000]);
     bench.expect(under_way.chain([5_000])).await;
     assert_eq!(bench.seen.lock().len(), 7 * (MAX_CALLS + 1));
+}
+
+/// The replica still hears from the upstream whose turn it was, or it would send the batch again.
+#[tokio::test]
+async fn b1344_the_turn_of_an_upstream_that_leads_back_goes_to_a_validator() {
+    let sibling = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let bench = Bench::behind(&[sibling.local_addr().unwrap()]).await;
+    let hops = [(0, 1), (1, 0)].map(|(id, hops)| bench.upstreams.ways.note(ValidatorId(id), Some(hops)));
+    assert_eq!(hops, [Some(2), Some(1)]);
+    bench.send(0..3);
+    bench.expect(0..3).await;
+    assert_eq!(bench.seen.lock().len(), 21);
 }
