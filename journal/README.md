@@ -306,6 +306,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
+| [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -922,3 +923,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1168](B1168-an-id-that-was-saved-twice.md) | A file that was saved twice was paid again | Fixed |
 | [B1157](B1157-a-checkpoint-past-the-first-epoch.md) | A node passed over its own checkpoint if its config named one from after the first epoch | Fixed |
 | [B1158](B1158-two-fetches-of-tlc.md) | Two steps of CI fetched TLC at once, and one failed | Fixed |
+| [B1340](455-names-upstreams-and-stopping.md) | As process 1, a node lost a signal during its start | Fixed |
+| [B1341](455-names-upstreams-and-stopping.md) | A stop left waiting clients with no answer | Fixed |
+| [B1342](455-names-upstreams-and-stopping.md) | Only the first address of a name was tried | Fixed |
+| [B1343](455-names-upstreams-and-stopping.md) | A follower stayed with a stalled upstream whose name had moved | Fixed |
+| [B1344](455-names-upstreams-and-stopping.md) | Followers that listed each other handed transfers round | Fixed |
