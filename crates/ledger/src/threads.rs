@@ -79,6 +79,10 @@ impl Threads {
         if IS_HELPER.get() {
             return rayon::in_place_scope(|scope| work(Some(scope)));
         }
+        // A thread of another pool would run that pool's jobs while it waits, and one of those may want a lock that it holds.
+        if rayon::current_thread_index().is_some() {
+            return work(None);
+        }
         let helpers = HELPERS.with_borrow_mut(|kept| {
             if kept.as_ref().is_none_or(|pool| pool.current_num_threads() < self.0 - 1) {
                 let pool =
@@ -155,6 +159,14 @@ mod tests {
     use std::sync::Barrier;
 
     use super::*;
+
+    #[test]
+    fn a_thread_of_another_pool_works_alone() {
+        let nap = |_| (thread::sleep(std::time::Duration::from_millis(50)), thread::current().id()).1;
+        let pool = ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        let (first, second) = pool.install(|| Threads::new(2).split(1, (1, nap), (1, nap)));
+        assert_eq!(first, second);
+    }
 
     #[test]
     fn one_helper_serves_every_block() {
