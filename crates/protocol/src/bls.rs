@@ -1,11 +1,14 @@
 //! Validators' signatures: BLS12-381 in Ethereum's ciphersuite, with keys in G1.
 
+mod single;
+
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
+use self::single::verify;
 use crate::encoding::hex_bytes;
 use crate::verified_before::{Claim, VerifiedBefore};
 use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey};
@@ -32,12 +35,6 @@ impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
         self.point().is_some_and(|key| verify(&key, SIGNATURE_DOMAIN, message, signature))
     }
-}
-
-fn verify(key: &min_pk::PublicKey, domain: &[u8], message: &[u8], signature: &Signature) -> bool {
-    min_pk::Signature::uncompress(&signature.0).is_ok_and(|signature| {
-        signature.fast_aggregate_verify_pre_aggregated(true, message, domain, key) == BLST_SUCCESS
-    })
 }
 
 fn add_up(keys: Vec<&min_pk::PublicKey>) -> Option<min_pk::AggregatePublicKey> {
@@ -114,7 +111,7 @@ impl SecretKey {
 
 impl SigningKey for SecretKey {
     fn sign(&self, message: &[u8]) -> Share {
-        Share(self.0.sign(message, SIGNATURE_DOMAIN, &[]).serialize())
+        Share(single::sign(&self.0, SIGNATURE_DOMAIN, message))
     }
 }
 
