@@ -1,7 +1,9 @@
 //! Sending by a UDP socket, with many datagrams to a system call where the system allows.
 
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
-use std::{io, net::UdpSocket, os::fd::AsFd, sync::Arc};
+use std::{io, os::fd::AsFd, sync::Arc};
 
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -44,8 +46,8 @@ pub struct UdpWire {
     spare_port: u16,
     patience_ms: u16,
     waited_in_vain: Option<Instant>,
-    /// When a train last failed. An old kernel, an interface or a path with a small MTU may refuse them.
-    train_refused: Option<Instant>,
+    /// Where a train has failed lately, and when. An interface or a path with a small MTU may refuse them.
+    refused: HashMap<SocketAddr, Instant>,
     has_trains: bool,
 }
 
@@ -58,7 +60,7 @@ impl UdpWire {
             spare_port: 0,
             patience_ms: PATIENCE_MS,
             waited_in_vain: None,
-            train_refused: None,
+            refused: HashMap::new(),
         }
     }
 
@@ -101,7 +103,8 @@ impl UdpWire {
             let sent = send(self, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
                 tracing::debug!(%error, address = %first[0].address, "a datagram could not be sent");
                 if first.len() > 1 {
-                    self.train_refused = Some(Instant::now());
+                    self.refused.retain(|_, at| at.elapsed() < IMPATIENCE);
+                    self.refused.insert(first[0].address, Instant::now());
                     self.send_all(&Vec::from_iter(first.chunks(1)), send);
                 }
                 1
@@ -110,8 +113,8 @@ impl UdpWire {
         }
     }
 
-    fn longest_train(&self) -> usize {
-        let may_try = self.has_trains && self.train_refused.is_none_or(|at| at.elapsed() >= IMPATIENCE);
+    fn longest_train(&self, to: SocketAddr) -> usize {
+        let may_try = self.has_trains && self.refused.get(&to).is_none_or(|at| at.elapsed() >= IMPATIENCE);
         if may_try { TRAIN_DATAGRAMS } else { 1 }
     }
 
@@ -135,18 +138,18 @@ impl Wire for UdpWire {
         // Any validator may have named these addresses, so they never take the first socket's room.
         let unproved: Vec<_> = batch.extract_if(.., |datagram| datagram.is_unproved).collect();
         self.send_all(&Vec::from_iter(unproved.chunks(1)), Self::send_spare);
-        self.send_all(&trains(&mut batch, self.longest_train()), Self::send_proved);
+        self.send_all(&trains(&mut batch, |to| self.longest_train(to)), Self::send_proved);
     }
 }
 
 /// Brings each peer's datagrams up behind its first, and keeps their order.
-fn trains(batch: &mut [Datagram], longest: usize) -> Vec<Train<'_>> {
+fn trains(batch: &mut [Datagram], longest: impl Fn(SocketAddr) -> usize) -> Vec<Train<'_>> {
     for some in batch.chunks_mut(BATCH_DATAGRAMS) {
         let peers: Vec<_> = some.iter().map(|datagram| datagram.to).collect();
         some.sort_by_cached_key(|datagram| peers.iter().position(|&peer| peer == datagram.to));
     }
     let alike = batch.chunk_by(|a, b| (a.address, a.bytes.len()) == (b.address, b.bytes.len()));
-    alike.flat_map(|alike| alike.chunks(longest)).collect()
+    alike.flat_map(|alike| alike.chunks(longest(alike[0].address))).collect()
 }
 
 fn is_full(sent: &io::Result<usize>) -> bool {
@@ -155,8 +158,11 @@ fn is_full(sent: &io::Result<usize>) -> bool {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::net::Ipv6Addr;
     use std::os::fd::OwnedFd;
     use std::os::unix::net::UnixDatagram;
+
+    use tessel_protocol::ValidatorId;
 
     use super::*;
 
@@ -165,6 +171,17 @@ mod tests {
     fn b763_no_train_goes_to_a_socket_that_would_not_cut_it() {
         let old = UdpSocket::from(OwnedFd::from(UnixDatagram::unbound().unwrap()));
         let sockets = [old, UdpSocket::bind("127.0.0.1:0").unwrap()];
-        assert_eq!(sockets.map(|it| UdpWire::new(it.into()).longest_train()), [1, TRAIN_DATAGRAMS]);
+        let to = sockets[1].local_addr().unwrap();
+        assert_eq!(sockets.map(|it| UdpWire::new(it.into()).longest_train(to)), [1, TRAIN_DATAGRAMS]);
+    }
+
+    /// A socket of IPv4 cannot send to an address of IPv6.
+    #[test]
+    fn a_train_that_fails_ends_trains_to_that_peer_alone() {
+        let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap());
+        let good = socket.local_addr().unwrap();
+        let (mut wire, address) = (UdpWire::new(socket), (Ipv6Addr::LOCALHOST, good.port()).into());
+        wire.send(vec![Datagram { to: ValidatorId(1), address, bytes: vec![7; 99], is_unproved: false }; 2]);
+        assert_eq!([address, good].map(|to| wire.longest_train(to)), [1, TRAIN_DATAGRAMS]);
     }
 }
