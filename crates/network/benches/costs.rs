@@ -162,6 +162,8 @@ fn main() -> std::io::Result<()> {
     bodies(&chain);
     seals(&chain);
     sockets(1, Duration::from_micros(150))?;
+    sockets(1, Duration::from_micros(300))?;
+    sockets(1, Duration::from_millis(1))?;
     sockets(16, Duration::from_millis(2))?;
     broadcast(&chain)
 }

@@ -167,6 +167,18 @@ fn a_burst_finds_room_under_the_default_cap_and_the_port_stays_taken() {
     assert!(UdpSocket::bind(address).is_err());
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn one_peers_burst_finds_room_under_the_default_cap() {
+    let [socket, peer] = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let address = socket.local_addr().unwrap();
+    let mut listener = Listener::capped(socket, 212_992);
+    for _ in 0..1_200 {
+        peer.send_to(&[7; 1_200], address).unwrap();
+    }
+    assert_eq!(read(&mut listener, 1_200).len(), 1_200);
+}
+
 /// Makes a subnet on which nobody answers, and whose neighbours Linux looks for during half an hour.
 const DEAD_SUBNET: &str = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip link add near type veth peer name far \
     && ip address add 192.0.2.254/24 dev near && ip link set near up && ip link set far up \

@@ -16,6 +16,10 @@ mod linux {
     use std::io::{self, IoSlice, IoSliceMut};
     use std::{net::UdpSocket, os::fd::AsRawFd};
 
+    use nix::libc::{
+        BPF_A, BPF_ABS, BPF_ALU, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_LEN, BPF_MOD, BPF_RET, BPF_W,
+    };
+    use nix::libc::{SKF_AD_OFF, SKF_AD_RANDOM, sock_filter, sock_fprog};
     use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg};
     use nix::sys::socket::{SockaddrStorage, getsockopt, recvmmsg, sendmmsg, setsockopt, sockopt};
 
@@ -36,6 +40,22 @@ mod linux {
     /// Says whether more sockets can now be bound to this one's port, and would share what comes by its source.
     pub fn share_port(socket: &impl std::os::fd::AsFd) -> bool {
         setsockopt(socket, sockopt::ReusePort, &true).is_ok()
+    }
+
+    /// Has the kernel deal datagrams of at least `least_bytes` at random among the port's sockets, and says whether it will.
+    pub fn deal_long_datagrams(socket: &UdpSocket, sockets: usize, least_bytes: u32) -> bool {
+        let step = |code: u32, jf, k| sock_filter { code: code as u16, jt: 0, jf, k };
+        // The answer is a socket's place. If there is no such socket, the source decides as usual.
+        let mut steps = [
+            step(BPF_LD | BPF_W | BPF_LEN, 0, 0),
+            step(BPF_JMP | BPF_JGE | BPF_K, 3, least_bytes),
+            step(BPF_LD | BPF_W | BPF_ABS, 0, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+            step(BPF_ALU | BPF_MOD | BPF_K, 0, sockets as u32),
+            step(BPF_RET | BPF_A, 0, 0),
+            step(BPF_RET | BPF_K, 0, u32::MAX),
+        ];
+        let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        setsockopt(socket, sockopt::AttachReusePortCbpf, &program).is_ok()
     }
 
     /// One call has one length at which it cuts, so it takes the first trains that agree on that.
@@ -88,6 +108,10 @@ mod portable {
     pub fn prepare_to_receive(_: &UdpSocket, _: usize) {}
 
     pub fn share_port(_: &impl std::os::fd::AsFd) -> bool {
+        false
+    }
+
+    pub fn deal_long_datagrams(_: &UdpSocket, _: usize, _: u32) -> bool {
         false
     }
 

@@ -253,6 +253,9 @@ impl Shared {
                 self.outbox.lock().push(vec![to], Priority::Urgent, Purpose::Answer, vec![notice], now);
                 self.queued.notify_one();
             }
+            if deliveries.iter().any(|it| it.priority == Priority::Urgent) {
+                listener.hurry();
+            }
             if !deliveries.is_empty() {
                 deliver(deliveries);
             }
