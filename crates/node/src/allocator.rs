@@ -4,10 +4,10 @@
 /// see `journal/08-allocator.md`.
 pub use tikv_jemallocator::Jemalloc as Allocator;
 
-/// With an arena for each thread, what one thread frees is of no use to the next, and by default freed pages are kept
-/// for ten seconds. See `journal/81-fees-that-are-never-paid.md`.
+/// With an arena for each thread, what one thread frees is of no use to the next. Freed pages are kept for the default
+/// ten seconds, or each block would fault them in again. See `journal/448-wake-ups-and-page-faults.md`.
 // SAFETY: jemalloc defines this symbol weakly, for a program to replace with a pointer to a C string.
 #[expect(unsafe_code, reason = "jemalloc reads its settings from a symbol")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 #[used]
-static SETTINGS: &u8 = &c"narenas:1,dirty_decay_ms:1000".to_bytes_with_nul()[0];
+static SETTINGS: &u8 = &c"narenas:1".to_bytes_with_nul()[0];
