@@ -55,7 +55,7 @@ pub enum Effect {
 }
 
 /// What is known of a peer.
-#[derive(Debug, Default, Clone)]
+#[derive(Debug, Default, Clone, PartialEq)]
 pub struct Entry {
     listed: Option<SocketAddr>,
     pub announced: Option<Announcement>,

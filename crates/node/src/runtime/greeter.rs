@@ -77,9 +77,10 @@ impl Greeter {
             let now = Instant::now();
             self.directory.lock().tick(now);
             self.carry_out();
-            shared
-                .entries
-                .store(Arc::new(self.directory.lock().entries().map(|(id, it)| (id, it.clone())).collect()));
+            if !self.directory.lock().entries().eq(shared.entries.load().iter().map(|(&id, it)| (id, it))) {
+                let entries = self.directory.lock().entries().map(|(id, it)| (id, it.clone())).collect();
+                shared.entries.store(Arc::new(entries));
+            }
             let displaced_to = self.directory.lock().displaced_to();
             *shared.displaced_to.lock() = displaced_to;
             if save_at <= now {
