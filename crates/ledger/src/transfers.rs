@@ -87,9 +87,8 @@ impl Transfers {
         self.tree.path(index)
     }
 
-    /// What makes an [`Excerpt`](crate::Excerpt) of the block quick. A small block has none.
-    pub fn outline(&self) -> &[Hash] {
-        self.tree.level(crate::excerpt::GROUP_LEVEL)
+    pub(crate) fn level(&self, level: usize) -> &[Hash] {
+        self.tree.level(level)
     }
 
     /// What the body leaves implicit: each sender's first nonce, in order of appearance.

@@ -83,7 +83,7 @@ impl Store {
             Ok(transfers) if transfers.root() == header.transfers_root => Ok(Some(transfers)),
             _ => {
                 self.reject(height);
-                Err(StoreError::damaged(format!("the body at height {height} does not match its header")))
+                Err(crate::guides::wrong_body(height))
             }
         }
     }

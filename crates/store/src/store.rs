@@ -14,6 +14,7 @@ use crate::evidence::EvidenceFile;
 use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS};
 use crate::fs::{Fs, OsFs, if_found};
 use crate::guards::Confirmed;
+use crate::guides::Guides;
 use crate::index::Index;
 use crate::log::Log;
 use crate::manifest::Manifest;
@@ -109,6 +110,7 @@ pub(crate) struct Shared {
     pub options: Options,
     pub log: Log,
     pub packs: Packs,
+    pub guides: Guides,
     pub snapshots: Snapshots,
     pub overdue: Overdue,
     /// A former disk of eras that hangs must not hold up the reads of the present one.
@@ -261,6 +263,7 @@ impl Store {
         };
         let shared = Shared {
             packs: Packs::new(folder.inner(PACKS)),
+            guides: Guides::default(),
             snapshots: Snapshots::new(folder.inner(SNAPSHOTS)),
             folder,
             options,

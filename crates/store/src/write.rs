@@ -98,7 +98,6 @@ impl Store {
             for step in &batch.0 {
                 if let Step::Apply(header, transfers) | Step::Recover(header, _, transfers) = step {
                     workers.indexes().for_each(|index| index.add(header.height, transfers));
-                    workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.outline()));
                 }
             }
         })?;

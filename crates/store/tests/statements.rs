@@ -7,10 +7,11 @@ use std::sync::{Arc, LazyLock};
 
 use common::{Block, World, content, count, files_in, film, flip, write};
 use tessel_protocol::{Address, Height};
-use tessel_store::fs::{Call, Draft};
+use tessel_store::fs::{Call, Draft, Fs, seal};
 use tessel_store::{MemoryFs, Order, Store, StoreError};
 
 const SPANS: &str = "store/statements/spans";
+const BALANCES: &str = "store/statements/balances";
 const SPAN_TRANSFERS: u64 = 1_500;
 
 /// Blocks that are empty, that fill a group exactly, and that end just past one.
@@ -196,4 +197,136 @@ fn b1182_blocks_that_take_the_heights_of_lost_ones_are_indexed_after_a_restart()
         let named = store.heights_naming(&[transfer.from], Height(2)..Height(3), Order::Ascending, 1);
         assert_eq!(named.unwrap(), [Height(2)]);
     }
+}
+
+/// Three ranges of accounts, and more blocks than a page has crowns.
+mod among_many {
+    use super::*;
+
+    const WORK: u64 = 2_000;
+
+    static CHAIN: LazyLock<(World, Vec<Block>)> = LazyLock::new(|| {
+        // The third range is opened on the way.
+        let (world, mut blocks) = (World::new(2 * 65_536 - 20), Vec::new());
+        for (height, transfers) in (1..=90).zip([30, 0, 0, 1, 200, 9, 12, 3, 5, 8].into_iter().cycle()) {
+            blocks.push(world.block_opening(blocks.last(), 2 * height, transfers, transfers / 8));
+        }
+        (world, blocks)
+    });
+
+    fn open(disk: &Arc<MemoryFs>, work: u64) -> Store {
+        let store = Store::new(disk.clone(), CHAIN.0.chain.id()).unwrap();
+        store.keep_statements(&CHAIN.0.chain, work).unwrap();
+        CHAIN.0.load(&store).unwrap();
+        store
+    }
+
+    fn commit(store: &Store, block: &Block) {
+        write(store, |batch| block.store(batch)).unwrap();
+        write(store, |batch| CHAIN.0.finalize(block, batch)).unwrap();
+    }
+
+    fn tend(store: &Store, tip: &Block) {
+        store.tend_statements(tip.header.height, tip.state.clone()).unwrap();
+    }
+
+    /// A sender of the next block, the first account, and the newest.
+    fn audit(store: &Store, heights: impl Iterator<Item = usize>) -> Result<(), StoreError> {
+        let tip = CHAIN.1.last().unwrap();
+        for height in heights {
+            let state = CHAIN.1[..height].last().map_or(&CHAIN.0.genesis, |block| &block.state);
+            let sender = CHAIN.1[height..].iter().find_map(|block| block.transfers.list().first());
+            let numbers =
+                [state.find(&sender.unwrap().from).map_or(0, |it| it.0), 0, state.summary().accounts - 1];
+            let accounts = numbers.map(|number| (state.get(number).unwrap(), number, state.path(number)));
+            let addresses = accounts.each_ref().map(|it| it.0.address);
+            let proved =
+                store.accounts_at(&addresses, Height(height as u32), (tip.header.height, &tip.state))?;
+            assert_eq!(proved, Some(accounts.into()), "at height {height}");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn noted_states_give_every_balance_from_a_few_bodies() {
+        let disk = Arc::default();
+        let store = open(&disk, WORK);
+        for block in &CHAIN.1 {
+            commit(&store, block);
+            store.note_state(block.header.height, &block.state);
+            tend(&store, block);
+        }
+        assert!(files_in(&disk, SPANS).len() >= 3 && files_in(&disk, BALANCES).is_empty());
+        audit(&store, 0..90).unwrap();
+    }
+
+    #[test]
+    fn crowns_that_were_never_noted_or_were_lost_in_a_restart_are_worked_out_backwards() {
+        let disk = Arc::default();
+        let store = open(&disk, WORK);
+        CHAIN.1[..80].iter().for_each(|block| commit(&store, block));
+        tend(&store, &CHAIN.1[79]);
+        CHAIN.1[80..].iter().for_each(|block| commit(&store, block));
+        drop(store);
+        // The oldest span is then a long way from any known state.
+        disk.remove(&files_in(&disk, SPANS)[0].0).unwrap();
+        let store = open(&disk, WORK);
+        assert!(matches!(audit(&store, 85..86), Err(StoreError::Indexing)));
+        tend(&store, &CHAIN.1[89]);
+        audit(&store, 0..90).unwrap();
+    }
+
+    /// With all the balances saved it needs no span, and no body that is later.
+    #[test]
+    fn saved_balances_serve_each_range() {
+        let (disk, saved) = (Arc::<MemoryFs>::default(), &CHAIN.1[39]);
+        write_former_span(&disk, 1, saved);
+        let store = open(&disk, WORK);
+        CHAIN.1.iter().for_each(|block| commit(&store, block));
+        write(&store, |batch| batch.snapshot(Height(90), CHAIN.1[89].state.clone())).unwrap();
+        write(&store, |batch| batch.prune(Height(50)..Height(70))).unwrap();
+        tend(&store, &CHAIN.1[89]);
+        assert!(!store.held().unwrap().contains(&Height(60)));
+        audit(&store, (0..=40).step_by(5)).unwrap();
+    }
+
+    #[test]
+    fn a_receipt_is_read_from_a_small_part_of_its_block() {
+        let disk = Arc::default();
+        let (store, block) = (open(&disk, 1_000), CHAIN.0.block(None, 2, 2_000));
+        commit(&store, &block);
+        tend(&store, &block);
+        let read = count(&disk, |call, _| if let Call::Read(bytes) = call { bytes } else { 0 });
+        for (index, id) in (0..).zip(block.transfers.ids()).step_by(37) {
+            let (before, found) = (read.load(Relaxed), store.transfers_like(id, Height(1), &block.state));
+            let wanted = (block.transfers.list()[index as usize], index, block.transfers.path(index));
+            assert!(found.unwrap().unwrap().contains(&wanted));
+            assert!(read.load(Relaxed) - before < block.body.len() / 6);
+        }
+    }
+}
+
+/// As release 0.1 wrote them, but for the outlines, which are not read.
+fn write_former_span(disk: &MemoryFs, first: u32, last: &Block) {
+    let (offsets, height) = (last.header.height.0 - first + 2, last.header.height.0);
+    let columns: (Vec<u64>, Vec<u64>) = last.state.accounts().map(|it| (it.balance, it.nonce)).unzip();
+    let plain = tessel_protocol::encode(&columns);
+    let balances =
+        [&(plain.len() as u32).to_le_bytes()[..], &zstd::bulk::compress(&plain, 1).unwrap()].concat();
+    let content =
+        [&(8 * u64::from(offsets)).to_le_bytes().repeat(offsets as usize)[..], &seal(balances)].concat();
+    disk.create_folder(SPANS.as_ref()).unwrap();
+    Draft::replace(disk, format!("{SPANS}/{first:010}-{height:010}").as_ref(), content.into()).unwrap();
+}
+
+#[test]
+fn the_spans_of_the_first_release_are_replaced() {
+    let disk = Arc::<MemoryFs>::default();
+    write_former_span(&disk, 1, &CHAIN.1[19]);
+    write_former_span(&disk, 21, &CHAIN.1[44]);
+    let store = open(&disk);
+    CHAIN.1.iter().for_each(|block| CHAIN.0.commit(&store, block, u32::MAX).unwrap());
+    tend(&store);
+    audit(&store).unwrap();
+    assert!(files_in(&disk, SPANS).iter().all(|(path, _)| path.extension().is_some_and(|it| it == "span")));
 }

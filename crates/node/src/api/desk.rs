@@ -16,6 +16,7 @@ use tessel_replica::Doubt;
 use tokio::sync::watch;
 
 use super::mailbox::{Answer, Proof, Waiter};
+use super::readers::Kind;
 use super::waits::Waits;
 use super::{Api, History, Rejection, lock};
 use crate::handle::Handle;
@@ -193,7 +194,10 @@ impl Desk {
     async fn finalized_in_store(&self, api: &Arc<Api>, height: Height) {
         while !lock(&self.files).watched.is_empty() {
             let reader = Arc::clone(api);
-            let block = api.readers.run(LANE, move || reader.history.block(&reader.node.tip(), height)).await;
+            let block = api
+                .readers
+                .run(Kind::Followers, LANE, move || reader.history.block(&reader.node.tip(), height))
+                .await;
             match api.check_branch().and(block) {
                 Ok(block) => return self.finalized(api, &block.finality, &block.transfers),
                 Err(Rejection::Busy(_)) => tokio::time::sleep(BUSY_READERS_PAUSE).await,

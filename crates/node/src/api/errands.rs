@@ -4,18 +4,21 @@
 //! whoever is told "busy" and asks again joins it.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_replica::{Errand, Found};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use super::callers::Caller;
-use super::readers::Turns;
+use super::queue::FairQueue;
+use super::readers::QUEUE_TIME;
 use super::{Api, Rejection, lock};
 
 /// The core fetches half as many at once. Others may be waiting to hear which peers have an era.
 const AT_ONCE: usize = 16;
+const QUEUED_ERRANDS: usize = 4_096;
 /// Each takes up to 6 MB.
 const KEPT_BLOCKS: usize = 4;
 /// With the wait for a turn, that is the longest that a stream is silent.
@@ -30,6 +33,46 @@ pub struct Errands {
     turns: Turns,
     /// Those under way, and the last few that brought a block. Oldest first.
     known: Mutex<VecDeque<(Errand, Outcome)>>,
+}
+
+/// A few turns, each of which goes to the client that has been charged least.
+struct Turns(Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>);
+
+/// Its client is charged for the time until it is dropped.
+struct Turn {
+    _permit: OwnedSemaphorePermit,
+    queue: Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>,
+    client: IpAddr,
+    since: Instant,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.queue.charge(self.client, self.since.elapsed().as_micros() as u64);
+    }
+}
+
+impl Turns {
+    /// Starts handing them out, on the current runtime.
+    fn start(count: usize) -> Self {
+        let turns = Self(Arc::new(FairQueue::new(QUEUED_ERRANDS)));
+        let (queue, free) = (Arc::clone(&turns.0), Arc::new(Semaphore::new(count)));
+        tokio::spawn(async move {
+            while let Ok(turn) = Arc::clone(&free).acquire_owned().await {
+                // If the request has left, the turn is dropped and so comes back.
+                queue.pop(1).await.1.pop().map(|request| request.send(turn));
+            }
+        });
+        turns
+    }
+
+    /// `None` if none came in time.
+    async fn take(&self, client: IpAddr) -> Option<Turn> {
+        let (request, turn) = oneshot::channel();
+        drop(self.0.push(client, request));
+        let permit = tokio::time::timeout(QUEUE_TIME, turn).await.ok()?.ok()?;
+        Some(Turn { _permit: permit, queue: Arc::clone(&self.0), client, since: Instant::now() })
+    }
 }
 
 impl Errands {

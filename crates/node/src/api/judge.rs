@@ -11,9 +11,12 @@ use tessel_protocol::{Height, Transfer};
 
 use super::mailbox::{Proof, Waiter};
 use super::queue::FairQueue;
+use super::readers::Kind;
 use super::{Api, Rejection, lock};
 
 const BATCH_TRANSFERS: usize = 4_096;
+/// For more cases than this in one block, it is quicker to read all of that.
+const WHOLE_BLOCK_CASES: usize = 64;
 /// After this long on one client's cases, the next client has its turn.
 const TURN_TIME: Duration = Duration::from_millis(20);
 /// A case that has waited this long is told "busy", since each old block takes a while to read.
@@ -55,7 +58,7 @@ pub async fn run(api: Arc<Api>) {
         // Shared, so that the cases come back even if no reader does.
         let docket = Arc::new(std::sync::Mutex::new(cases));
         let (court, cases) = (Arc::clone(&api), Arc::clone(&docket));
-        let took = api.readers.run(LANE, move || Ok(sit(&court, &mut lock(&cases)))).await;
+        let took = api.readers.run(Kind::Receipts, LANE, move || Ok(sit(&court, &mut lock(&cases)))).await;
         for case in std::mem::take(&mut *lock(&docket)) {
             match &took {
                 Err(rejection) => case.waiter.reject(rejection.clone()),
@@ -75,11 +78,19 @@ fn sit(api: &Api, cases: &mut Vec<Case>) -> Duration {
         case.place = Some(api.node.store().locate(&case.transfer.id()).ok().and_then(|mut all| all.pop()));
     }
     cases.sort_by_key(|case| case.place);
-    let (start, mut settled) = (Instant::now(), Vec::new());
+    let (start, mut settled, mut loaded) = (Instant::now(), Vec::new(), None);
     while start.elapsed() < TURN_TIME
-        && let Some(Case { transfer, waiter, .. }) = cases.pop()
+        && let Some(Case { transfer, waiter, place, .. }) = cases.pop()
     {
-        let verdict = waiter.caller().pay_for(|| api.fate(&tip, &transfer)).inspect_err(|it| api.note(it));
+        let is_crowded = cases.iter().nth_back(WHOLE_BLOCK_CASES).is_some_and(|case| case.place == place);
+        let decide = || {
+            if let Some(height) = place.flatten().filter(|&it| is_crowded && loaded.replace(it) != Some(it)) {
+                // The search meets the same error.
+                drop(api.history.block(&tip, height).inspect_err(|it| api.note(it)));
+            }
+            api.fate(&tip, &transfer)
+        };
+        let verdict = waiter.caller().pay_for(decide).inspect_err(|it| api.note(it));
         let verdict = verdict.and_then(|proof| with_room(proof, &waiter, settled.last()));
         settled.push((waiter, verdict));
     }

@@ -19,7 +19,7 @@ const SLOT_BYTES_FOR_EACH: u32 = 2_000_000;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Threads that serve HTTP. Up to three more check signatures and read the disk.
+    /// Threads that serve HTTP. Up to two more check signatures, and three read the disk.
     pub threads: NonZeroUsize,
     /// How much nicer those threads are than the rest of the node, from 0 to 19.
     pub nice: u8,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tessel_client::{Inclusion, Outcome};
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer};
+use tessel_store::Proved;
 use tokio::sync::mpsc;
 
 use super::Rejection;
@@ -98,8 +99,11 @@ impl Waiter {
 impl Proof {
     /// `index` must be a position in `transfers`, the block that `finality` is about.
     pub fn new(finality: &Arc<FinalityProof>, transfers: &Transfers, index: u32) -> Self {
-        let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Self { finality: Arc::clone(finality), room: None, transfer, index, path }
+        Self::of(Arc::clone(finality), (transfers.list()[index as usize], index, transfers.path(index)))
+    }
+
+    pub fn of(finality: Arc<FinalityProof>, (transfer, index, path): Proved<Transfer>) -> Self {
+        Self { finality, room: None, transfer, index, path }
     }
 
     pub fn into_inclusion(self, line: u64) -> Inclusion {

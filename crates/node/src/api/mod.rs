@@ -47,7 +47,7 @@ mod waits;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tessel_ledger::Refusal;
+use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::Height;
 use tessel_replica::{Errand, Found};
 
@@ -61,15 +61,15 @@ pub use server::Server;
 
 use crate::handle::{Handle, Tip};
 use callers::Caller;
-use history::Block;
+use readers::Kind;
+
+const LEAST_QUEUED_READS: usize = 4_096;
 
 /// What the routes and the stages share.
 struct Api {
     node: Handle,
     callers: Arc<callers::Callers>,
     readers: readers::Readers,
-    /// Whoever has an old state worked out holds this.
-    rewinding: readers::Turns,
     errands: errands::Errands,
     intake: intake::Intake,
     desk: desk::Desk,
@@ -95,8 +95,7 @@ impl Api {
         let seats = Limits::default().capacity(&node.chain()).waiting_per_client;
         let api = Arc::new(Self {
             callers: callers::Callers::new(limits),
-            readers: readers::Readers::start(),
-            rewinding: readers::Turns::start(1),
+            readers: readers::Readers::new(limits.connections.max(LEAST_QUEUED_READS)),
             errands: errands::Errands::start(),
             intake: intake::Intake::new(seats),
             desk: desk::Desk::new(node.tip().height),
@@ -120,37 +119,39 @@ impl Api {
     /// it cannot take the readers from others by queueing much at once.
     async fn read<T: Send + 'static>(
         self: &Arc<Self>,
+        kind: Kind,
         caller: &Arc<Caller>,
         work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
         let (api, client, caller) = (Arc::clone(self), caller.client(), Arc::clone(caller));
         let noted = move || work(&api, &api.node.tip()).inspect_err(|rejection| api.note(rejection));
-        self.readers.run(client, move || caller.spend(0).and_then(|()| caller.pay_for(noted))).await
+        self.readers.run(kind, client, move || caller.spend(0).and_then(|()| caller.pay_for(noted))).await
     }
 
     /// The same for a proof. The node may halt while the work waits for its turn.
     async fn prove<T: Send + 'static>(
         self: &Arc<Self>,
+        kind: Kind,
         caller: &Arc<Caller>,
         work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
-        let proof = self.read(caller, work).await;
+        let proof = self.read(kind, caller, work).await;
         self.check_branch().and(proof)
     }
 
-    /// Proves something from a final block. If the store lacks that, it is fetched from a peer that keeps it.
+    /// Proves something from a final block. If the store lacks that, it is fetched from a peer that keeps it, and
+    /// `work` is done again with its transfers.
     async fn prove_from<T: Send + 'static>(
         self: &Arc<Self>,
+        kind: Kind,
         caller: &Arc<Caller>,
         height: Height,
-        work: impl FnOnce(&Self, &Block) -> Result<T, Rejection> + Clone + Send + 'static,
+        work: impl FnOnce(&Self, &Tip, Option<Arc<Transfers>>) -> Result<T, Rejection> + Clone + Send + 'static,
     ) -> Result<T, Rejection> {
         let mut fetched = None;
         loop {
             let (work, transfers) = (work.clone(), fetched.clone());
-            let prove =
-                move |api: &Self, tip: &Tip| work(api, &*api.history.block_of(tip, height, transfers)?);
-            match self.prove(caller, prove).await {
+            match self.prove(kind, caller, move |api, tip| work(api, tip, transfers)).await {
                 Err(Rejection::Refused(Refusal::HistoryUnavailable)) if fetched.is_none() => {}
                 answer => return answer,
             }

@@ -72,6 +72,16 @@ impl<T> FairQueue<T> {
         self.wait(|lanes| lanes.pop(most)).await
     }
 
+    /// The same for one item, without waiting.
+    pub fn pop_one(&self) -> Option<(IpAddr, T)> {
+        let (client, mut items) = lock(&self.lanes).pop(1)?;
+        Some((client, items.pop()?))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.lanes).items == 0
+    }
+
     /// For work whose cost is known only afterwards.
     pub fn charge(&self, client: IpAddr, cost: u64) {
         lock(&self.lanes).edit(client, |lane| lane.tag += cost);

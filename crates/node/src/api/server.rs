@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, watch};
 use super::callers::Connection;
 use super::socket::Socket;
 use super::turns::in_turns;
-use super::{Api, Limits, readers, routes};
+use super::{Api, Limits, routes};
 use crate::cpu::give_way;
 use crate::handle::Handle;
 
@@ -45,10 +45,10 @@ pub struct Server {
 impl Server {
     pub fn start(listener: std::net::TcpListener, node: Handle, mut limits: Limits) -> io::Result<Self> {
         limits.connections = affordable(limits.connections)?;
+        // The blocking threads have no common bound, behind which signatures would wait for the disk. Each user has its own.
         let runtime = runtime::Builder::new_multi_thread()
             .thread_name("api")
             .worker_threads(limits.threads.get())
-            .max_blocking_threads(readers::READERS + 1)
             .on_thread_start(give_way(limits.nice))
             .enable_all()
             .build()?;

@@ -5,31 +5,34 @@
 //! searched, and whatever comes from a span is checked against a header. So no write waits for them, and neither a crash
 //! nor damage can shorten a list.
 
+mod former;
+mod sections;
+mod shelf;
 mod spans;
 mod upkeep;
+mod way;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tessel_ledger::{Excerpt, State, account_paths, take_back};
-use tessel_protocol::{Account, AccountNumber, Address, Chain, Hash, Header, Height, StateSummary};
-use tessel_protocol::{Transfer, merkle};
+use tessel_ledger::{RANGE_ACCOUNTS, State};
+use tessel_protocol::{Account, Address, Chain, Hash, Header, Height, StateSummary};
 
 use crate::background::Background;
 use crate::files::STATEMENTS;
 use crate::index::{Index, Key};
 use crate::{Order, Store, StoreError};
 use spans::Spans;
+use way::{RANGES_AT_ONCE, Way};
 
 /// The least work that a span holds, in transfers.
 pub const SPAN_TRANSFERS: u64 = 500_000;
-/// A balance is not worked out across more than this many spans' worth of blocks. Their spans are then still to be made.
-const MOST_SPANS_TAKEN_BACK: u64 = 4;
 
 pub(crate) struct Statements {
     pub index: Index,
-    pub spans: Arc<Spans>,
+    spans: Arc<Spans>,
     upkeep: Background,
 }
 
@@ -57,7 +60,7 @@ impl Store {
                 anchored,
                 is_threaded,
             )?,
-            spans: Spans::open(folder.inner("spans"), chain.genesis().state, span_transfers)?.into(),
+            spans: Spans::open(&folder, chain.genesis().state, span_transfers)?.into(),
             upkeep: Background::new("statements", is_threaded)?,
         };
         self.workers()?.statements.get_or_init(|| statements);
@@ -78,6 +81,10 @@ impl Store {
     fn statements(&self) -> Result<&Statements, StoreError> {
         let none = || StoreError::OutOfOrder("read statements that it does not keep".into());
         self.workers()?.statements.get().ok_or_else(none)
+    }
+
+    pub(crate) fn spans(&self) -> Result<&Spans, StoreError> {
+        Ok(&self.statements()?.spans)
     }
 
     /// Has a thread make the spans that are due, given the state after an applied block. Call it every few seconds.
@@ -110,110 +117,47 @@ impl Store {
         Ok(self.statements()?.index.candidates(&keys, heights, order, limit))
     }
 
-    /// An applied block's transfers from or to any of the addresses. `choose` is shown their positions, and leaves those
-    /// that are wanted. `None` if the body is not here. `later` is the state after that block or any later one.
-    pub fn transfers_naming(
-        &self,
-        addresses: &[Address],
-        height: Height,
-        later: &State,
-        choose: impl FnOnce(&mut Vec<u32>),
-    ) -> Result<Option<Vec<Proved<Transfer>>>, StoreError> {
-        let Some(header) = self.header_at(height)? else { return Ok(None) };
-        let block = header.checkpoint();
-        let Some((place, _)) = self.place(&block)? else { return Ok(None) };
-        let Some((body, nonces)) = self.body(&block)?.zip(self.nonces(&block)?) else { return Ok(None) };
-        let wrong = || StoreError::damaged(format!("the body at height {height} does not match its header"));
-        let excerpt =
-            Excerpt::read(&body, &nonces, place.body.slot, self.chain, later).map_err(|_| wrong())?;
-        let mut positions = excerpt.positions(addresses);
-        choose(&mut positions);
-        if positions.is_empty() {
-            return Ok(Some(Vec::new()));
+    /// Notes the state after an applied block, from which its balances can later be proved. Any that is not noted has to
+    /// be worked out backwards. It copies one hash for each range.
+    pub fn note_state(&self, height: Height, state: &State) {
+        let accounts = state.summary().accounts;
+        if let Some(spans) = self.spans().ok().filter(|_| accounts > RANGE_ACCOUNTS) {
+            spans.note(height, state.crown(accounts).into());
         }
-        let spans = &self.statements()?.spans;
-        let outline = match spans.outline(&header) {
-            Some(outline) => outline,
-            None => {
-                let outline = excerpt.outline().map_err(|_| wrong())?;
-                spans.note(height, &outline);
-                Some(merkle::Tree::new(outline))
-                    .filter(|it| it.root() == header.transfers_root)
-                    .ok_or_else(wrong)?
-            }
-        };
-        let proved = excerpt.prove(&positions, &outline).map_err(|_| wrong())?;
-        Ok(Some(
-            proved.into_iter().zip(positions).map(|((transfer, path), at)| (transfer, at, path)).collect(),
-        ))
     }
 
-    /// Those of the addresses that had accounts after an applied block, given a later block's height and state. It
-    /// hashes every account. `None` if a body that is needed is not here.
+    /// Those of the addresses that had accounts after an applied block, given a later block's height and state. It takes
+    /// back only the range of each. `None` if a body that is needed is not here.
     pub fn accounts_at(
         &self,
         addresses: &[Address],
         height: Height,
         later: (Height, &State),
     ) -> Result<Option<Vec<Proved<Account>>>, StoreError> {
-        let spans = &self.statements()?.spans;
+        let spans = self.spans()?;
         let Some(summary) = self.summary_at(spans, height)? else { return Ok(None) };
         let numbers = addresses.iter().filter_map(|address| Some(later.1.find(address)?.0));
         let numbers = Vec::from_iter(numbers.filter(|&number| number < summary.accounts));
         if numbers.is_empty() {
             return Ok(Some(Vec::new()));
         }
-        Ok(self.rewind(spans, height, later, &numbers)?.map(|Rewound { accounts, paths }| {
-            numbers
-                .into_iter()
-                .zip(paths)
-                .map(|(number, path)| (accounts[number as usize], number, path))
-                .collect()
-        }))
-    }
-
-    /// The state after a block, from the nearest later one that is known.
-    fn rewind(
-        &self,
-        spans: &Spans,
-        height: Height,
-        (tip, state): (Height, &State),
-        numbers: &[AccountNumber],
-    ) -> Result<Option<Rewound>, StoreError> {
-        let span = spans.first_ending_from(height).filter(|span| span.end <= tip + 1);
-        let between = height + 1..span.as_ref().map_or(tip + 1, |span| span.end);
-        let is_held = between.is_empty() || self.held()?.gaps(&between).next().is_none();
-        let Some(summary) = self.summary_at(spans, height)?.filter(|_| is_held) else { return Ok(None) };
-        let (mut work, mut blocks) = (0, Vec::new());
-        for later in between.start.0..between.end.0 {
-            let Some(header) = self.header_at(Height(later))? else { return Ok(None) };
-            work += weight(&header);
-            if work > MOST_SPANS_TAKEN_BACK * spans.work(state) {
-                return Err(StoreError::Indexing);
+        let Some(way) = Way::to(self, spans, height, later)? else { return Ok(None) };
+        let crown = spans.crown(height, &summary).ok_or(StoreError::Indexing)?;
+        let (sorted, mut proved) =
+            (Vec::from_iter(BTreeSet::from_iter(numbers.iter().copied())), BTreeMap::new());
+        let by_range = Vec::from_iter(sorted.chunk_by(|a, b| a / RANGE_ACCOUNTS == b / RANGE_ACCOUNTS));
+        for some in by_range.chunks(RANGES_AT_ONCE) {
+            let wanted = Vec::from_iter(some.iter().map(|near| near[0] / RANGE_ACCOUNTS));
+            let Some(ranges) = way.follow(&wanted, summary.accounts)? else { return Ok(None) };
+            let state = later.1.with_ranges(&ranges);
+            for &number in some.iter().copied().flatten() {
+                proved.insert(
+                    number,
+                    state.prove_under(&crown, summary.accounts, number).ok_or_else(|| way.blame(height))?,
+                );
             }
-            blocks.extend((header.transfers > 0).then(|| header.checkpoint()));
         }
-
-        let mut accounts = Vec::with_capacity(summary.accounts as usize);
-        accounts.extend(state.accounts().take(summary.accounts as usize));
-        if span.as_ref().is_some_and(|span| !spans.restore(span, &mut accounts)) {
-            return Err(StoreError::Indexing);
-        }
-        let wrong = || StoreError::damaged(format!("the state at height {height} does not match its header"));
-        for block in blocks {
-            let Some(((place, _), body)) = self.place(&block)?.zip(self.body(&block)?) else {
-                return Ok(None);
-            };
-            take_back(&mut accounts, place.body.slot, &body).map_err(|_| wrong())?;
-        }
-        match (account_paths(&accounts, numbers), span) {
-            ((root, paths), _) if root == summary.root => Ok(Some(Rewound { accounts, paths })),
-            (_, Some(span)) => {
-                spans.discard(&span);
-                Err(StoreError::Indexing)
-            }
-            (_, None) => Err(wrong()),
-        }
+        Ok(Some(numbers.iter().map(|number| (proved[number].0, *number, proved[number].1.clone())).collect()))
     }
 
     fn summary_at(&self, spans: &Spans, height: Height) -> Result<Option<StateSummary>, StoreError> {
@@ -221,12 +165,8 @@ impl Store {
     }
 }
 
-struct Rewound {
-    accounts: Vec<Account>,
-    paths: Vec<Vec<Hash>>,
-}
-
-/// What it costs to take a block back, in transfers. Reading its header costs as much as some dozens.
+/// What a block adds to a span, in transfers. Reading its header costs as much as some dozens, and any new crown takes room.
 fn weight(header: &Header) -> u64 {
-    64 + u64::from(header.transfers)
+    let crown = if header.transfers > 0 { header.state.accounts / RANGE_ACCOUNTS } else { 0 };
+    64 + u64::from(header.transfers) + u64::from(crown)
 }

@@ -1,37 +1,41 @@
-//! A span is a file about a run of blocks: the outline of each, and every account's balance and nonce after the last.
+//! What makes old blocks and states quick to prove.
 //!
-//! It is named by its first and last heights. It begins with an offset for each block and one more, of eight bytes each.
-//! A block's outline lies between its offset and the next. The balances follow the last, compressed and checksummed.
+//! A *span* is a file about a run of blocks. Its [sections](super::sections) are, in order: each block's guide; the crown
+//! before the first block, and after each; and for each range of accounts, the sums of what the blocks did to it.
+//! At the end of some spans every balance and nonce is *saved*, in a file with a section for each range.
 
-use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
-use std::path::PathBuf;
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use tessel_ledger::State;
-use tessel_protocol::{Account, Hash, Header, Height, StateSummary, merkle};
+use rangemap::RangeMap;
+use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, State};
+use tessel_protocol::{Hash, Header, Height, StateSummary, merkle};
 
-use crate::files::{Folder, Reader, compress};
-use crate::fs::{Draft, seal, unseal};
+use super::sections;
+use super::shelf::{Shelf, Span};
+use crate::files::{Folder, compress};
 use crate::{Heights, StoreError};
 
-/// With so many transfers for each account, the balances take about three bytes a transfer.
-const TRANSFERS_PER_ACCOUNT: u64 = 2;
-/// About 20 MB, for blocks of 2,000 transfers.
-const MOST_LOOSE_OUTLINES: usize = 16_384;
-const OFFSET_BYTES: u64 = 8;
+/// 64 MB, which is four times what a span can have.
+const MOST_LOOSE_HASHES: usize = 2_000_000;
 
-pub type Span = Range<Height>;
+pub(super) type Crown = Arc<[Hash]>;
+/// The balances of some accounts, and their nonces.
+pub(super) type Columns = (Vec<u64>, Vec<u64>);
 
 pub(crate) struct Spans {
-    folder: Folder,
     pub(super) genesis: StateSummary,
-    least_work: u64,
-    /// Each span's start, by its end.
-    files: Mutex<BTreeMap<Height, Height>>,
-    /// The outlines of blocks that are in no span yet.
-    loose: Mutex<BTreeMap<Height, Vec<Hash>>>,
+    /// The weight of blocks at which a span is due.
+    pub(super) work: u64,
+    pub(super) files: Shelf,
+    /// Each is named by the one block after which it was saved.
+    pub(super) saved: Shelf,
+    /// The spans of release 0.1, which are yet to be converted.
+    pub(super) former: Shelf,
+    /// The crowns after blocks that are in no span yet.
+    pub(super) loose: Mutex<RangeMap<Height, Crown>>,
     /// The state that the upkeep is to go by next.
     pub(super) latest: Mutex<Option<(Height, State)>>,
     /// For the start of each run that is too light for a span, how far it has been weighed, and its weight.
@@ -39,144 +43,134 @@ pub(crate) struct Spans {
     pub(super) is_closing: AtomicBool,
 }
 
+/// The numbers of a span's sections.
+pub(super) struct Layout<'a>(pub &'a Span);
+
+impl Layout<'_> {
+    pub fn guide(&self, height: Height) -> u32 {
+        height.0 - self.0.start.0
+    }
+
+    pub fn crown(&self, height: Height) -> u32 {
+        self.guide(self.0.end) + self.guide(height + 1)
+    }
+
+    pub fn sums(&self, range: u32) -> u32 {
+        self.crown(self.0.end) + range
+    }
+}
+
 impl Spans {
-    pub(super) fn open(folder: Folder, genesis: StateSummary, least_work: u64) -> Result<Self, StoreError> {
-        folder.fs.create_folder(&folder.path)?;
-        let mut files = BTreeMap::new();
-        for name in folder.fs.list(&folder.path)? {
-            let heights =
-                name.split_once('-').and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
-            match heights.filter(|(first, last)| first <= last) {
-                Some((first, last)) => _ = files.insert(Height(last) + 1, Height(first)),
-                None if name.ends_with(".draft") => folder.fs.remove(&folder.path.join(name))?,
-                None => {}
-            }
-        }
+    pub(super) fn open(folder: &Folder, genesis: StateSummary, work: u64) -> Result<Self, StoreError> {
+        let shelf = |name, ending| Shelf::open(folder.inner(name), ending);
+        let (files, former, saved) = (shelf("spans", ".span")?, shelf("spans", "")?, shelf("balances", "")?);
         let (loose, latest, weighed, is_closing) = Default::default();
-        Ok(Self { folder, genesis, least_work, files: Mutex::new(files), loose, latest, weighed, is_closing })
+        Ok(Self { genesis, work, files, saved, former, loose, latest, weighed, is_closing })
     }
 
-    /// The weight of blocks at which a span is due.
-    pub(super) fn work(&self, state: &State) -> u64 {
-        self.least_work.max(TRANSFERS_PER_ACCOUNT * u64::from(state.summary().accounts))
-    }
-
-    /// Keeps a block's outline until its span is made. That of a small block is empty, and is not needed.
-    pub fn note(&self, height: Height, outline: &[Hash]) {
-        if outline.len() > 1 {
-            let mut loose = self.loose.lock();
-            loose.insert(height, outline.to_vec());
-            if loose.len() > MOST_LOOSE_OUTLINES {
-                loose.pop_first();
-            }
+    /// Keeps the crown after a block until its span is made.
+    pub(super) fn note(&self, height: Height, crown: Crown) {
+        let (most, mut loose) = (MOST_LOOSE_HASHES / crown.len().max(1), self.loose.lock());
+        loose.insert(height..height + 1, crown);
+        if let Some((oldest, _)) = loose.first_range_value().filter(|_| loose.len() > most) {
+            let oldest = oldest.clone();
+            loose.remove(oldest);
         }
     }
 
-    /// The first span whose last block is at this height or above.
-    pub(super) fn first_ending_from(&self, height: Height) -> Option<Span> {
-        self.files.lock().range(height + 1..).next().map(|(&end, &start)| start..end)
-    }
-
-    /// The tree over a block's outline, if that is here and leads to the header's root.
-    pub(super) fn outline(&self, header: &Header) -> Option<merkle::Tree> {
-        let groups = tessel_ledger::outline_length(header.transfers);
-        let checked = |outline: Vec<Hash>| {
-            let tree = (outline.len() == groups).then(|| merkle::Tree::new(outline));
-            tree.filter(|tree| tree.root() == header.transfers_root)
+    /// The tree over the crown after a block, if that is here and leads to the state's root.
+    pub(super) fn crown(&self, height: Height, state: &StateSummary) -> Option<merkle::Tree> {
+        let checked = |crown: Vec<Hash>| {
+            let is_whole = crown.len() == state.accounts.div_ceil(RANGE_ACCOUNTS) as usize;
+            is_whole.then(|| merkle::Tree::new(crown)).filter(|tree| tree.root() == state.root)
         };
-        if groups <= 1 {
-            return checked(vec![header.transfers_root; groups]);
+        if state.accounts <= RANGE_ACCOUNTS {
+            return Some(merkle::Tree::new(vec![state.root]));
         }
-        let loose = self.loose.lock().get(&header.height).cloned();
-        loose.and_then(checked).or_else(|| {
-            let span = self.first_ending_from(header.height).filter(|span| span.contains(&header.height))?;
-            self.read(&span, |file| {
-                let offset = offset_at(file, header.height.0 - span.start.0)?;
-                let bytes = file.read(offset, groups * size_of::<Hash>())?;
-                checked(bytes.as_chunks().0.iter().copied().map(Hash).collect())
-                    .ok_or_else(|| file.broken(offset))
+        let loose = self.loose.lock().get(&height).cloned();
+        loose.and_then(|crown| checked(crown.to_vec())).or_else(|| {
+            let span = self.files.first_ending_from(height).filter(|span| span.start <= height + 1)?;
+            self.files.read(&span, |file| {
+                let page: Vec<(Hash, Vec<Hash>)> =
+                    file.expand(&sections::read(file, Layout(&span).crown(height))?)?;
+                let crown = page.into_iter().find(|(root, _)| *root == state.root);
+                crown.and_then(|(_, crown)| checked(crown)).ok_or_else(|| file.broken(0))
             })
         })
     }
 
-    /// Gives these first accounts the balances and nonces that they had at a span's end. False if those cannot be read.
-    pub(super) fn restore(&self, span: &Span, accounts: &mut [Account]) -> bool {
-        let restore = |file: &Reader| {
-            let offset = offset_at(file, span.end.0 - span.start.0)?;
-            let sealed = file.read(offset, (file.file.size()? - offset) as usize)?;
-            let (balances, nonces): (Vec<u64>, Vec<u64>) =
-                file.expand(unseal(&sealed).ok_or_else(|| file.broken(offset))?)?;
-            for (account, saved) in accounts.iter_mut().zip(balances.into_iter().zip(nonces)) {
-                (account.balance, account.nonce) = saved;
-            }
-            Ok(())
-        };
-        self.read(span, restore).is_some()
+    /// A block of one group is as quick without a guide, so no span has that.
+    pub fn guide(&self, header: &Header) -> Option<Guide> {
+        let span = self.files.first_ending_from(header.height);
+        let span = span.filter(|span| span.contains(&header.height) && header.transfers > GROUP_TRANSFERS)?;
+        self.files.read(&span, |file| {
+            let bytes = sections::read(file, Layout(&span).guide(header.height))?;
+            Guide::read(bytes, header.transfers, header.transfers_root).ok_or_else(|| file.broken(0))
+        })
     }
 
-    fn read<T>(&self, span: &Span, read: impl FnOnce(&Reader) -> Result<T, StoreError>) -> Option<T> {
-        let read = self.folder.open(self.path(span)).and_then(|file| read(&file));
-        if read.as_ref().is_err_and(StoreError::is_damage) {
-            self.discard(span);
-        }
-        read.ok()
+    /// Takes a whole span back. `None` if it cannot be read.
+    pub(super) fn take_back(&self, span: &Span, wanted: &[u32], ranges: &mut Ranges) -> Option<()> {
+        self.files.read(span, |file| {
+            wanted.iter().try_for_each(|&range| {
+                let sums = sections::read(file, Layout(span).sums(range))?;
+                ranges.take_back_sums(range, &sums).ok_or_else(|| file.broken(0))
+            })
+        })
     }
 
-    /// `outlines` has one for each block of the span.
-    pub(super) fn write(
+    /// Gives accounts the balances and nonces that were saved. `None` if those cannot be read.
+    pub(super) fn restore(&self, saved: &Span, wanted: &[u32], ranges: &mut Ranges) -> Option<()> {
+        self.saved.read(saved, |file| {
+            wanted.iter().try_for_each(|&range| {
+                let (balances, nonces): Columns = file.expand(&sections::read(file, range)?)?;
+                for (account, saved) in
+                    ranges.accounts(range).iter_mut().zip(balances.into_iter().zip(nonces))
+                {
+                    (account.balance, account.nonce) = saved;
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Saves the balances after a block, given those of each range.
+    pub(super) fn save(
         &self,
-        span: &Span,
-        outlines: &[Vec<Hash>],
-        accounts: &[Account],
+        height: Height,
+        ranges: impl Iterator<Item = Columns>,
     ) -> Result<(), StoreError> {
-        let mut offsets = vec![OFFSET_BYTES * (outlines.len() as u64 + 1)];
-        for outline in outlines {
-            offsets.push(offsets[offsets.len() - 1] + size_of_val(&outline[..]) as u64);
-        }
-        let columns: (Vec<u64>, Vec<u64>) = accounts.iter().map(|it| (it.balance, it.nonce)).unzip();
-        let mut draft = Draft::new(&*self.folder.fs, &self.path(span))?;
-        let pieces = [offsets.iter().flat_map(|offset| offset.to_le_bytes()).collect()]
-            .into_iter()
-            .chain(outlines.iter().map(|outline| outline.iter().flat_map(|hash| hash.0).collect()));
-        let balances = seal(compress(&columns)?.into());
-        // In small pieces, so that no sync of the draft is long.
-        let mut pieces = pieces.chain(balances.chunks(1 << 16).map(|piece| balances.slice_ref(piece)));
-        let written = pieces.try_for_each(|piece| draft.push(piece)).and_then(|()| draft.finish());
-        // The next try has another name, so on a full disk drafts would pile up.
-        written.inspect_err(|_| _ = self.folder.fs.remove(&self.path(span).with_added_extension("draft")))?;
-        self.files.lock().insert(span.end, span.start);
-        self.loose.lock().retain(|height, _| !span.contains(height));
-        Ok(())
+        let fill = |file: &mut sections::Writer| {
+            for (range, columns) in (0..).zip(ranges) {
+                if self.is_closing() {
+                    return Ok(false);
+                }
+                file.push([range], compress(&columns)?)?;
+            }
+            Ok(true)
+        };
+        self.saved.write(&(height..height + 1), fill).map(drop)
     }
 
-    /// Deletes the spans of which no block is held, and returns the held heights that none covers.
+    pub(super) fn is_closing(&self) -> bool {
+        self.is_closing.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Deletes the files that no held block needs, and returns the held heights that no span covers.
     pub(super) fn fit(&self, held: &Heights) -> Heights {
-        let (files, mut uncovered) = (self.files.lock().clone(), held.clone());
-        for span in files.into_iter().map(|(end, start)| start..end) {
-            if held.overlaps(&span) { uncovered.remove(span) } else { _ = self.remove(&span) }
+        let (mut uncovered, mut needed) = (held.clone(), held.clone());
+        // The end of a span whose balances can be had only by way of the next.
+        let mut leaning = None;
+        for span in self.files.all() {
+            if held.overlaps(&span) || leaning == Some(span.start) {
+                leaning = self.saved.ending_at(span.end - 1).is_none().then_some(span.end);
+                uncovered.remove(span.clone());
+                needed.insert(span);
+            } else {
+                self.files.remove(&span);
+            }
         }
+        self.saved.all().iter().filter(|it| !needed.overlaps(it)).for_each(|it| _ = self.saved.remove(it));
         uncovered
     }
-
-    pub(super) fn discard(&self, span: &Span) {
-        if self.remove(span) {
-            tracing::warn!(file = %self.path(span).display(), "a file for statements is damaged, so it is built again");
-        }
-    }
-
-    /// If this fails or a power cut undoes it, the reason to remove the file is found again.
-    fn remove(&self, span: &Span) -> bool {
-        self.folder.fs.remove(&self.path(span)).ok();
-        self.files.lock().remove(&span.end).is_some()
-    }
-
-    fn path(&self, span: &Span) -> PathBuf {
-        self.folder.path.join(format!("{:010}-{:010}", span.start.0, span.end.0 - 1))
-    }
-}
-
-fn offset_at(file: &Reader, place: u32) -> Result<u64, StoreError> {
-    let at = OFFSET_BYTES * u64::from(place);
-    let offset = file.decode(&file.read(at, OFFSET_BYTES as usize)?)?;
-    if offset <= file.file.size()? { Ok(offset) } else { Err(file.broken(at)) }
 }

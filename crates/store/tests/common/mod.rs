@@ -45,6 +45,11 @@ impl World {
 
     /// A block in the slot with its round's number, whose transfers are between wallets drawn evenly.
     pub fn block(&self, parent: Option<&Block>, round: u32, transfers: u32) -> Block {
+        self.block_opening(parent, round, transfers, 0)
+    }
+
+    /// The same, with so many of the transfers to new accounts.
+    pub fn block_opening(&self, parent: Option<&Block>, round: u32, transfers: u32, new: u32) -> Block {
         let state = parent.map_or(&self.genesis, |parent| &parent.state);
         let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Slot(round - 1));
         let mut nonces = std::collections::HashMap::new();
@@ -55,8 +60,9 @@ impl World {
             let next = nonces.entry(from.address).or_insert(from.nonce);
             let (chain, nonce) = (self.chain.id(), std::mem::replace(next, *next + 1));
             let (from, to, last_valid_slot) = (from.address, to.address, Slot(round + 900));
+            let (to, fee) = if i < new { (Address(noise), 100) } else { (to, 1) };
             let transfer =
-                Transfer { chain, from, to, amount: 1_000, fee: 1, nonce, last_valid_slot, tag: None };
+                Transfer { chain, from, to, amount: 1_000, fee, nonce, last_valid_slot, tag: None };
             let signature = WalletSignature(std::array::from_fn(|at| noise[at % 32]));
             pool.admit(
                 Verified::from_own_disk(SignedTransfer { transfer, signature }),

@@ -8,6 +8,7 @@ use tessel_protocol::{Account, AccountProof, Address};
 use super::{Called, Shared, with_proof};
 use crate::api::Rejection;
 use crate::api::extract::Path;
+use crate::api::readers::Kind;
 
 /// An address in a path, where a person may have put it.
 pub struct Entered(pub Address);
@@ -45,7 +46,8 @@ pub async fn account_proof(
     Path(Entered(address)): Path<Entered>,
 ) -> Result<Response, Rejection> {
     api.check_serving()?;
-    let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;
+    let proof =
+        api.prove(Kind::Balances, &caller, move |api, tip| api.history.account(tip, &address)).await?;
     let mut proof =
         proof.ok_or(Rejection::NotFound("no final block has paid this address; ask again once one has"))?;
     proof.finality = proof.finality.abridged(caller.most_descendants());

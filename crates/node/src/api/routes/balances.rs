@@ -10,6 +10,7 @@ use utoipa::IntoParams;
 
 use super::{Called, Shared, prove_in_json};
 use crate::api::extract::Query;
+use crate::api::readers::Kind;
 use crate::api::{Rejection, statements};
 
 #[derive(Deserialize, IntoParams)]
@@ -59,18 +60,11 @@ pub async fn balances(
     Query(At { height }): Query<At>,
 ) -> Result<Response, Rejection> {
     let (addresses, most) = (chosen.addresses()?, caller.most_descendants());
-    // An old state is hashed whole, which must never take all the readers.
-    let _turn = match height {
-        Some(_) => Some(
-            api.rewinding
-                .take(caller.client())
-                .await
-                .ok_or(Rejection::Busy("too many ask for old balances"))?,
-        ),
-        None => api.check_serving().map(|()| None)?,
+    let kind = match height {
+        Some(_) => Kind::Statements,
+        None => api.check_serving().map(|()| Kind::Balances)?,
     };
-    prove_in_json(&api, &caller, move |api, tip| {
-        let _turn = _turn;
+    prove_in_json(&api, kind, &caller, move |api, tip| {
         statements::balances(api, tip, &addresses, height.unwrap_or(tip.height), most)
     })
     .await
@@ -87,7 +81,7 @@ pub async fn heights(
     Query(When { time }): Query<When>,
 ) -> Result<Response, Rejection> {
     let most = caller.most_descendants();
-    prove_in_json(&api, &caller, move |api, tip| {
+    prove_in_json(&api, Kind::Statements, &caller, move |api, tip| {
         let height = statements::height_before(api, tip, time)?;
         if height == tip.height {
             api.check_current(tip)?;

@@ -20,6 +20,7 @@ use super::{
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
 use crate::api::history::descendants;
+use crate::api::readers::Kind;
 use crate::api::{Api, Rejection};
 
 const MAX_PAGE_BLOCKS: u8 = 100;
@@ -81,7 +82,7 @@ pub async fn headers(
         }
         holder.hold(to_json(&HeaderPage { headers }).into())
     };
-    Ok(([(CONTENT_TYPE, JSON)], api.prove(&caller, read).await?).into_response())
+    Ok(([(CONTENT_TYPE, JSON)], api.prove(Kind::Blocks, &caller, read).await?).into_response())
 }
 
 /// The final blocks after a cursor.
@@ -189,5 +190,8 @@ pub(super) async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Res
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {
     let (holder, most) = (Arc::clone(caller), caller.most_descendants());
-    api.prove_from(caller, height, move |api, block| holder.hold(block.json(api.node.store(), most)?)).await
+    let read = move |api: &Api, tip: &_, fetched| {
+        holder.hold(api.history.block_of(tip, height, fetched)?.json(api.node.store(), most)?)
+    };
+    api.prove_from(Kind::Blocks, caller, height, read).await
 }

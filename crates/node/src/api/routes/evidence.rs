@@ -11,6 +11,7 @@ use tessel_protocol::{Chain, Evidence, EvidenceError, Offence};
 
 use super::{Called, Shared};
 use crate::api::callers::Caller;
+use crate::api::readers::Kind;
 use crate::api::{Api, Rejection, extract};
 
 /// Room for a charge against each of 1,200 validators.
@@ -38,15 +39,15 @@ pub async fn hand_in(
     let text = extract::bytes(&caller, body, MAX_EVIDENCE_BYTES).await?;
     // The text keeps its room to the end, for the offences that are read from it.
     let _room = text.clone();
-    let evidence: Evidence = api.read(&caller, move |_, _| extract::parse(&text)).await?;
+    let evidence: Evidence = api.read(Kind::Claims, &caller, move |_, _| extract::parse(&text)).await?;
     if evidence.epoch_number() > api.node.chain().epoch().number {
         return halt_ahead(&api, &caller, evidence).await.map(Json);
     }
-    let (chain, news) = api.read(&caller, move |api, _| news(api, evidence)).await?;
+    let (chain, news) = api.read(Kind::Claims, &caller, move |api, _| news(api, evidence)).await?;
     // One turn for each, so that a long file waits for the readers and is cut short by the caller's rate.
     for offence in news.iter().cloned() {
         let (epoch, chain) = (chain.epoch().number, chain.clone());
-        let verified = api.read(&caller, move |_, _| Ok(offence.verify(&chain)?)).await?;
+        let verified = api.read(Kind::Claims, &caller, move |_, _| Ok(offence.verify(&chain)?)).await?;
         if verified.halts(epoch, &api.node.furthest()) {
             check_may_halt(&api)?;
         }
@@ -72,13 +73,14 @@ async fn halt_ahead(
     let is_false =
         |error| Rejection::Malformed(format!("its handovers do not lead on from this node's: {error}"));
     for handover in std::mem::take(&mut evidence.handovers).into_iter().filter(|it| it.terms.epoch > known) {
-        way = api.read(caller, move |_, _| way.follow(vec![handover]).map_err(is_false)).await?;
+        way =
+            api.read(Kind::Claims, caller, move |_, _| way.follow(vec![handover]).map_err(is_false)).await?;
     }
     let chain = way.furthest().in_epoch(epoch).ok_or(Refusal::CatchingUp)?;
     evidence.check_form(&chain)?;
     let fork = evidence.fork(&chain).filter(|_| evidence.halts(way.furthest())).ok_or(Refusal::CatchingUp)?;
     let (unverified, its_chain) = (fork.clone(), chain.clone());
-    let verified = api.read(caller, move |_, _| Ok(unverified.verify(&its_chain)?)).await?;
+    let verified = api.read(Kind::Claims, caller, move |_, _| Ok(unverified.verify(&its_chain)?)).await?;
     check_may_halt(api)?;
     if !api.node.accuse_later(way, epoch, verified) {
         return Err(NO_ROOM);

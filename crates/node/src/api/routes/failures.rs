@@ -8,6 +8,7 @@ use tessel_protocol::{FailureProof, FailureReason, Transfer};
 
 use super::{Called, Shared, with_proof};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
+use crate::api::readers::Kind;
 use crate::api::{Api, Rejection};
 use crate::handle::Tip;
 
@@ -28,7 +29,7 @@ pub async fn failure(
     }
     api.check_serving()?;
     let transfer = request.transfer;
-    let reason = api.prove(&caller, move |api, tip| find_reason(api, tip, &transfer)).await?;
+    let reason = api.prove(Kind::Receipts, &caller, move |api, tip| find_reason(api, tip, &transfer)).await?;
     let wrong = Rejection::Unprovable("what this node holds does not prove it; ask another");
     let mut proof = FailureProof::new(&api.node.chain(), transfer, reason).ok_or(wrong)?;
     let finality = proof.reason.finality_mut();

@@ -38,6 +38,7 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::callers::{Caller, with_claim};
+use super::readers::Kind;
 use super::{Api, Rejection};
 use crate::handle::Tip;
 
@@ -210,11 +211,12 @@ fn with_proof(caller: &Caller, descendants: usize, answer: &impl Serialize) -> R
 /// A large answer, which a reader makes and writes out at the client's expense.
 async fn prove_in_json<T: Serialize>(
     api: &Arc<Api>,
+    kind: Kind,
     caller: &Arc<Caller>,
     work: impl FnOnce(&Api, &Tip) -> Result<T, Rejection> + Send + 'static,
 ) -> Result<Response, Rejection> {
     let holder = Arc::clone(caller);
-    let text = api.prove(caller, move |api, tip| holder.hold(to_json(&work(api, tip)?).into())).await?;
+    let text = api.prove(kind, caller, move |api, tip| holder.hold(to_json(&work(api, tip)?).into())).await?;
     Ok(([(CONTENT_TYPE, JSON)], text).into_response())
 }
 

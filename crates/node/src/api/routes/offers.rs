@@ -9,6 +9,7 @@ use tessel_protocol::encode;
 use tessel_replica::MAX_ANSWER_BYTES;
 
 use super::{Called, Shared};
+use crate::api::readers::Kind;
 use crate::api::{Rejection, extract};
 use crate::salvage;
 
@@ -22,11 +23,11 @@ use crate::salvage;
 pub async fn offer(State(api): Shared, Extension(caller): Called, body: Body) -> Result<Response, Rejection> {
     let answer = extract::bytes(&caller, body, MAX_ANSWER_BYTES).await?;
     let questions = if answer.is_empty() {
-        api.read(&caller, |api, _| Ok(salvage::questions(&api.node)?)).await?
+        api.read(Kind::Followers, &caller, |api, _| Ok(salvage::questions(&api.node)?)).await?
     } else {
         let unread = |error| Rejection::Malformed(format!("this is not a follower's answer: {error}"));
         let encoded = answer.clone();
-        let read = api.read(&caller, move |api, _| {
+        let read = api.read(Kind::Followers, &caller, move |api, _| {
             Ok(salvage::read(&api.node, &borsh::from_slice(&encoded).map_err(unread)?)?)
         });
         read.await?.finish(&api.node).await

@@ -13,6 +13,7 @@ use tessel_replica::{Status, accounts};
 
 use super::node::large;
 use super::{Called, Shared};
+use crate::api::readers::Kind;
 use crate::api::{Rejection, extract};
 
 /// Several times the longest.
@@ -41,7 +42,7 @@ pub async fn request_seat(
 ) -> Result<StatusCode, Rejection> {
     let request: SeatRequest = extract::parse(&extract::bytes(&caller, body, MAX_REQUEST_BYTES).await?)?;
     api.check_serving()?;
-    let verified = api.read(&caller, move |api, tip| {
+    let verified = api.read(Kind::Claims, &caller, move |api, tip| {
         let status = api.node.status();
         let (chain, registry) = footing(&status)?;
         let request = request.verify(&chain, registry)?;

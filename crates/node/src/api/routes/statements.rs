@@ -26,6 +26,7 @@ use super::{
 };
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
+use crate::api::readers::Kind;
 use crate::api::statements::{self, Search};
 use crate::api::{Api, Rejection};
 
@@ -84,7 +85,7 @@ pub async fn account_transfers(
         cursor,
         ..search(&caller, [address].into(), period)
     };
-    prove_in_json(&api, &caller, move |api, tip| search.page(api, tip)).await
+    prove_in_json(&api, Kind::Statements, &caller, move |api, tip| search.page(api, tip)).await
 }
 
 /// All the transfers from and to an account, oldest first, as CSV with no proofs.
@@ -140,7 +141,7 @@ async fn rows(
         let period = Period { from: Some(from), to: Some(to), ..Period::default() };
         Ok((holder.hold(text.into())?, next.map(|_| Search { period, cursor: next, ..search })))
     };
-    api.prove(caller, read).await
+    api.prove(Kind::Statements, caller, read).await
 }
 
 /// The transfers from and to some accounts after a cursor, and each new one as it becomes final.
@@ -228,7 +229,7 @@ impl Watcher {
             let updates = updates.chain(balances.map(|it| AccountUpdate::Balances { balances: it.into() }));
             Ok((holder.hold(Vec::from_iter(updates.map(|it| to_line(&it))).concat().into())?, step))
         };
-        let ((lines, step), now) = (self.api.prove(&self.caller, read).await?, Instant::now());
+        let ((lines, step), now) = (self.api.prove(Kind::Watches, &self.caller, read).await?, Instant::now());
         self.next = step.next.unwrap_or(Position::start_of(step.to + 1));
         self.last_entry = if step.has_entries { now } else { self.last_entry };
         self.last_balances = if step.has_balances { now } else { self.last_balances };

@@ -9,6 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Called, Shared, node::large};
 use crate::api::extract::{Path, Query};
+use crate::api::readers::Kind;
 use crate::api::{Api, Rejection};
 use crate::handle::Tip;
 
@@ -52,7 +53,10 @@ pub async fn summary(
         api.check_serving()?;
     }
     let from = from.unwrap_or(0) as usize;
-    large(&caller, &api.prove(&caller, move |api, tip| summarize(api, tip, height, from)).await?)
+    large(
+        &caller,
+        &api.prove(Kind::Blocks, &caller, move |api, tip| summarize(api, tip, height, from)).await?,
+    )
 }
 
 fn summarize(api: &Api, tip: &Tip, height: Height, from: usize) -> Result<BlockSummary, Rejection> {

@@ -13,6 +13,7 @@ use tessel_store::StoreError;
 
 use super::{Called, Shared};
 use crate::api::history::final_in;
+use crate::api::readers::Kind;
 use crate::api::{Api, Rejection, extract};
 
 const MAX_REQUEST_BYTES: usize = 8_192;
@@ -38,12 +39,13 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         Request::Holding { .. } | Request::Pieces { source: Source::Record { .. } | Source::Bodies, .. }
     ) {
         let request = question.request.clone();
-        let errand = api.read(&caller, move |api, tip| Ok(errand_for(api, tip.height, &request)?));
+        let errand =
+            api.read(Kind::Followers, &caller, move |api, tip| Ok(errand_for(api, tip.height, &request)?));
         if let Some(errand) = errand.await? {
             found = Some(api.run_errand(&caller, errand).await?);
         }
     }
-    let answer = api.read(&caller, move |api, _| {
+    let answer = api.read(Kind::Followers, &caller, move |api, _| {
         let (chain, Question { request, tag }) = (api.node.chain(), question);
         let serve =
             |request| tessel_replica::serve_follower(api.node.store(), &chain, &Question { request, tag });

@@ -21,6 +21,7 @@ use crate::api::errands::FETCHING;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
 use crate::api::mailbox::{self, Answer, Letter};
 use crate::api::quota::Claim;
+use crate::api::readers::Kind;
 use crate::api::{Api, LookUp, Rejection};
 
 /// Waiting is the default, so that the plainest request ends with a receipt.
@@ -129,7 +130,11 @@ pub async fn transfer(
         if height > api.node.tip().height {
             api.check_serving()?;
         }
-        let proof = api.prove_from(&caller, height, move |_, block| Ok(block.receipt(&id))).await?;
+        let find = move |api: &Api, tip: &_, fetched| match fetched {
+            None => api.history.find_in(tip, height, &id),
+            fetched => Ok(api.history.block_of(tip, height, fetched)?.receipt(&id)),
+        };
+        let proof = api.prove_from(Kind::Receipts, &caller, height, find).await?;
         let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
         return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
     }
@@ -145,7 +150,7 @@ async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> R
             found => Ok((found?, pooled)),
         }
     };
-    match api.prove(caller, search).await? {
+    match api.prove(Kind::Receipts, caller, search).await? {
         (LookUp::Paid(proof), _) => respond(caller, proof.transfer.id(), Answer::Final(proof)),
         (_, Some(id)) => by_id(Arc::clone(api), Arc::clone(caller), id, Duration::ZERO).await,
         (LookUp::Absent, None) => Err(UNKNOWN),
@@ -189,12 +194,14 @@ async fn settled(
     caller: &Arc<Caller>,
     id: TransferId,
 ) -> Result<Result<Answer, Rejection>, Rejection> {
-    let unknown =
-        match api.prove(caller, move |api, tip| api.look_up(tip, |history| history.find(tip, &id))).await? {
-            LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
-            LookUp::Absent => UNKNOWN,
-            LookUp::Unsure => FETCHING,
-        };
+    let unknown = match api
+        .prove(Kind::Receipts, caller, move |api, tip| api.look_up(tip, |history| history.find(tip, &id)))
+        .await?
+    {
+        LookUp::Paid(proof) => return Ok(Ok(Answer::Final(proof))),
+        LookUp::Absent => UNKNOWN,
+        LookUp::Unsure => FETCHING,
+    };
     Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())).ok_or(unknown))
 }
 
