@@ -20,6 +20,12 @@ impl TryFrom<String> for Proxy {
     }
 }
 
+impl Proxy {
+    pub(super) fn includes(&self, address: IpAddr) -> bool {
+        self.0.contains(&address.to_canonical())
+    }
+}
+
 impl From<Proxy> for String {
     fn from(proxy: Proxy) -> Self {
         proxy.0.to_string()
@@ -32,7 +38,7 @@ pub fn client_of(peer: IpAddr, headers: &HeaderMap, trusted: &[Proxy]) -> IpAddr
     let lines = headers.get_all("x-forwarded-for").into_iter().rev();
     let mut hops = lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','));
     let mut address = peer.to_canonical();
-    while trusted.iter().any(|proxy| proxy.0.contains(&address))
+    while trusted.iter().any(|proxy| proxy.includes(address))
         && let Some(hop) = hops.next().and_then(parse)
     {
         address = hop.to_canonical();

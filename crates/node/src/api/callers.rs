@@ -44,6 +44,8 @@ pub struct Callers {
     is_stopping: AtomicBool,
     accounts: Mutex<HashMap<IpAddr, Arc<Account>>>,
     pub connections: Arc<Quota>,
+    /// Requests over HTTP/2, each of which stands for a connection to a proxy. They need no files.
+    pub multiplexed: Arc<Quota>,
     pub seats: Arc<Quota>,
     pub bytes: Arc<Quota>,
 }
@@ -60,6 +62,8 @@ pub struct Caller {
     all: Arc<Callers>,
     holder: Arc<Holder>,
     account: Arc<Account>,
+    /// The quota that its connection is part of.
+    places: Arc<Quota>,
     /// What its present request prefers. A connection has one request at a time.
     is_brief: AtomicBool,
     reads_late: AtomicBool,
@@ -88,6 +92,7 @@ impl Callers {
             is_stopping: AtomicBool::new(false),
             accounts: Mutex::default(),
             connections: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
+            multiplexed: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
             seats: Quota::new(Resource::Seats, 0, 0),
             bytes: Quota::new(Resource::Bytes, 1_000_000 * usize::from(limits.buffer_megabytes), usize::MAX),
         })
@@ -102,14 +107,27 @@ impl Callers {
 
     /// There is always room, since this may be a health check.
     pub fn connect(self: &Arc<Self>, peer: IpAddr) -> Connection {
+        self.open(peer, &self.connections)
+    }
+
+    /// The same for one request over HTTP/2.
+    pub fn multiplex(self: &Arc<Self>, proxy: IpAddr) -> Connection {
+        self.open(proxy, &self.multiplexed)
+    }
+
+    pub fn is_proxy(&self, peer: IpAddr) -> bool {
+        self.limits.trusted_proxies.iter().any(|proxy| proxy.includes(peer))
+    }
+
+    fn open(self: &Arc<Self>, peer: IpAddr, places: &Arc<Quota>) -> Connection {
         let client = client_of(peer, &HeaderMap::new(), &[]);
-        let current = self.enter(Holder::new(self.next_holder.fetch_add(1, Relaxed), client));
+        let current = self.enter(Holder::new(self.next_holder.fetch_add(1, Relaxed), client), places);
         Connection { peer, current: Mutex::new(current) }
     }
 
-    fn enter(self: &Arc<Self>, holder: Holder) -> (Arc<Caller>, Option<Claim>) {
+    fn enter(self: &Arc<Self>, holder: Holder, places: &Arc<Quota>) -> (Arc<Caller>, Option<Claim>) {
         let mut known = lock(&self.accounts);
-        if known.len() >= REMEMBERED_CLIENTS + self.limits.connections {
+        if known.len() >= REMEMBERED_CLIENTS + 2 * self.limits.connections {
             known.retain(|_, account| Arc::strong_count(account) > 1);
         }
         let account = known.entry(holder.client).or_insert_with(|| {
@@ -120,12 +138,13 @@ impl Callers {
             all: Arc::clone(self),
             holder: holder.into(),
             account: Arc::clone(account),
+            places: Arc::clone(places),
             is_brief: AtomicBool::new(false),
             reads_late: AtomicBool::new(false),
             is_streaming: AtomicBool::new(false),
         };
         drop(known);
-        let place = self.connections.barge_in(&caller.holder);
+        let place = places.barge_in(&caller.holder);
         (caller.into(), Some(place))
     }
 }
@@ -134,12 +153,12 @@ impl Connection {
     /// The caller of a request with these headers.
     pub fn caller(&self, headers: &HeaderMap) -> Arc<Caller> {
         let mut current = lock(&self.current);
-        let Caller { all, holder, .. } = &*Arc::clone(&current.0);
+        let Caller { all, holder, places, .. } = &*Arc::clone(&current.0);
         let client = client_of(self.peer, headers, &all.limits.trusted_proxies);
         if client != holder.client {
             // Given back first, so that nobody is evicted for a connection that is open already.
             current.1 = None;
-            *current = all.enter(holder.successor(all.next_holder.fetch_add(1, Relaxed), client));
+            *current = all.enter(holder.successor(all.next_holder.fetch_add(1, Relaxed), client), places);
         }
         let (name, brief) = tessel_client::PREFER_BRIEF;
         current.0.is_brief.store(headers.get_all(name).iter().any(|value| value == brief), Relaxed);
@@ -182,7 +201,7 @@ impl Caller {
 
     /// Fails if the client has more connections than one may.
     pub fn check_connections(&self) -> Result<(), Rejection> {
-        self.all.connections.check(self.client())
+        self.places.check(self.client())
     }
 
     /// Ends when the connection must close to make room for others, or as the node stops. For the connection's own task.

@@ -19,7 +19,7 @@ use super::mailbox::{Answer, Proof, Waiter};
 use super::readers::Kind;
 use super::waits::Waits;
 use super::{Api, History, Rejection, lock};
-use crate::handle::Handle;
+use crate::handle::{Handle, Tip};
 use crate::notices::{Notice, Receiver};
 
 /// How many failures are kept for clients that poll instead of waiting.
@@ -169,7 +169,7 @@ impl Desk {
         let mut files = lock(&self.files);
         files.roomy_blocks += u64::from(finality.header.body.size() < beat_bytes * 3 / 4);
         let now = Instant::now();
-        let found = (0..).zip(transfers.ids()).filter_map(|(index, id)| {
+        let found = may_be_watched(&files.watched, transfers.ids()).into_iter().filter_map(|(index, id)| {
             let watch = files.watched.remove(id)?;
             if let Some(accepted) = watch.accepted {
                 files.waits.note(accepted, now);
@@ -257,6 +257,24 @@ impl Desk {
     }
 }
 
+/// A node among many has few waiters, and sees every node's transfers go by. Ids are hashes, so two bytes of each rule out
+/// nearly all of those, for a twentieth of the time of a look-up.
+fn may_be_watched<'a>(
+    watched: &HashMap<TransferId, Watch>,
+    ids: &'a [TransferId],
+) -> Vec<(u32, &'a TransferId)> {
+    if watched.is_empty() {
+        return Vec::new();
+    }
+    if watched.len() >= ids.len() {
+        return (0..).zip(ids).collect();
+    }
+    let (mut bits, place) =
+        ([0_u64; 1 << 10], |id: &TransferId| usize::from(u16::from_le_bytes([id.0[0], id.0[1]])));
+    watched.keys().map(place).for_each(|at| bits[at / 64] |= 1 << (at % 64));
+    (0..).zip(ids).filter(|(_, id)| bits[place(id) / 64] >> (place(id) % 64) & 1 == 1).collect()
+}
+
 pub async fn run(api: Arc<Api>, mut notices: Receiver) {
     let desk = &api.desk;
     let mut sweep = tokio::time::interval(SWEEP_INTERVAL);
@@ -277,14 +295,26 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
         let Some(notice) = notice else { return };
         match notice {
             // A halted node issues no receipt, even for a block that it finalized a moment before.
-            _ if api.node.is_halted() => desk.dismiss_all(&Refusal::Halted.into()),
+            _ if api.node.is_halted() => {
+                desk.dismiss_all(&Refusal::Halted.into());
+                api.watches.wake_all();
+            }
             Notice::Halted => {}
             Notice::Admitted { ticket, results, kept } => desk.admitted(&api, ticket, results, kept),
             Notice::Finalized { block, .. } => {
-                desk.finalized(&api, &Arc::new(block.proof.clone()), &block.transfers)
+                desk.finalized(&api, &Arc::new(block.proof.clone()), &block.transfers);
+                let tip = Arc::new(Tip::of(&api.node.chain(), &block));
+                // The tip has its block, so this reads nothing, and leaves it in the cache.
+                api.watches.finalized(&tip, &block.transfers, || drop(api.history.block(&tip, tip.height)));
             }
-            Notice::Stored(height) => desk.finalized_in_store(&api, height).await,
-            Notice::Skipped(height) => drop(desk.height.send_replace(height)),
+            Notice::Stored(height) => {
+                desk.finalized_in_store(&api, height).await;
+                api.watches.skip_to(height);
+            }
+            Notice::Skipped(height) => {
+                desk.height.send_replace(height);
+                api.watches.skip_to(height);
+            }
             Notice::Failed(failures) => desk.failed(failures),
         }
     }

@@ -23,6 +23,7 @@ pub struct Limits {
     pub threads: NonZeroUsize,
     /// How much nicer those threads are than the rest of the node, from 0 to 19.
     pub nice: u8,
+    /// Besides these, trusted proxies may have as many requests open over HTTP/2.
     pub connections: usize,
     pub connections_per_client: usize,
     /// Transfers that requests may be waiting on. Left out, that is what two slots hold, and one slot for a client.
@@ -45,7 +46,7 @@ impl Default for Limits {
         Self {
             threads: const { NonZeroUsize::new(2).unwrap() },
             nice: 10,
-            connections: 2_048,
+            connections: 24_000,
             connections_per_client: 1_024,
             waiting: None,
             waiting_per_client: None,

@@ -166,7 +166,11 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
         ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
         ("pending_transfers", "Transfers in the pool from this node's clients", status.pending as u64),
-        ("api_connections", "Open HTTP connections", api.callers.connections.used() as u64),
+        (
+            "api_connections",
+            "Open HTTP connections, and requests over HTTP/2",
+            (api.callers.connections.used() + api.callers.multiplexed.used()) as u64,
+        ),
         ("api_waiting", "Transfers that requests are waiting on", api.callers.seats.used() as u64),
         ("api_buffer_bytes", "Memory held for requests and large answers", api.callers.bytes.used() as u64),
     ];
@@ -189,8 +193,12 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     add_attendance(&mut registry, api);
     add_history(&mut registry, api);
     let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
-    for (name, quota) in [("connections", &all.connections), ("waiting", &all.seats), ("buffers", &all.bytes)]
-    {
+    for (name, quota) in [
+        ("connections", &all.connections),
+        ("multiplexed", &all.multiplexed),
+        ("waiting", &all.seats),
+        ("buffers", &all.bytes),
+    ] {
         evictions.get_or_create(&[("quota", name)]).inc_by(quota.evictions());
     }
     registry.register("api_evictions", "Connections closed to make room for other clients", evictions);

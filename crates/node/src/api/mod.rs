@@ -36,6 +36,7 @@ mod quota;
 mod readers;
 mod rejection;
 mod routes;
+mod served;
 mod server;
 mod socket;
 mod statements;
@@ -44,6 +45,7 @@ mod stretches;
 mod timeline;
 mod turns;
 mod waits;
+mod watches;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -73,6 +75,7 @@ struct Api {
     errands: errands::Errands,
     intake: intake::Intake,
     desk: desk::Desk,
+    watches: watches::Watches,
     judge: judge::Judge,
     history: History,
     timeline: timeline::Timeline,
@@ -99,6 +102,7 @@ impl Api {
             errands: errands::Errands::start(),
             intake: intake::Intake::new(seats),
             desk: desk::Desk::new(node.tip().height),
+            watches: watches::Watches::new(node.tip().height),
             judge: judge::Judge::new(seats),
             history: History::abridging(node.store().clone(), callers::MOST_DESCENDANTS),
             timeline: timeline::Timeline::default(),

@@ -8,7 +8,7 @@
 //! What an evicted connection held counts as free at once. Its task is woken, and drops it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
@@ -91,6 +91,8 @@ struct Book {
     used: usize,
     evictions: u64,
     accounts: HashMap<IpAddr, Account>,
+    /// The same, by their rank. The heaviest is last.
+    ranks: BTreeSet<(Rank, IpAddr)>,
     claims_on: HashMap<Lot, usize>,
 }
 
@@ -99,6 +101,21 @@ struct Account {
     /// The number of its first holder. Among equals, the oldest is evicted.
     since: u64,
     holdings: BTreeMap<u64, Holding>,
+}
+
+type Rank = (usize, Reverse<u64>);
+
+impl Account {
+    fn set_total(&mut self, total: usize, client: IpAddr, ranks: &mut BTreeSet<(Rank, IpAddr)>) {
+        ranks.remove(&((std::mem::replace(&mut self.total, total), Reverse(self.since)), client));
+        ranks.extend((total > 0).then_some(((total, Reverse(self.since)), client)));
+    }
+
+    /// The oldest of those that hold most. Connections are all alike, and there may be thousands.
+    fn heaviest(&self) -> Option<&Holding> {
+        let rivals = if self.total == self.holdings.len() { 1 } else { usize::MAX };
+        self.holdings.values().take(rivals).min_by_key(|holding| Reverse(holding.total))
+    }
 }
 
 struct Holding {
@@ -225,9 +242,9 @@ impl Book {
     fn add(&mut self, holder: &Arc<Holder>, amount: usize, lot: Option<Lot>) {
         let open = || Account { total: 0, since: holder.number, holdings: BTreeMap::new() };
         let account = self.accounts.entry(holder.client).or_insert_with(open);
+        account.set_total(account.total + amount, holder.client, &mut self.ranks);
         let open = || Holding { holder: Arc::clone(holder), total: 0, lots: Vec::new() };
         let holding = account.holdings.entry(holder.number).or_insert_with(open);
-        account.total += amount;
         holding.total += amount;
         holding.lots.extend(lot.map(|lot| (lot, amount)));
         let claims = lot.map_or(1, |lot| *self.claims_on.entry(lot).and_modify(|n| *n += 1).or_insert(1));
@@ -240,7 +257,6 @@ impl Book {
     fn remove(&mut self, holder: &Holder, amount: usize, lot: Option<Lot>) {
         let Some(account) = self.accounts.get_mut(&holder.client) else { return };
         let Some(holding) = account.holdings.get_mut(&holder.number) else { return };
-        account.total -= amount;
         holding.total -= amount;
         if let Some(place) = holding.lots.iter().position(|&(held, _)| Some(held) == lot) {
             holding.lots.swap_remove(place);
@@ -248,6 +264,7 @@ impl Book {
         if holding.total == 0 {
             account.holdings.remove(&holder.number);
         }
+        account.set_total(account.total - amount, holder.client, &mut self.ranks);
         if account.total == 0 {
             self.accounts.remove(&holder.client);
         }
@@ -258,13 +275,10 @@ impl Book {
         }
     }
 
-    /// Evicts from the client that holds most, if that is more than `floor`. The search is linear in
-    /// the clients, of whom there are about as many as connections at most.
+    /// Evicts from the client that holds most, if that is more than `floor`.
     fn evict_if_over(&mut self, floor: usize, resource: Resource) -> bool {
-        let heaviest = self.accounts.values().max_by_key(|account| (account.total, Reverse(account.since)));
-        let holdings =
-            heaviest.filter(|account| account.total > floor).map(|account| account.holdings.values());
-        let victim = holdings.and_then(|holdings| holdings.min_by_key(|holding| Reverse(holding.total)));
+        let heaviest = self.ranks.last().filter(|((total, _), _)| *total > floor);
+        let victim = heaviest.and_then(|(_, client)| self.accounts[client].heaviest());
         let Some(victim) = victim else { return false };
         let (holder, mut rest) = (Arc::clone(&victim.holder), victim.total);
         for (lot, amount) in victim.lots.clone() {

@@ -3,26 +3,16 @@
 use std::sync::Arc;
 use std::{io, time::Duration};
 
-use axum::Router;
-use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{Semaphore, watch};
 
-use super::callers::Connection;
-use super::socket::Socket;
-use super::turns::in_turns;
+use super::served::{Closing, Served};
 use super::{Api, Limits, routes};
 use crate::cpu::give_way;
 use crate::handle::Handle;
 
-/// How long a connection may sit between requests, or take over a request's head.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(15);
-const BUFFER_BYTES: usize = 32 * 1024;
 /// Connections that were evicted and are not yet closed. Beyond these, new ones wait in the kernel.
 const CLOSING_CONNECTIONS: usize = 64;
 /// When the kernel's queue is full it drops a new connection, whose client tries again only after a second.
@@ -32,9 +22,6 @@ const SPARE_FILES: usize = 512;
 /// How long clients have to read their last answers.
 const LAST_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
-/// Turns true when the node stops. Each connection holds one, so the server can tell when all have closed.
-type Closing = watch::Receiver<bool>;
-
 /// The running API. Dropping it answers whoever waits and closes every connection, and must not be done on an async thread.
 pub struct Server {
     runtime: Option<Runtime>,
@@ -43,8 +30,8 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(listener: std::net::TcpListener, node: Handle, mut limits: Limits) -> io::Result<Self> {
-        limits.connections = affordable(limits.connections)?;
+    pub fn start(listener: std::net::TcpListener, node: Handle, limits: Limits) -> io::Result<Self> {
+        let connections = affordable(limits.connections)?;
         // The blocking threads have no common bound, behind which signatures would wait for the disk. Each user has its own.
         let runtime = runtime::Builder::new_multi_thread()
             .thread_name("api")
@@ -55,9 +42,11 @@ impl Server {
         let entered = runtime.enter();
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, BACKLOG_CONNECTIONS)?;
-        let sockets = Arc::new(Semaphore::new(limits.connections + CLOSING_CONNECTIONS));
+        let sockets = Arc::new(Semaphore::new(connections + CLOSING_CONNECTIONS));
+        let api = Api::start(node, &limits);
+        api.callers.connections.resize(connections, limits.connections_per_client);
         let (listener, closing) = (TcpListener::from_std(listener)?, watch::Sender::new(false));
-        runtime.spawn(accept(listener, Api::start(node, &limits), sockets, closing.subscribe()));
+        runtime.spawn(accept(listener, api, sockets, closing.subscribe()));
         drop(entered);
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), closing })
     }
@@ -123,36 +112,11 @@ async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>, m
                 continue;
             }
         };
-        let served = serve(socket, api.callers.connect(peer.ip()).into(), router.clone(), closing.clone());
-        tokio::spawn(async { (served.await, file).0 });
+        let served = Served::new(&api.callers, peer.ip(), router.clone(), closing.clone());
+        // Apart, so that no client's task takes the room that HTTP/2 needs.
+        match api.callers.is_proxy(peer.ip()) {
+            true => tokio::spawn(async { (served.for_proxy(socket).await, file).0 }),
+            false => tokio::spawn(async { (served.over_http1(socket).await, file).0 }),
+        };
     }
-}
-
-async fn serve(socket: TcpStream, connection: Arc<Connection>, router: Router, mut closing: Closing) {
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
-        let caller = connection.caller(request.headers());
-        request.extensions_mut().insert(caller);
-        router.call(request)
-    });
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    let mut socket = Socket::new(socket, Arc::clone(&connection));
-    let work = async {
-        // Whatever ended the connection is the client's affair, and logging it would let anyone fill the log.
-        {
-            let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(&mut socket), service));
-            tokio::select! {
-                biased;
-                _ = &mut served => {}
-                _ = closing.changed() => {
-                    connection.dismiss();
-                    served.as_mut().graceful_shutdown();
-                    drop(served.await);
-                }
-            }
-        }
-        socket.finish().await;
-    };
-    in_turns(&connection, work).await
 }

@@ -7,6 +7,7 @@ use tessel_client::{Balances, Entry, EntryBlock, EntryPage, Period, Position, Pr
 use tessel_protocol::{Address, FinalityProof, Height};
 use tessel_store::Order;
 
+use super::watches::Hits;
 use super::{Api, Rejection};
 use crate::handle::Tip;
 
@@ -40,6 +41,11 @@ pub async fn run(api: Arc<Api>) {
 
 impl Search {
     pub(super) fn page(&self, api: &Api, tip: &Tip) -> Result<EntryPage, Rejection> {
+        self.page_by(api, tip, None)
+    }
+
+    /// The same from a watch's hits, if it has those.
+    pub(super) fn page_by(&self, api: &Api, tip: &Tip, hits: Option<Hits>) -> Result<EntryPage, Rejection> {
         let (store, began, order) = (api.node.store(), Instant::now(), self.order);
         check_kept(api)?;
         let (from, to) = heights_of(api, tip, self.period)?;
@@ -53,14 +59,24 @@ impl Search {
             (Order::Descending, Some(cursor)) => last = last.min(cursor),
             (_, None) => {}
         }
-        first = first.max(Position::start_of(self.first_needed(api, tip, first.height, last.height)?));
-
-        // One more than can fill the page, so that the search ends only if there is none left.
-        let heights =
-            store.heights_naming(&self.addresses, first.height..last.height + 1, order, self.limit + 1)?;
+        let blocks = match hits {
+            Some(hits) => Vec::from_iter(hits.into_iter().map(|(height, indexes)| (height, Some(indexes)))),
+            None => {
+                first =
+                    first.max(Position::start_of(self.first_needed(api, tip, first.height, last.height)?));
+                // One more than can fill the page, so that the search ends only if there is none left.
+                let heights = store.heights_naming(
+                    &self.addresses,
+                    first.height..last.height + 1,
+                    order,
+                    self.limit + 1,
+                )?;
+                heights.into_iter().map(|height| (height, None)).collect()
+            }
+        };
         let (mut page, mut room, mut bytes) =
             (EntryPage { from, to, blocks: Vec::new(), next: None }, self.limit, 0);
-        for (searched, height) in heights.into_iter().enumerate() {
+        for (searched, (height, known)) in blocks.into_iter().enumerate() {
             let is_late = searched > 0 && began.elapsed() >= PAGE_TIME;
             if room == 0 || searched == self.limit || bytes >= PAGE_BYTES || is_late {
                 page.next = Some(if order == Order::Ascending {
@@ -70,14 +86,22 @@ impl Search {
                 });
                 break;
             }
-            let choose = |indexes: &mut Vec<u32>| {
+            let mut choose = |indexes: &mut Vec<u32>| {
                 indexes.retain(|&index| (first..=last).contains(&Position { height, index }));
                 *indexes = order.of(indexes.drain(..)).collect();
                 page.next = indexes.get(room).map(|&index| Position { height, index });
                 indexes.truncate(room);
             };
-            let found = store.transfers_naming(&self.addresses, height, &tip.state, choose)?;
-            let found = found.ok_or(Rejection::Lacking { before: height + 1 })?;
+            let found = match known {
+                Some(mut indexes) => {
+                    choose(&mut indexes);
+                    let block = api.history.block(tip, height)?;
+                    let prove = |at: u32| (block.transfers.list()[at as usize], at, block.transfers.path(at));
+                    Some(indexes.into_iter().map(prove).collect())
+                }
+                None => store.transfers_naming(&self.addresses, height, &tip.state, choose)?,
+            };
+            let found: Vec<_> = found.ok_or(Rejection::Lacking { before: height + 1 })?;
             if !found.is_empty() {
                 let finality =
                     api.history.finality(tip, height)?.abridged(self.most_descendants.max(LEAST_DESCENDANTS));

@@ -189,3 +189,81 @@ fn a_batch_that_is_read_and_refused_is_paid_for() {
     assert_eq!(status_of(&stage, send()), 413);
     assert_eq!(get(&stage, 1, "/v1/status"), 429);
 }
+
+mod multiplexed {
+    use http_body_util::{BodyExt, Full};
+    use hyper::client::conn::http2::{SendRequest, handshake};
+    use hyper::{Request, Response, body::Incoming};
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+
+    use super::*;
+
+    type Proxy = SendRequest<Full<bytes::Bytes>>;
+
+    async fn connect(stage: &Stage) -> Proxy {
+        let socket = tokio::net::TcpStream::connect(stage.url.trim_start_matches("http://")).await.unwrap();
+        let (proxy, connection) = handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();
+        tokio::spawn(connection);
+        proxy
+    }
+
+    async fn ask(
+        mut proxy: Proxy,
+        client: u8,
+        path: &str,
+        body: Vec<u8>,
+    ) -> hyper::Result<Response<Incoming>> {
+        let request = if body.is_empty() {
+            Request::get(format!("http://node{path}"))
+        } else {
+            Request::post(format!("http://node{path}"))
+        };
+        let request = request.header("x-forwarded-for", format!("192.0.2.{client}"));
+        proxy.send_request(request.body(body.into()).unwrap()).await
+    }
+
+    #[test]
+    fn one_connection_of_a_proxy_carries_many_waiting_wallets() {
+        let stage = Stage::new(
+            4,
+            toml::from_str("trusted_proxies = ['127.0.0.1']\nconnections_per_client = 2").unwrap(),
+        );
+        stage.run(async {
+            let proxy = connect(&stage).await;
+            let pay = |wallet: u8| {
+                let body = serde_json::to_vec(&stage.payment(wallet.into(), 0)).unwrap();
+                ask(proxy.clone(), wallet, "/v1/transfers", body)
+            };
+            let answers = tokio::task::JoinSet::from_iter((0..90).map(pay));
+            until(async || stage.core().pending() == 90).await;
+            stage.core().finalize();
+            for answer in answers.join_all().await {
+                let text = answer.unwrap().into_body().collect().await.unwrap().to_bytes();
+                assert_eq!(json(str::from_utf8(&text).unwrap())["status"], "finalized");
+            }
+        });
+    }
+
+    #[test]
+    fn each_request_counts_against_its_client_and_whoever_has_most_gives_way() {
+        let limits = "trusted_proxies = ['127.0.0.1']\nconnections = 4\nconnections_per_client = 3";
+        let stage = Stage::new(4, toml::from_str(limits).unwrap());
+        stage.run(async {
+            let (proxy, mut open) = (connect(&stage).await, Vec::new());
+            for (client, status) in [(1, 200), (1, 200), (1, 200), (1, 503), (2, 200), (3, 200)] {
+                let answer =
+                    ask(proxy.clone(), client, "/v1/feed/stream?after=1000", Vec::new()).await.unwrap();
+                assert_eq!(answer.status(), status);
+                open.push(answer);
+            }
+            let last_words = open.remove(0).into_body().collect().await.unwrap().to_bytes();
+            assert!(str::from_utf8(&last_words).unwrap().contains("too many connections"));
+        });
+    }
+
+    #[test]
+    fn nobody_else_may_speak_it() {
+        let stage = stage();
+        assert!(stage.run(async { ask(connect(&stage).await, 1, "/health", Vec::new()).await }).is_err());
+    }
+}

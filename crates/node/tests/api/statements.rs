@@ -464,3 +464,74 @@ fn known_b812_a_clients_only_node_can_deny_that_an_address_was_ever_paid() {
         assert!(client.statement(address(SHOP), heights(1, BLOCKS)).await.is_err(), "the lie was believed");
     });
 }
+
+/// The updates of a feed of accounts, but for heartbeats.
+async fn feed_of(stage: &Stage, wallets: &[u32], after: u32) -> impl AsyncFnMut() -> Value + use<> {
+    let addresses = Vec::from_iter(wallets.iter().map(|&it| address(it).to_string())).join(",");
+    let url = format!("{}/v1/feed/accounts?addresses={addresses}&after={after}", stage.url);
+    let (mut answer, mut text) =
+        (tessel_client::http_client().build().unwrap().get(url).send().await.unwrap(), Vec::new());
+    async move || loop {
+        let Some(end) = text.iter().position(|&byte| byte == b'\n') else {
+            text.extend(answer.chunk().await.unwrap().unwrap());
+            continue;
+        };
+        let update: Value = serde_json::from_slice(text.drain(..=end).as_slice()).unwrap();
+        if update["event"] != "heartbeat" {
+            return update;
+        }
+    }
+}
+
+#[test]
+fn a_block_costs_the_store_nothing_for_the_watchers_whom_it_does_not_concern() {
+    let stage = traded();
+    let look_ups = |heights| {
+        let before = stage.handle.store().look_ups();
+        stage.run(async {
+            let mut shop = feed_of(&stage, &[SHOP], stage.handle.tip().height.0).await;
+            for height in heights {
+                trade(&stage, height..=height);
+                while shop().await["balances"]["finality"]["header"]["height"] != height {}
+            }
+        });
+        stage.handle.store().look_ups() - before
+    };
+    let alone = look_ups(31..=36);
+    let others = stage
+        .run(futures_util::future::join_all((1_000..1_300).map(async |it| feed_of(&stage, &[it], 36).await)));
+    let began = std::time::Instant::now();
+    let beside = look_ups(37..=42);
+    // Each reads for its balances every 5 s.
+    let due = others.len() * 4 * (began.elapsed().as_secs() as usize).div_ceil(5).saturating_sub(1);
+    assert!(beside < alone + others.len() + due, "{beside} beside them, and {alone} alone");
+}
+
+/// One block pays it more often than a page has entries, and another begins before the watcher has read the first.
+#[test]
+fn a_watcher_gets_each_transfer_once_and_in_order_however_many_a_block_has() {
+    let stage = stage();
+    stage.handle.store().keep_statements(&stage.chain, 1_000).unwrap();
+    stage.run(async {
+        let (mut feed, mut places) = (feed_of(&stage, &[99, 3, 99], 0).await, Vec::new());
+        for nonces in [0..25, 25..26, 26..40] {
+            for (payer, nonce) in nonces.flat_map(|nonce| (0..90).map(move |payer| (payer, nonce))) {
+                stage.core().receive(stage.payment(payer, nonce));
+            }
+            stage.core().finalize();
+        }
+        while let update = feed().await
+            && update["balances"]["finality"]["header"]["height"] != 3
+        {
+            let (height, entries) =
+                (&update["block"]["finality"]["header"]["height"], update["block"]["entries"].as_array());
+            places.extend(
+                entries.into_iter().flatten().map(|it| [height, &it["index"]].map(|it| it.as_u64().unwrap())),
+            );
+        }
+        let all = [(1, 25), (2, 1), (3, 14)]
+            .into_iter()
+            .flat_map(|(height, each)| (0..90 * each).map(move |at| [height, at]));
+        assert_eq!(places, Vec::from_iter(all));
+    });
+}

@@ -16,6 +16,7 @@ use serde::Deserialize;
 use tessel_client::{AccountUpdate, EntryPage, MAX_PAGE_ENTRIES, Period, Position, Utc};
 use tessel_protocol::{Address, Height, Transfer};
 use tessel_store::Order;
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::accounts::Entered;
@@ -28,7 +29,9 @@ use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
 use crate::api::readers::Kind;
 use crate::api::statements::{self, Search};
+use crate::api::watches::Watch;
 use crate::api::{Api, Rejection};
+use crate::handle::Tip;
 
 const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag\n";
 
@@ -162,6 +165,7 @@ pub async fn account_feed(
     api.check_branch().and(statements::check_kept(&api))?;
     let (next, now) = (Position::start_of(after + 1), Instant::now());
     let watcher = Watcher {
+        watch: api.watches.watch(&caller, &search.addresses)?.into(),
         api,
         caller,
         search,
@@ -183,6 +187,7 @@ pub async fn account_feed(
 struct Watcher {
     api: Arc<Api>,
     caller: Arc<Caller>,
+    watch: Arc<Watch>,
     search: Search,
     next: Position,
     patience: Duration,
@@ -197,8 +202,15 @@ impl Watcher {
         while let Some(silence) = HEARTBEAT_INTERVAL.checked_sub(began.elapsed())
             && self.caller.pause(silence).await
         {
-            let (left, done) =
-                (self.patience.saturating_sub(self.last_entry.elapsed()), self.next.height - 1);
+            let left = |since: Instant, time: Duration| time.saturating_sub(since.elapsed());
+            // Until something is due, blocks that concern only others go by unseen.
+            let quiet =
+                left(self.last_entry, self.patience).min(left(self.last_balances, HEARTBEAT_INTERVAL));
+            if !quiet.is_zero() {
+                drop(timeout(quiet, self.watch.news(self.next.height, || self.api.node.is_halted())).await);
+            }
+            let (left, silence) = (left(self.last_entry, self.patience), left(began, HEARTBEAT_INTERVAL));
+            let done = self.next.height - 1;
             if wait_beyond(&self.api, done, left.min(silence)).await? > done {
                 match self.read().await {
                     Ok(lines) if lines.is_empty() => {}
@@ -218,8 +230,13 @@ impl Watcher {
             (Search { cursor: Some(self.next), ..self.search.clone() }, Arc::clone(&self.caller));
         let are_due =
             self.last_entry > self.last_balances || self.last_balances.elapsed() >= HEARTBEAT_INTERVAL;
-        let read = move |api: &Api, tip: &_| {
-            let EntryPage { to, blocks, next, .. } = search.page(api, tip)?;
+        let (watch, from) = (Arc::clone(&self.watch), self.next.height);
+        let read = move |api: &Api, tip: &Tip| {
+            // The node's tip may be a block ahead of the last that was searched for hits.
+            let known = watch.hits(from, search.limit).and_then(|(hits, tip)| Some((hits, tip?)));
+            let (hits, own) = known.filter(|(_, tip)| tip.height >= from).unzip();
+            let tip = own.as_deref().unwrap_or(tip);
+            let EntryPage { to, blocks, next, .. } = search.page_by(api, tip, hits)?;
             let has_entries = !blocks.is_empty();
             let balances = (next.is_none() && (are_due || has_entries))
                 .then(|| statements::balances(api, tip, &search.addresses, to, search.most_descendants))
