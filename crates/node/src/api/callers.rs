@@ -55,6 +55,7 @@ struct Account {
     /// When all that it has spent will have been earned back.
     solvent_at: Mutex<Instant>,
     turns: Arc<Semaphore>,
+    last_bad_signature: Mutex<Option<Instant>>,
 }
 
 /// One client on one connection.
@@ -132,7 +133,8 @@ impl Callers {
         }
         let account = known.entry(holder.client).or_insert_with(|| {
             let turns = Semaphore::new(self.limits.threads.get().div_ceil(2)).into();
-            Account { solvent_at: Mutex::new(Instant::now()), turns }.into()
+            Account { solvent_at: Mutex::new(Instant::now()), turns, last_bad_signature: Mutex::default() }
+                .into()
         });
         let caller = Caller {
             all: Arc::clone(self),
@@ -308,6 +310,14 @@ impl Caller {
     fn owe(&self, time: Duration) {
         let mut solvent_at = lock(&self.account.solvent_at);
         *solvent_at = Instant::now().max(*solvent_at) + time;
+    }
+
+    pub fn note_bad_signature(&self) {
+        *lock(&self.account.last_bad_signature) = Some(Instant::now());
+    }
+
+    pub fn sent_bad_signature_within(&self, time: Duration) -> bool {
+        lock(&self.account.last_bad_signature).is_some_and(|then| then.elapsed() < time)
     }
 
     pub fn is_short_of_seats(&self) -> bool {
