@@ -4,6 +4,7 @@
 // known at once, and the next goes on from where it stopped.
 
 import { ensure } from "../encoding.js";
+import { patienceMs } from "../failover.js";
 import type { Ask, Nodes } from "../nodes.js";
 import { entriesIn, heightBefore, standingAt } from "./answers.js";
 import { type AccountStatement, Audit, type Entry, type Posting, type Standing, hiddenIn } from "./audit.js";
@@ -49,8 +50,10 @@ export async function historyOf(
   const stretches: Posting[][] = [];
   for (let reached = opening; reached.height < closing.height;) {
     const start = reached;
+    // A balance costs a node as much as a page, so a stretch goes on for a good part of the time that a node is given.
+    const endMs = Date.now() + patienceMs(nodes.epochs.latest, "pending", 0) / 3;
     const stretch = await nodes.until(signal, (ask, pending) =>
-      stretchAfter(start, closing, address, ask, pending),
+      stretchAfter(start, closing, endMs, address, ask, pending),
     );
     stretches.push(stretch.postings);
     reached = stretch.closing;
@@ -67,6 +70,7 @@ async function standingLike(known: Standing, address: string, height: number, as
 async function stretchAfter(
   opening: Standing,
   end: Standing,
+  endMs: number,
   address: string,
   ask: Ask,
   pending: () => void,
@@ -76,8 +80,10 @@ async function stretchAfter(
   let [height, index] = [opening.height + 1, 0];
   /** Those of the block at `height`, which goes on in the next page. */
   let unfinished: Entry[] = [];
-  while (height <= end.height && audit.postings.length < STRETCH_ENTRIES) {
-    const { blocks, next } = await ask(`${route}&cursor=${height}-${index}`);
+  const fetchPage = () => ask(`${route}&cursor=${height}-${index}`);
+  let ahead: ReturnType<Ask> | undefined;
+  while (ahead || (height <= end.height && audit.postings.length < STRETCH_ENTRIES)) {
+    const { blocks, next } = await (ahead ?? fetchPage());
     pending();
     const [nextHeight = NaN, nextIndex = NaN] =
       next === null ? [Infinity] : (/^(\d+)-(\d+)$/.exec(next) ?? []).slice(1).map(Number);
@@ -86,6 +92,9 @@ async function stretchAfter(
       "its pages do not lead to the end",
     );
     [height, index] = [nextHeight, nextIndex];
+    // The node makes the next page while this one is verified. If this one is false, nobody waits for that.
+    ahead = height <= end.height && Date.now() < endMs ? fetchPage() : undefined;
+    ahead?.catch(() => {});
     const entries = unfinished.concat(await entriesIn(blocks, ask));
     unfinished = [];
     for (const entry of entries) {
