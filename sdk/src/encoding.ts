@@ -16,6 +16,11 @@ export function ensure(condition: unknown, otherwise: string): asserts condition
   if (!condition) throw new Invalid(otherwise);
 }
 
+const DIGITS = Int8Array.from({ length: 128 }, (_, code) =>
+  "0123456789abcdef".indexOf(String.fromCharCode(code)),
+);
+const digitAt = (hex: string, at: number): number => DIGITS[hex.charCodeAt(at)] ?? -1;
+
 /** Borsh as it is written. A feed encodes every transfer of the chain, so one buffer serves for them all. */
 class Out {
   bytes = new Uint8Array(4096);
@@ -33,6 +38,17 @@ class Out {
     this.#reserve(bytes.length);
     this.bytes.set(bytes, this.length);
     this.length += bytes.length;
+  }
+
+  /** False unless it is all lower-case hex. A receipt has a dozen hashes, and a library would allocate for each. */
+  appendHex(hex: string): boolean {
+    this.#reserve(hex.length / 2);
+    for (let at = 0; at < hex.length; at += 2) {
+      const byte = (digitAt(hex, at) << 4) | digitAt(hex, at + 1);
+      if (byte < 0) return false;
+      this.bytes[this.length++] = byte;
+    }
+    return true;
   }
 
   littleEndian(value: number, size: number): void {
@@ -129,9 +145,9 @@ function unhex(value: unknown, maxBytes: number): Uint8Array {
 
 export function fixed(size: number): Type<string> {
   return (value, out) => {
-    const raw = unhex(value, size);
-    if (raw.length !== size) throw new Invalid(`expected ${size} bytes`);
-    out.append(raw);
+    if (typeof value === "string" && value.length === 2 * size && out.appendHex(value)) return;
+    unhex(value, size);
+    throw new Invalid(`expected ${size} bytes`);
   };
 }
 

@@ -1,6 +1,7 @@
 // The Merkle tree over a block's transfers, and over the accounts.
 
 import { fromHex, toHex } from "@exodus/bytes/hex.js";
+import { equalBytes } from "@noble/curves/utils.js";
 
 import { crypto } from "#crypto";
 
@@ -63,6 +64,22 @@ export function* growing(transfers: Transfer[]): Steps<Tree> {
 
 export const treeOf = (transfers: Transfer[]): Tree => finish(growing(transfers));
 
+/** The last step at each place in a path. A statement's neighbouring entries differ only in their first few. */
+const steps: { node: Uint8Array; sibling: string; isRight: boolean; above: Uint8Array }[] = [];
+
+function step(place: number, node: Uint8Array, sibling: string, isRight: boolean): Uint8Array {
+  const last = steps[place];
+  if (
+    last?.sibling === sibling &&
+    last.isRight === isRight &&
+    (last.node === node || equalBytes(last.node, node))
+  )
+    return last.above;
+  const above = isRight ? parent(fromHex(sibling), node) : parent(node, fromHex(sibling));
+  steps[place] = { node, sibling, isRight, above };
+  return above;
+}
+
 /** The root that `path`, which has been parsed, leads to from leaf `index` of `count`. */
 export function climb(content: Uint8Array, index: number, count: number, path: string[]): string {
   ensure(index < count, "the leaf is outside the tree");
@@ -71,7 +88,7 @@ export function climb(content: Uint8Array, index: number, count: number, path: s
     if (index % 2 === 0 && index + 1 === count) continue;
     const sibling = path[used++];
     ensure(sibling, "the path is too short");
-    node = index % 2 === 1 ? parent(fromHex(sibling), node) : parent(node, fromHex(sibling));
+    node = step(used, node, sibling, index % 2 === 1);
   }
   ensure(used === path.length, "the path is too long");
   return toHex(node);
