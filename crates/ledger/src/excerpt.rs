@@ -114,7 +114,9 @@ impl Guide {
             Some(compact.expand(chain, &sender, to?))
         };
         let transfers: Vec<Transfer> = compacts.iter().zip(parties).map(expand).collect::<Option<_>>()?;
-        let lower = merkle::Tree::new(merkle::leaves(&Vec::from_iter(transfers.iter().map(|it| it.id().0))));
+        let lower = merkle::Tree::new(merkle::leaves(&Vec::from_iter(
+            Transfer::ids(&transfers).iter().map(|id| id.0),
+        )));
         (self.upper.level(0).get(group as usize) == Some(&lower.root())).then_some(())?;
         let prove = |position: &u32| {
             let place = position % GROUP_TRANSFERS;

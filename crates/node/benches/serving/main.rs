@@ -1,0 +1,52 @@
+//! How many clients of each kind a real node serves, with the default limits.
+//!
+//! `cargo bench -p tessel-node --bench serving -- PROGRAM [ACCOUNTS] [PART...]`, on Linux. `PROGRAM` is the absolute path of a
+//! `tessel`, so that two builds can be compared. The parts are `reading`, `watchers`, `wallets`, `proxied` and `forgeries`.
+//!
+//! Each gets a new chain of one validator that keeps statements, on the same cores as its clients. Receipts and old balances
+//! are verified. There are 20,000 watchers or waiting wallets if the limit on open files allows it.
+
+mod link;
+mod node;
+mod parts;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use node::Node;
+
+const PARTS: [&str; 5] = ["reading", "watchers", "wallets", "proxied", "forgeries"];
+/// For what is not a connection, at either end.
+const SPARE_FILES: u64 = 1_000;
+
+fn main() -> Result<()> {
+    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|word| word != "--bench"));
+    let (program, rest) = arguments.split_first().context("give the absolute path of a tessel program")?;
+    let accounts = rest.iter().find_map(|word| word.parse().ok()).unwrap_or(2_000_000);
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+    let crowd = files.map_or(u64::MAX, |files| files.saturating_sub(SPARE_FILES)).min(20_000) as u32;
+
+    let is_named = |part: &&str| rest.iter().any(|word| word == part);
+    for part in PARTS.into_iter().filter(|part| is_named(part) || !PARTS.iter().any(is_named)) {
+        // Wallets wait for one block in each slot, which is so long that the crowd gathers.
+        let slot_ms = match part {
+            "wallets" => Some(1_000 * crowd / parts::WALLETS_PER_SECOND - 300),
+            "proxied" => Some(1_000 * 20_000 / parts::WALLETS_PER_SECOND),
+            _ => None,
+        };
+        let node = Node::start(program, accounts, slot_ms)?;
+        println!("== {part}");
+        tokio::runtime::Runtime::new()?.block_on(async {
+            node.until_ready().await?;
+            match part {
+                "reading" => parts::reading(&node).await,
+                "watchers" => parts::watchers(&node, crowd).await,
+                "forgeries" => parts::forgeries(&node).await,
+                _ => parts::wallets(&node, part == "proxied").await,
+            }
+        })?;
+        println!("the node's memory was at most {} MB", node.peak_megabytes()?);
+    }
+    Ok(())
+}

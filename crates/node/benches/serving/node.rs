@@ -1,0 +1,142 @@
+//! The node, and honest payments to it.
+
+use std::net::SocketAddr;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use tessel_client::{Client, Outcome, Verifier};
+use tessel_node::devnet::{self, Devnet, Plan};
+use tessel_protocol::{Account, Address, Chain, Hash, Height, Parameters, Rules, SignedTransfer, Slot};
+use tessel_protocol::{Transfer, ValidatorId, Wallet};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::link::PROXY;
+
+/// The first accounts. The rest have no keys.
+pub const WALLETS: u32 = 200_000;
+pub const PATIENCE: Duration = Duration::from_secs(20);
+
+pub struct Node {
+    pub address: SocketAddr,
+    pub chain: Arc<Chain>,
+    pub client: Client,
+    process: Child,
+    _folder: tempfile::TempDir,
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        drop((self.process.kill(), self.process.wait()));
+    }
+}
+
+/// That of an account with no key, which is drawn evenly by `seed`.
+pub fn stranger(chain: &Chain, seed: u32) -> Address {
+    keyless(WALLETS + seed.wrapping_mul(2_654_435_761) % (chain.genesis().state.accounts - WALLETS))
+}
+
+pub fn keyless(number: u32) -> Address {
+    Address(Hash::of("keyless", &number).0)
+}
+
+impl Node {
+    /// Given `slot_ms`, it makes one block in each slot.
+    pub fn start(program: &str, accounts: u32, slot_ms: Option<u32>) -> Result<Self> {
+        ensure!(accounts >= 2 * WALLETS, "give at least {} accounts", 2 * WALLETS);
+        let address = |number| if number < WALLETS { Wallet::dev(number).address() } else { keyless(number) };
+        let account = |number| Account { address: address(number), balance: 1_000_000_000, nonce: 0 };
+        let parameters = match slot_ms {
+            Some(ms) => Parameters::paced(ms, Some(1), Some(2_000_000)),
+            None => Parameters::paced(4_000, None, Some(40_000_000)),
+        };
+        let parameters = Parameters { rules: Rules::NEWEST, ..parameters };
+        let (start, slot_ms) = (tessel_node::now(), slot_ms.unwrap_or(4_000));
+        let plan = Plan { seed: 1, validators: 1, wallets: 0, start, slot_ms, parameters };
+        let devnet = Devnet::with_accounts(plan, (0..accounts).into_par_iter().map(account).collect())?;
+
+        let (folder, address) = (tempfile::tempdir()?, devnet::free_addresses(1)?[0]);
+        let (home, mut config) =
+            (devnet::home(folder.path(), ValidatorId(0)), devnet::config(address, address));
+        config.statements = Some(true);
+        config.api.trusted_proxies.extend(PROXY.to_string().try_into().ok());
+        devnet.write_shared(folder.path(), &[address.to_string()])?;
+        devnet.write_home(&home, ValidatorId(0), &config)?;
+        let verifier = Verifier::new(devnet.chain.clone()).noting_forks_in(None);
+        let client = Client::new(&format!("http://{address}"), verifier)?;
+        let mut command = Command::new(program);
+        let process =
+            command.args(["node", "--home"]).arg(home).stderr(Stdio::null()).stdout(Stdio::null()).spawn()?;
+        Ok(Self { address, chain: devnet.chain, client, process, _folder: folder })
+    }
+
+    pub async fn until_ready(&self) -> Result<()> {
+        let ready = async {
+            while !self.height().await.is_ok_and(|height| height > Height(0)) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(10 * PATIENCE, ready).await.context("the node did not start")
+    }
+
+    /// Read loosely, since another build's status may have other fields.
+    pub async fn height(&self) -> Result<Height> {
+        let status: serde_json::Value = self.client.endpoint().get("/v1/status").await?;
+        Ok(serde_json::from_value(status["height"].clone())?)
+    }
+
+    /// So many transfers, from the wallets in turn.
+    pub fn sign(&self, count: u32, payee: impl Fn(u32) -> Address + Sync) -> Vec<SignedTransfer> {
+        let wallets: Vec<_> = (0..count.min(WALLETS)).into_par_iter().map(Wallet::dev).collect();
+        let sign = |number: u32| {
+            let (wallet, nonce) = (&wallets[(number % WALLETS) as usize], (number / WALLETS).into());
+            let (chain, from, to, amount) =
+                (self.chain.id(), wallet.address(), payee(number), 1 + u64::from(number % 99_991));
+            wallet.sign(Transfer {
+                chain,
+                from,
+                to,
+                amount,
+                fee: 1,
+                nonce,
+                last_valid_slot: Slot(10_000),
+                tag: None,
+            })
+        };
+        (0..count).into_par_iter().map(sign).collect()
+    }
+
+    /// Streams them at a rate. Returns the wait for each hundred that were all paid, and the height of the last.
+    pub async fn pay(
+        &self,
+        transfers: &[SignedTransfer],
+        per_second: u32,
+    ) -> (Vec<Option<Duration>>, Height) {
+        let (pipeline, began, mut waits) = (self.client.pipeline(), Instant::now(), JoinSet::new());
+        for (number, some) in (0..).zip(transfers.chunks(100)) {
+            let due = began + Duration::from_secs(100) * number / per_second;
+            sleep_until(due).await;
+            let tickets = Vec::from_iter(some.iter().map(|&signed| pipeline.submit(signed)));
+            waits.spawn(timeout(PATIENCE, async move {
+                let mut height = Height(0);
+                for ticket in tickets {
+                    let Ok(Outcome::Finalized { receipt }) = ticket.settled().await else { return None };
+                    height = receipt.finality.header.height;
+                }
+                Some((due.elapsed(), height))
+            }));
+        }
+        let ends = Vec::from_iter(waits.join_all().await.into_iter().map(|end| end.ok().flatten()));
+        let last = ends.iter().flatten().map(|end| end.1).max().unwrap_or_default();
+        (ends.into_iter().map(|end| Some(end?.0)).collect(), last)
+    }
+
+    pub fn peak_megabytes(&self) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).context("the node has died")?;
+        Ok(line.trim_matches(|it: char| !it.is_ascii_digit()).parse::<u64>()? * 1_024 / 1_000_000)
+    }
+}
