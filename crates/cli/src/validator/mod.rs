@@ -193,7 +193,8 @@ async fn submit(nodes: &Nodes, signed: &Signed, deadline: Instant, format: Forma
         }
         SeatAction::Claim { .. } => "The seat has its owner.",
         SeatAction::Leave {} => {
-            "That takes effect at a handover. Keep the node running until `tessel status` says that it has no seat."
+            "That takes effect at a handover, but not while there are four validators or fewer: `tessel validator rotate` \
+             then replaces a node. Keep this one running until `tessel status` says that it has no seat."
         }
         SeatAction::Withdraw { .. } => "The owner has been paid.",
     };

@@ -1,6 +1,6 @@
 //! The queue and the departures, as `tessel status` prints them.
 
-use tessel_protocol::{Candidate, Chain, Departure, Exit, Pending, Registry, Rules};
+use tessel_protocol::{Candidate, Chain, Departure, Exit, LEAST_MEMBERS, Pending, Registry, Rules};
 
 use crate::status::named;
 
@@ -28,7 +28,8 @@ pub fn lines(registry: &Registry, chain: &Chain, most: usize) -> Vec<String> {
 fn waiting(Pending { leaves, candidate, .. }: &Pending, chain: &Chain) -> String {
     let leaver = leaves.map(|number| named(chain, number));
     let Some(Candidate { validator, ready, missed, cancelled, .. }) = candidate else {
-        return format!("{} leaves", leaver.unwrap_or_default());
+        let when = if chain.size() <= LEAST_MEMBERS { ", but only once another has joined" } else { "" };
+        return format!("{} leaves{when}", leaver.unwrap_or_default());
     };
     let state = match (cancelled, ready, missed) {
         (true, ..) => "its owner has taken that back".into(),
@@ -54,4 +55,24 @@ fn departure(departure: &Departure, chain: &Chain) -> String {
         _ => format!("; its deposit is frozen until slot {thaws} and epoch {}", departure.thawing_epoch()),
     };
     format!("#{number} {name:?} before epoch {epoch}, since {why}{deposit}")
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{ValidatorId, Wallet, fixture};
+
+    use super::*;
+
+    #[test]
+    fn b1301_the_queue_says_that_nobody_can_leave_four() {
+        let order = Pending {
+            owner: Wallet::dev(0).address(),
+            epoch: 0,
+            leaves: Some(ValidatorId(3)),
+            candidate: None,
+        };
+        let must_wait =
+            |size| waiting(&order, &fixture::credulous_chain(size)).contains("another has joined");
+        assert_eq!([4, 5].map(must_wait), [true, false]);
+    }
 }

@@ -13,7 +13,7 @@ const ABSENT_SLOTS: u32 = 32;
 /// One in so many may leave at a handover, rounded up, and as many sit.
 const MEMBERS_PER_CHANGE: usize = 100;
 /// The smallest set that bears a fault.
-const LEAST_MEMBERS: usize = 4;
+pub const LEAST_MEMBERS: usize = 4;
 
 impl Chain {
     /// E10: whether a block of this slot takes answers to the epoch's roll call.

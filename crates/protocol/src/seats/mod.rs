@@ -17,6 +17,7 @@ mod registry;
 mod request;
 mod variants;
 
+pub use closing::LEAST_MEMBERS;
 pub use error::SeatError;
 pub use places::Places;
 pub use registry::{Candidate, Departure, Exit, Pending, Registry, Tenure};
