@@ -207,7 +207,7 @@ class Cluster:
             self.back_up(name)
             shutil.rmtree(node.data, ignore_errors=True)
             subprocess.run(["cp", "-a", original.home / "backup", node.data], check=True)
-            # Nothing is left of its own `init`, which on a young chain marks it as a late founder.
+            # Nothing is left of its own `init`.
             machine.reboot(node.home)
             machine.copy_memory(original.home, node.home)
             self.tessel("signer", "vouch", "--home", node.home, "--accept-risk")

@@ -11,14 +11,8 @@ use tessel_node::config::{CONFIG_FILE, FollowerConfig, KEY_FILE, LogFormat};
 use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
-use tessel_signer::Loss;
 
 use crate::printout::{Format, Printout};
-
-/// A week. After that, a set of validators with nothing on their disks has more likely lost a chain than never begun one.
-const LATEST_FOUNDING_MS: u64 = 7 * 86_400_000;
-/// An hour, since a change of parameters can close the first epoch early.
-const LATEST_LONE_FOUNDING_MS: u64 = 3_600_000;
 
 /// Write the config.toml of a validator, or of a follower, which verifies and serves but does not vote.
 #[derive(clap::Args)]
@@ -74,12 +68,6 @@ impl Init {
         let udp = self
             .udp
             .map_or_else(|| self.usual_udp(&peers, me.map_or(0, |me| peers[me.index()].port())), Ok)?;
-        // A lone founder has nobody to ask, so any sign that the chain may have gone on without it must be enough.
-        let may_have_gone_on = chain.size() == 1
-            && (!self.follow.is_empty()
-                || self.address.is_some()
-                || now().since(chain.genesis().start) > LATEST_LONE_FOUNDING_MS
-                || chain.closing_slot().is_some_and(|slot| chain.start_of(slot) <= now()));
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
         config.follower = (!self.follow.is_empty()).then_some(FollowerConfig { upstreams: self.follow });
@@ -95,24 +83,15 @@ impl Init {
         let is_first = !config.record_path().exists();
         let mut signer = config.open_signer_with(&keys, &chain)?;
         // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
-        let late_ms = now().since(chain.genesis().start);
-        let founded = match late_ms {
-            _ if config.store_path().exists() => Ok(()),
-            0 => signer.found(),
-            1..=LATEST_FOUNDING_MS if !may_have_gone_on => signer.found_late(),
-            _ => Ok(()),
-        };
+        let is_early = now() <= chain.genesis().start && !config.store_path().exists();
+        let founded = if is_early { signer.found() } else { Ok(()) };
         // The next run would take half a record for a lost one.
         founded.inspect_err(|_| _ = is_first.then(|| fs::remove_file(config.record_path())))?;
         unwritten.write(&self.home)?;
         if signer.marks().is_none() {
             text += "\nThe chain has started, and this validator has no signing record. It will join a live chain by \
-                     itself.\nIf you are moving it, run `tessel signer import` first.";
-            if signer.loss() == Some(Loss::FoundedLate) {
-                text += " If nothing has been signed on the chain yet, it begins once every validator is up.";
-            } else if may_have_gone_on {
-                text += " If this chain has never run, begin it with `tessel signer init`.";
-            }
+                     itself.\nIf you are moving it, run `tessel signer import` first.\nOnly if this chain has never \
+                     run, and over a third of its founders are late, run `tessel signer begin` first.";
         }
         Ok(Printout::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
     }

@@ -18,6 +18,7 @@ pub mod handle;
 mod keys;
 pub mod keystore;
 mod notices;
+pub mod overrides;
 pub mod password;
 mod ports;
 mod retirement;

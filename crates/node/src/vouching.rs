@@ -1,7 +1,8 @@
 //! How an operator's word on a disk reaches the validator while it runs.
 //!
 //! The API is public, so the word goes through the data folder. But an image of that folder must vouch for nothing. So
-//! each run puts a random name in one file, and takes a word from the other only if it bears that name.
+//! each run puts a random name in one file, and takes a word from the other only if it bears that name. It
+//! [checks](Override::check) the word, notes what it found in the first file, and then removes the second.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,11 +14,15 @@ use tessel_protocol::Hash;
 use tessel_signer::Assurance;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::files;
 use crate::handle::Handle;
+use crate::overrides::{Override, UPSTREAM_PATIENCE};
+use crate::{Config, files};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The upstreams that could not be compared, or why the word was refused.
+type Verdict = Result<Vec<String>, String>;
 
 #[derive(Clone)]
 pub struct Vouching {
@@ -26,18 +31,20 @@ pub struct Vouching {
     word: PathBuf,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Note {
     run: Hash,
     assurance: Assurance,
+    /// On the last word.
+    verdict: Option<Verdict>,
 }
 
 fn read(path: &Path) -> Result<Note> {
     files::read_json(path, files::SMALL, "a note of a run")
 }
 
-fn write(path: &Path, note: Note) -> Result<()> {
-    files::overwrite(path, &serde_json::to_vec(&note)?)
+fn write(path: &Path, note: &Note) -> Result<()> {
+    files::overwrite(path, &serde_json::to_vec(note)?)
 }
 
 impl Vouching {
@@ -45,16 +52,23 @@ impl Vouching {
         Self { run: data.join("run.json"), word: data.join("vouch.json") }
     }
 
-    /// Returns once the running node has taken the word.
-    pub fn tell(&self, assurance: Assurance) -> Result<()> {
-        let (began, mut told) = (Instant::now(), None);
-        while began.elapsed() < PATIENCE {
+    /// Returns once the running node has taken the word, with the upstreams that it could not compare.
+    pub fn tell(&self, assurance: Assurance) -> Result<Vec<String>> {
+        let (mut deadline, mut told) = (Instant::now() + UPSTREAM_PATIENCE + PATIENCE, None);
+        while Instant::now() < deadline {
+            let is_answered = !self.word.exists();
+            if is_answered && told.is_some() {
+                deadline = deadline.min(Instant::now() + PATIENCE);
+            }
             // Until the node has started, this may be the note of an earlier run. Nobody then takes the word away.
             match read(&self.run) {
                 Ok(note) if told != Some(note.run) => {
-                    write(&self.word, Note { run: *told.insert(note.run), assurance })?
+                    write(&self.word, &Note { run: *told.insert(note.run), assurance, verdict: None })?
                 }
-                Ok(note) if note.assurance >= assurance && !self.word.exists() => return Ok(()),
+                Ok(Note { verdict: Some(Err(refusal)), .. }) if is_answered => bail!(refusal),
+                Ok(note) if is_answered && note.assurance >= assurance => {
+                    return Ok(note.verdict.and_then(Result::ok).unwrap_or_default());
+                }
                 _ => {}
             }
             std::thread::sleep(LOOK_INTERVAL / 5);
@@ -67,24 +81,53 @@ impl Vouching {
         bail!("the node has no signing record to vouch for: `tessel status` says what it needs")
     }
 
-    pub(crate) async fn watch(self, node: Handle) {
-        let run = Hash(rand::random());
+    pub(crate) async fn watch(self, config: Config, node: Handle) {
+        let mut note = Note { run: Hash(rand::random()), assurance: Assurance::Unsure, verdict: None };
         loop {
-            let (files, node) = (self.clone(), node.clone());
-            let Ok(looked) = spawn_blocking(move || files.look(run, &node)).await else { return };
-            looked.unwrap_or_else(|error| {
+            self.look(&mut note, &config, &node).await.unwrap_or_else(|error| {
                 tracing::debug!("cannot take its operator's word on its disk: {error:#}")
             });
             sleep(LOOK_INTERVAL).await;
         }
     }
 
-    fn look(&self, run: Hash, node: &Handle) -> Result<()> {
-        if read(&self.word).is_ok_and(|word| word.run == run && node.vouch(word.assurance)) {
-            fs::remove_file(&self.word).with_context(|| format!("cannot remove {}", self.word.display()))?;
-            tracing::info!("its operator has given a word on its disk");
+    async fn look(&self, note: &mut Note, config: &Config, node: &Handle) -> Result<()> {
+        let path = self.word.clone();
+        let word = spawn_blocking(move || read(&path)).await?.ok().filter(|it| it.run == note.run);
+        if let Some(word) = &word {
+            note.verdict = Some(take(config, node, word.assurance, UPSTREAM_PATIENCE).await);
+            tracing::info!(verdict = ?note.verdict, "its operator has given a word on its disk");
         }
-        let note = Note { run, assurance: node.status().assurance.unwrap_or_default() };
-        if read(&self.run).is_ok_and(|found| found == note) { Ok(()) } else { write(&self.run, note) }
+        note.assurance = node.status().assurance.unwrap_or_default();
+        let (files, note) = (self.clone(), note.clone());
+        spawn_blocking(move || {
+            if !read(&files.run).is_ok_and(|found| found == note) {
+                write(&files.run, &note)?;
+            }
+            word.map_or(Ok(()), |_| fs::remove_file(&files.word))
+                .with_context(|| format!("cannot remove {}", files.word.display()))
+        })
+        .await?
+    }
+}
+
+async fn take(config: &Config, node: &Handle, word: Assurance, patience: Duration) -> Verdict {
+    let status = node.status();
+    let asked = Override { config, store: node.store(), chain: &status.chain, seat: status.validator, word };
+    let unheard = asked.check(patience).await.map_err(|refusal| format!("{refusal:#}"))?;
+    while !node.vouch(word) {
+        sleep(LOOK_INTERVAL).await;
+    }
+    Ok(unheard)
+}
+
+/// `never_restored`. A store that has gone back may catch up, so the word is tried until it passes.
+pub(crate) async fn take_standing_word(config: Config, node: Handle) {
+    let (slot, mut has_warned) = (node.chain().slot_duration(), false);
+    while let Err(refusal) = take(&config, &node, Assurance::Sure, slot).await {
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!("never_restored does not vouch for this disk: {refusal}");
+        }
+        sleep(slot).await;
     }
 }

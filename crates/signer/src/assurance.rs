@@ -71,17 +71,14 @@ impl Signer {
         Ok(())
     }
 
-    /// The operator never restores a disk. That says nothing of a lost record, or of a copy that has run elsewhere.
-    /// The original of such a copy stays blank through any number of handovers.
-    pub fn take_standing_word(&mut self, now: Time) -> Result<(), SignerError> {
-        if self.record_marks().is_none() || self.is_unused_after_the_start(now) {
-            return Ok(());
-        }
-        self.vouch(Assurance::Sure)
+    /// Whether it is enough that the operator never restores a disk. That says nothing of a lost record, or of a copy that
+    /// has run elsewhere. The original of such a copy stays unused through any number of handovers.
+    pub fn takes_standing_word(&self, now: Time) -> bool {
+        self.record_marks().is_some() && !self.is_unused_after_the_start(now)
     }
 
     fn is_unused_after_the_start(&self, now: Time) -> bool {
-        now > self.chain.genesis().start + FOUNDERS_GRACE_MS && self.record_marks() == Some(Marks::default())
+        now > self.chain.genesis().start + FOUNDERS_GRACE_MS && !self.record.was_used()
     }
 
     /// The store keeps a held block of this round, with which the epoch is still open. If no earlier life can have got

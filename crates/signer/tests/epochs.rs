@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessel_protocol::fixture::{self, Credulous, checkpoint};
 use tessel_protocol::{Chain, Marks, Parameters, Round, ValidatorId};
-use tessel_signer::{Assurance, MemoryMedium, Signer, SignerError};
+use tessel_signer::{MemoryMedium, Signer, SignerError};
 
 fn genesis() -> Arc<Chain> {
     let genesis = fixture::genesis_with(1, Parameters::DEFAULT.with_epoch_slots(5));
@@ -120,9 +120,15 @@ fn b1055_a_standing_word_vouches_for_no_record_that_has_crossed_a_handover_unuse
     let (disk, next) = (founded(), after(&genesis(), 7));
     let mut signer = start(&disk, &next, true);
     let now = next.genesis().start + 3_600_000;
-    signer.take_standing_word(now).unwrap();
-    assert_eq!(signer.assurance(), Assurance::Unsure);
+    assert!(!signer.takes_standing_word(now));
     signer.sign_proposal(checkpoint(8, 0)).unwrap();
-    signer.take_standing_word(now).unwrap();
-    assert_eq!(signer.assurance(), Assurance::Sure);
+    assert!(signer.takes_standing_word(now));
+}
+
+#[test]
+fn b1302_a_standing_word_vouches_for_a_used_record_that_has_just_crossed_a_handover() {
+    let (disk, next) = (founded(), after(&genesis(), 7));
+    start(&disk, &genesis(), false).sign_proposal(checkpoint(1, 0)).unwrap();
+    assert_eq!(start(&disk, &next, true).marks(), Some(Marks::default()));
+    assert!(start(&disk, &genesis(), false).takes_standing_word(next.genesis().start + 3_600_000));
 }

@@ -375,11 +375,11 @@ fn b858_a_standing_word_vouches_for_no_founder_that_first_starts_long_after_the_
     let start_after = |ms| {
         let (mut signer, now) =
             (machine.open(HERE), machine.chain.genesis().start + Duration::from_millis(ms));
-        signer.doubt_a_late_founder(now).and_then(|()| signer.take_standing_word(now)).unwrap();
-        signer.assurance()
+        signer.doubt_a_late_founder(now).unwrap();
+        signer.takes_standing_word(now)
     };
     machine.open(HERE).found().unwrap();
-    assert_eq!([60_001, 60_000].map(start_after), [Assurance::Unsure, Assurance::Sure]);
+    assert_eq!([60_001, 60_000].map(start_after), [false, true]);
 }
 
 /// Its process ends once an entry has reached the file, and before the mirror has noted that.

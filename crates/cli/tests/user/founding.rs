@@ -29,7 +29,10 @@ pub fn found_with(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64, opt
         "genesis --name test --balances balances.csv --start {start} --least-fee 2 --opening-fee 9 {options} --out net{entries}"
     ));
     for (number, address) in addresses.iter().enumerate() {
-        shell.ok(&format!("init --home v{number} --network net --udp {address} --http {address}"));
+        let init = format!("init --home v{number} --network net --udp {address} --http {address}");
+        if shell.json(&init)["marks"].is_null() {
+            shell.ok(&format!("signer begin --home v{number}"));
+        }
     }
 }
 
@@ -55,26 +58,42 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     assert!(follower.stop(Signal::SIGTERM).success());
 }
 
+/// B1061 too, which was the same with one founder.
 #[test]
-fn b1061_a_lone_founder_does_not_begin_a_chain_that_may_have_gone_on_without_it() {
-    let [here, there] = free_addresses(2).unwrap()[..] else { panic!() };
-    let cases = [
-        (1_000, 60, String::new(), true),
-        (1_000, 3_700, String::new(), false),
-        (1_000, 60, format!("--address {there}"), false),
-        (1_000, 60, format!("--follow http://{there}"), false),
-        (2, 60, String::new(), false),
-    ];
-    for (epoch_slots, late_s, options, may_begin) in cases {
-        let shell = Shell::new();
-        shell.ok(&format!("keys new --home v0 --name v0 --address {here}"));
-        shell.write("balances.csv", format!("{}, 500\n", shell.ok("wallet new treasury.key")));
-        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - late_s;
-        shell.ok(&format!(
-            "genesis --name test --balances balances.csv --start {start} --epoch-slots {epoch_slots} --out net v0/entry.json"
-        ));
-        let said = shell.ok(format!("init --home v0 --network net --udp {here} {options}").trim());
-        assert_eq!(said.contains("it begins once"), may_begin, "{epoch_slots} {options}: {said}");
+fn b811_founders_who_have_all_lost_their_disks_do_not_begin_a_young_chain_anew() {
+    for founders in [1, 2] {
+        let (shell, addresses) = (Shell::new(), free_addresses(founders + 1).unwrap());
+        found(&shell, &addresses[..founders], -5);
+        let [own, follower] = [0, founders].map(|it| format!("http://{}", addresses[it]));
+        shell.ok(&format!("init --home f --network net --http {} --follow {own}", addresses[founders]));
+        let nodes = Vec::from_iter((0..founders).map(|it| shell.start(&format!("node --home v{it}"))));
+        let mut following = shell.start("node --home f");
+        following.wait_until(|| shell.status(&follower).1["height"].as_u64() > Some(1));
+        drop(nodes);
+
+        let boot = tempfile::tempdir_in("/dev/shm").unwrap();
+        let memory = format!("TESSEL_MIRROR_DIR={}", boot.path().join("mirror").display());
+        let set_up_anew = |(number, address)| {
+            let home = format!("v{number}");
+            fs::remove_dir_all(shell.path(&home).join("data")).unwrap();
+            fs::remove_file(shell.path(&home).join("config.toml")).unwrap();
+            shell.ok(&format!("{memory} init --home {home} --network net --udp {address} --http {address}"));
+            shell.start(&format!("{memory} node --home {home}"))
+        };
+        let mut nodes = Vec::from_iter(addresses[..founders].iter().enumerate().map(set_up_anew));
+        nodes[0].wait_until(|| {
+            let status = shell.status(&own).1;
+            assert!(status["height"].as_u64() <= Some(0), "the chain has begun anew");
+            status["detail"].to_string().contains("tessel signer begin")
+        });
+
+        // Nor is their word taken, where a node can know better.
+        drop(nodes);
+        let config = shell.read("v0/config.toml");
+        shell.write("v0/config.toml", format!("{config}\n[follower]\nupstreams = [\"{follower}\"]\n"));
+        shell.fails(&format!("{memory} signer begin --home v0"), "has final blocks up to");
+        shell.write("v0/config.toml", config);
+        shell.fails("signer begin --home v0", "this chain has run");
     }
 }
 

@@ -11,7 +11,7 @@ use tessel_node::{Keys, founding::read_chain};
 use tessel_protocol::{Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, fixture};
 use tokio::runtime::Runtime;
 
-use crate::founding::found;
+use crate::founding::{found, found_with};
 use crate::shell::{Shell, until};
 
 #[test]
@@ -64,6 +64,7 @@ fn b184_a_validator_whose_seat_a_copy_has_taken_is_told_where_that_runs() {
     shell.ok(&format!(
         "init --home copy --network net --udp {elsewhere} --address {elsewhere} --http {elsewhere}"
     ));
+    shell.ok("signer begin --home copy");
     let mut nodes = ["v0", "v1", "v2", "copy"].map(|home| shell.start(&format!("node --home {home}")));
     nodes[3].wait_until(|| shell.status(&url(4)).0 == 0);
 
@@ -72,6 +73,44 @@ fn b184_a_validator_whose_seat_a_copy_has_taken_is_told_where_that_runs() {
         .wait_until(|| shell.status(&url(3)).1["seat_trouble"].to_string().contains(&elsewhere.to_string()));
     until(|| original.errors().contains("its seat is taken"));
     assert!(shell.status(&url(4)).1["seat_trouble"].is_null());
+}
+
+#[test]
+fn b1303_a_validator_that_wakes_after_a_handover_exits_once_it_sees_its_standbys_vote() {
+    let (shell, addresses) = (Shell::new(), free_addresses(5).unwrap());
+    found_with(&shell, &addresses[..4], -1, "--slot-ms 1000 --epoch-slots 20");
+    let (url, elsewhere) = (|number: usize| format!("http://{}", addresses[number]), addresses[4]);
+    let status = |number| shell.status(&url(number)).1;
+    let config = shell.read("v3/config.toml");
+    shell.write("v3/config.toml", format!("{config}\n[follower]\nupstreams = [\"{}\"]\n", url(0)));
+    let [_peers @ .., spare, mut first] =
+        [0, 1, 2, 3].map(|number| shell.start(&format!("node --home v{number}")));
+    // By then a final block has met one of its challenges.
+    first.wait_until(|| shell.status(&url(3)).0 == 0 && status(3)["height"].as_u64() > Some(15));
+    first.signal(Signal::SIGSTOP);
+    let frozen_in = status(0)["epoch"].as_u64();
+
+    std::fs::create_dir(shell.path("copy")).unwrap();
+    std::fs::copy(shell.path("v3/validator.key"), shell.path("copy/validator.key")).unwrap();
+    let machine = tempfile::tempdir_in("/dev/shm").unwrap();
+    let memory = format!("TESSEL_MIRROR_DIR={0}/mirror TESSEL_SEAL_DIR={0}", machine.path().display());
+    shell.ok(&format!(
+        "{memory} init --home copy --network net --udp {elsewhere} --address {elsewhere} --http {elsewhere}"
+    ));
+    let mut standby = shell.start(&format!("{memory} node --home copy"));
+    standby.wait_until(|| status(4)["own_votes"] == "counted" && status(0)["epoch"].as_u64() > frozen_in);
+    // From here on every certificate has the standby's vote. Once that is gone too, the peers talk to the first again.
+    drop(spare);
+    let height = || status(0)["height"].as_u64();
+    let needed_from = height();
+    standby.wait_until(|| height() > needed_from.map(|it| it + 2));
+    drop(standby);
+    first.signal(Signal::SIGCONT);
+    until(|| {
+        assert!(!first.errors().contains("votes again by itself"), "it takes that vote for an earlier run's");
+        shell.path("v3/data/do-not-sign").exists()
+    });
+    assert!(!first.end().success());
 }
 
 #[test]

@@ -171,6 +171,7 @@ impl Challenges {
             let block_with = |stamp: &Hash| self.stamps.iter().find(|it| it.0 == *stamp).map(|it| it.1);
             for (_, (stamp, legs)) in answers.extract_if(.., |_, (stamp, _)| block_with(stamp).is_some()) {
                 self.witness = self.witness.into_iter().chain(block_with(&stamp)).min();
+                cx.challenge_met_in = self.witness.map(|it| it.round);
                 if met_by.as_ref().is_none_or(|best| legs.len() < best.len()) {
                     (*met_by, has_changed) = (Some(legs), true);
                 }

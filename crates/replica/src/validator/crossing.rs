@@ -81,7 +81,6 @@ impl Validator {
             return Ok(());
         }
         if is_fresh && !self.rules.may_sign() && unless_refused(self.signer.cross(witness))?.is_some() {
-            self.has_rejoined = true;
             let origin = cx.chain.origin();
             self.input(cx, Input::Cross { origin: origin.round });
             cx.emit(Event::Resumed { marks: Marks::default(), from_record: false, head: origin });

@@ -168,3 +168,14 @@ fn only_a_vote_that_no_earlier_life_can_have_signed_stops_the_node() {
     }
     assert!(stops_at(&mut node, justify(START + 9, START + 10, 0)) && !node.may_sign());
 }
+
+#[test]
+fn b1303_so_does_one_from_a_block_that_met_a_challenge_of_this_run_though_it_never_rejoined() {
+    for (source, is_of_this_run) in [(START - 1, false), (START, true), (START + 1, true)] {
+        let mut node = Starter::new(Some(Marks::floor(Round(10), Round(10))));
+        node.hear(1..=3, Standing::Stalled(Round(START)));
+        node.bench.cx.challenge_met_in = Some(Round(START));
+        assert_eq!(stops_at(&mut node, justify(source, START + 5, 0)), is_of_this_run);
+        assert!(node.validator.signer.record_is_behind());
+    }
+}
