@@ -32,6 +32,7 @@ So are these: [Tests that changed when clients began to compare their nodes' pas
 So are these: [Tests that changed with the fixes for old blocks](changed-tests/last-copies.md).
 So are these: [Tests that changed with rule E13](changed-tests/spent-forks.md).
 So are these: [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md).
+[Tests that changed with the checks of an operator's word](changed-tests/operators-words.md) are listed apart.
 So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
 So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
 So are these: [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md).
@@ -305,6 +306,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [390](390-searching-what-was-set-aside.md) | Where does a node look for a body that no peer gives? | In every file that it has set aside, and it changes none | Yes |
 | [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
+| [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 
@@ -687,7 +689,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B712](B712-a-batch-with-too-long-an-answer.md) | A payroll was paid, and its receipts could not be fetched | Fixed |
 | [B713](B713-final-transfers-called-refused.md) | At its rate limit, a pipeline called final transfers refused | Fixed |
 | [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | In part |
-| [B811](B811-a-young-chain-begins-anew.md) | A young chain can begin anew under the same id | Open |
+| [B811](B811-a-young-chain-begins-anew.md) | A young chain could begin anew under the same id | Fixed |
 | [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
 | [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | In part |
 | [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | In part |
@@ -928,3 +930,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1342](455-names-upstreams-and-stopping.md) | Only the first address of a name was tried | Fixed |
 | [B1343](455-names-upstreams-and-stopping.md) | A follower stayed with a stalled upstream whose name had moved | Fixed |
 | [B1344](455-names-upstreams-and-stopping.md) | Followers that listed each other handed transfers round | Fixed |
+| [B1300](B1300-a-risk-beside-a-follower.md) | `vouch --accept-risk` forked a chain whose follower had every block | Fixed |
+| [B1301](B1301-no-seat-to-give-up-among-four.md) | The runbook advised unseating a dead validator, which four cannot do | Fixed |
+| [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
+| [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |

@@ -71,6 +71,7 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 - [The entry vote](85-the-entry-vote.md) (85)
 - [Listening after a reboot](86-listening-after-a-reboot.md) (86)
 - [Waiting for witnesses](330-waiting-for-witnesses.md) (330)
+- [One check before every word of an operator](410-one-check-before-every-override.md) (410)
 
 Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-skip-votes-leave-no-mark.md),
 [B4](B04-a-move-leaves-a-record.md), [B5](B05-killed-as-it-retires.md), [B18](B18-nodes-without-stores.md),
@@ -88,7 +89,8 @@ Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-ski
 [B858](B858-a-standing-word-for-a-late-founder.md), [B859](B859-an-image-that-was-found-out.md), [B1050](B1050-images-of-a-smaller-set.md),
 [B1052](B1052-an-image-found-out-at-a-handover.md), [B1055](B1055-a-standing-word-after-a-handover.md), [B1057](B1057-another-chain-at-the-same-addresses.md),
 [B1061](B1061-a-lone-founder-began-anew.md), [B1063](B1063-two-ways-to-miss-a-successor.md), [B1064](B1064-an-earlier-holder-passes-for-a-later-one.md),
-[B1150](B1150-an-image-at-an-old-address.md), [B1151](B1151-a-new-record-behind-an-archive.md), [B1156](B1156-a-move-that-was-repeated.md).
+[B1150](B1150-an-image-at-an-old-address.md), [B1151](B1151-a-new-record-behind-an-archive.md), [B1156](B1156-a-move-that-was-repeated.md),
+[B1300](B1300-a-risk-beside-a-follower.md), [B1301](B1301-no-seat-to-give-up-among-four.md), [B1302](B1302-a-standing-word-after-a-handover.md), [B1303](B1303-a-displaced-validator-kept-running.md).
 
 ## Clocks
 
