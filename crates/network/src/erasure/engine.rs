@@ -1,6 +1,6 @@
-//! The library's arithmetic, less its fixed cost for each decoding.
+//! The quickest arithmetic that this processor has, less the library's fixed cost for each decoding.
 //!
-//! It evaluates the polynomial that locates the missing pieces at all 65,536 points of the field, which takes longer
+//! That evaluates the polynomial that locates the missing pieces at all 65,536 points of the field, which takes longer
 //! than all the rest for a part of a body. The decoder reads only the points of the code's own pieces.
 
 use reed_solomon_simd::engine::{
@@ -10,8 +10,17 @@ use reed_solomon_simd::engine::{
 /// Evaluating point by point takes quadratic time, so with more points the library is quicker.
 const MOST_POINTS: usize = 512;
 
-#[derive(Default)]
-pub(super) struct SmallCodes(DefaultEngine);
+pub(super) struct SmallCodes(Box<dyn Engine>);
+
+impl Default for SmallCodes {
+    fn default() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(engine) = super::affine::Affine::new() {
+            return Self(Box::new(engine));
+        }
+        Self(Box::new(DefaultEngine::new()))
+    }
+}
 
 impl Engine for SmallCodes {
     fn fft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, truncated: usize, skew: usize) {

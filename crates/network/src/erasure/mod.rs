@@ -1,12 +1,13 @@
 //! Reed-Solomon coding, for the shards of a block.
 
+#[cfg(target_arch = "x86_64")]
+mod affine;
 mod engine;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reed_solomon_simd::ReedSolomonEncoder;
-use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 
 use self::engine::SmallCodes;
 
@@ -47,7 +48,8 @@ impl Code {
     }
 
     fn append_parity(&self, data: &mut Vec<u8>) -> Result<(), reed_solomon_simd::Error> {
-        let mut encoder = ReedSolomonEncoder::new(self.needed, self.total - self.needed, self.piece_bytes())?;
+        let (parity, engine) = (self.total - self.needed, SmallCodes::default());
+        let mut encoder = DefaultRateEncoder::new(self.needed, parity, self.piece_bytes(), engine, None)?;
         data.chunks(self.piece_bytes()).try_for_each(|piece| encoder.add_original_shard(piece))?;
         encoder.encode()?.recovery_iter().for_each(|parity| data.extend_from_slice(parity));
         Ok(())
@@ -87,6 +89,20 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::index::sample};
 
     use super::*;
+
+    #[test]
+    fn parity_is_the_librarys_for_codes_of_every_size_and_either_rate() {
+        let mut rng = StdRng::seed_from_u64(0);
+        for needed in (2..600).chain([1_023, 1_024, 1_025, 2_230]) {
+            for parity in [1, needed / 4 + 1, needed, needed + 37, 5 * needed] {
+                let bytes = needed * [2, 64, 130, 192][rng.random_range(0..4)];
+                let code = Code { bytes, needed, total: needed + parity, unit: 2 };
+                let all = code.encode(&Vec::from_iter((0..bytes).map(|_| rng.random::<u8>())));
+                let wanted = reed_solomon_simd::encode(needed, parity, &all[..needed]).unwrap();
+                assert!(all[needed..] == wanted, "{needed} and {parity}");
+            }
+        }
+    }
 
     #[test]
     fn the_last_pieces_or_any_others_restore_codes_of_every_size_and_either_rate() {
