@@ -8,13 +8,14 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{ChainId, Height};
 
 use crate::StoreError;
+use crate::background::Background;
 use crate::fs::{Draft, File, Fs};
 use crate::twice::{PAGE_BYTES, half, read_copies};
 
@@ -34,10 +35,11 @@ pub(crate) struct Progress {
 /// The file `confirmed`.
 pub(crate) struct Confirmed {
     file: Arc<dyn File>,
-    is_threaded: bool,
+    /// `None` if it syncs on the caller's thread.
+    syncer: Option<Background>,
     chain: ChainId,
     progress: Progress,
-    syncing: Option<JoinHandle<io::Result<()>>>,
+    syncing: Option<mpsc::Receiver<io::Result<()>>>,
 }
 
 impl Confirmed {
@@ -58,24 +60,28 @@ impl Confirmed {
         let progress = Progress { count: 0, frame, height };
         let file =
             Draft::replace(fs, &folder.join("confirmed"), half(VERSION, chain, &progress).repeat(2).into())?;
-        Ok(Self { file, is_threaded, chain, progress, syncing: None })
+        let mut syncer = is_threaded.then(|| Background::new("confirming", true)).transpose()?;
+        syncer.iter_mut().for_each(|it| it.patience = Some(Duration::ZERO));
+        Ok(Self { file, syncer, chain, progress, syncing: None })
     }
 
     /// Notes a write that has been synced. The note's own sync overlaps the next write, since on a slow disk two in a row
     /// cost rounds. So a power cut may leave the file one write behind, though never ahead.
     pub fn advance(&mut self, frame: u64, applied: Height) -> io::Result<()> {
         if let Some(syncing) = self.syncing.take() {
-            syncing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            syncing.recv().map_err(io::Error::other)??;
         }
         let next =
             Progress { count: self.progress.count + 1, frame, height: self.progress.height.max(applied) };
         self.file.write(next.count % 2 * PAGE_BYTES as u64, &[half(VERSION, self.chain, &next).into()])?;
         self.progress = next;
-        if !self.is_threaded {
-            return self.file.sync();
-        }
-        let file = Arc::clone(&self.file);
-        self.syncing = Some(thread::Builder::new().name("confirming".into()).spawn(move || file.sync())?);
-        Ok(())
+        let Some(syncer) = &self.syncer else { return self.file.sync() };
+        let (file, (synced, syncing)) = (Arc::clone(&self.file), mpsc::sync_channel(1));
+        self.syncing = Some(syncing);
+        let sync = move || {
+            _ = synced.send(file.sync());
+            Ok(())
+        };
+        syncer.run(sync).map_err(io::Error::other)
     }
 }
