@@ -143,7 +143,7 @@ impl Hash {
     }
 
     /// The same of many values, a few at a time so that their bytes stay in the processor's cache.
-    pub(crate) fn of_each(domain: &str, values: impl IntoIterator<Item: BorshSerialize>) -> Vec<[u8; 32]> {
+    pub fn of_each(domain: &str, values: impl IntoIterator<Item: BorshSerialize>) -> Vec<Self> {
         let (mut values, mut bytes) = (values.into_iter().peekable(), Vec::new());
         let mut hashes = Vec::with_capacity(values.size_hint().0);
         while values.peek().is_some() {
@@ -158,7 +158,7 @@ impl Hash {
                 &Vec::from_iter(spans.into_iter().map(|it| &bytes[it])),
             ));
         }
-        hashes
+        hashes.into_iter().map(Self).collect()
     }
 }
 

@@ -44,7 +44,7 @@ impl Transfer {
 
     /// The [id](Self::id) of each. Together they take a fraction of the time.
     pub fn ids<'a>(transfers: impl IntoIterator<Item = &'a Self>) -> Vec<TransferId> {
-        Hash::of_each(ID_DOMAIN, transfers).into_iter().map(TransferId).collect()
+        Hash::of_each(ID_DOMAIN, transfers).into_iter().map(|hash| TransferId(hash.0)).collect()
     }
 
     /// What leaves the sender's account, unless that overflows.

@@ -3,6 +3,9 @@
 use tessel_ledger::Transfers;
 use tessel_protocol::{Address, Hash, Transfer, TransferId};
 
+const NONCE_DOMAIN: &str = "tessel/store-nonce";
+const PARTY_DOMAIN: &str = "tessel/store-party";
+
 /// The start of a hash. After a year at 3,000 transfers a second, one search in 1,500 meets a stranger, which costs only
 /// the reading of a block.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,21 +20,28 @@ impl Key {
 
     /// Senders choose both the address and the nonce, so only a hash makes it as dear to crowd one key as it is with ids.
     pub(super) fn of_nonce(transfer: &Transfer) -> Self {
-        Self::of_hash(Hash::of("tessel/store-nonce", &(transfer.from, transfer.nonce)).0)
+        Self::of_hash(Hash::of(NONCE_DOMAIN, &(transfer.from, transfer.nonce)).0)
     }
 
     pub(super) fn all(transfers: &Transfers) -> Vec<Self> {
-        transfers.ids().iter().map(Self::of_id).chain(transfers.list().iter().map(Self::of_nonce)).collect()
+        let nonces = Hash::of_each(NONCE_DOMAIN, transfers.list().iter().map(|it| (&it.from, it.nonce)));
+        transfers
+            .ids()
+            .iter()
+            .map(Self::of_id)
+            .chain(nonces.iter().map(|hash| Self::of_hash(hash.0)))
+            .collect()
     }
 
     pub fn of_address(address: &Address) -> Self {
-        Self::of_hash(Hash::of("tessel/store-party", address).0)
+        Self::of_hash(Hash::of(PARTY_DOMAIN, address).0)
     }
 
     /// Each sender and recipient, once.
     pub(super) fn of_parties(transfers: &Transfers) -> Vec<Self> {
         let parties = transfers.list().iter().flat_map(|transfer| [&transfer.from, &transfer.to]);
-        let mut keys = Vec::from_iter(parties.map(Self::of_address));
+        let mut keys =
+            Vec::from_iter(Hash::of_each(PARTY_DOMAIN, parties).iter().map(|hash| Self::of_hash(hash.0)));
         keys.sort_unstable();
         keys.dedup();
         keys
