@@ -1,5 +1,5 @@
 //! Who owns what, and how a block changes it. Nothing here does IO or reads a clock, and threads are started
-//! only to load a large state, or for a caller that grants [`Threads`].
+//! only to load a large state, or for a caller that grants [`Threads`] or calls [`free_states_aside`].
 //!
 //! A [`State`] holds every account and never changes. A [`Draft`] lays a block's transfers over one,
 //! and ends as an [`Executed`] block with a new state that shares all that the block
@@ -42,3 +42,4 @@ pub use rewind::{RANGE_ACCOUNTS, Ranges, Sums, take_back};
 pub use state::{State, StateError};
 pub use threads::Threads;
 pub use transfers::Transfers;
+pub use tree::free_states_aside;

@@ -5,6 +5,7 @@
 
 mod branch;
 mod rehash;
+mod release;
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -13,14 +14,13 @@ use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
 pub(crate) use self::branch::Branch;
 use self::rehash::{Edit, rehash};
+pub use self::release::free_states_aside;
 use crate::Threads;
 use crate::addresses::Addresses;
 
 /// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
 const GROUP_LEVEL: u32 = 3;
 const LEAF_LEVEL: u32 = GROUP_LEVEL + 2;
-/// So many nodes stay in the processor's cache.
-const RELEASED_AT_ONCE: usize = 256;
 
 /// An account's new value. Lists of changes are sorted by number.
 pub(crate) type Change = (AccountNumber, Account);
@@ -129,11 +129,6 @@ impl Node {
         });
     }
 
-    /// Lets go of it, and returns its children if no other version has it.
-    fn release(self) -> Option<[Self; 4]> {
-        if let Self::Fork(fork) = self { Some(Arc::into_inner(fork)?.content) } else { None }
-    }
-
     fn child(&self, which: usize) -> &Self {
         if let Self::Fork(fork) = self { &fork.content[which] } else { &Self::Empty }
     }
@@ -159,21 +154,6 @@ impl Node {
 impl Default for Tree {
     fn default() -> Self {
         Self { top: Node::Empty, root: Hash::ZERO, addresses: Addresses::default() }
-    }
-}
-
-/// A level at a time, so that the waits for memory overlap.
-impl Drop for Tree {
-    fn drop(&mut self) {
-        let mut level = Vec::from_iter(std::mem::take(&mut self.top).release());
-        while !level.is_empty() {
-            let mut below = Vec::with_capacity(2 * level.len());
-            for nodes in level.as_flattened_mut().chunks_mut(RELEASED_AT_ONCE) {
-                nodes.iter().for_each(Node::prefetch_count);
-                below.extend(nodes.iter_mut().filter_map(|node| std::mem::take(node).release()));
-            }
-            level = below;
-        }
     }
 }
 
