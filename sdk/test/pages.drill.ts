@@ -423,6 +423,102 @@ test("behind a proxy's path every request and link stays under it, and a pruned 
   );
 });
 
+test("B1321: an expired transfer may have been paid under another id, and its page says where to look", async (t) => {
+  const sender = { address: Wallet.dev(1).address, nonce: "17" };
+  const page = await staged(t, `transfer/${id}`, {
+    [`transfers/${id}`]: () => ({ id, status: "expired", sender }),
+  });
+  await shows(page, "#details", RegExp(`under another id.*${sender.address}Nonce17`));
+  assert.doesNotMatch((await page.textContent("#details"))!, /never/);
+});
+
+test("B1321: the same search asks the node again", async (t) => {
+  const signed = Wallet.dev(5).sign({ ...payment, nonce: "0", amount: "1" });
+  const [page, late] = [await open(t, ""), transferId(signed.transfer)];
+  await shows(page, "#chain-name", "devnet");
+  await page.fill("#query", late);
+  await page.click("#search button");
+  await page.waitForSelector("#query:invalid");
+  await page.request.post(`${nodes[0]}/v1/transfers`, { data: signed });
+  await page.click("#search button");
+  await page.waitForURL(`${nodes[0]}/transfer/${late}`);
+});
+
+test("B1321: without a finalize certificate nobody is said to have only justified, and signers have names", async (t) => {
+  const page = await staged(t, `block/${header.height}`, {
+    [`blocks/${header.height}/summary`]: (real) => ({ ...real, finalized_by: null }),
+  });
+  await shows(page, "#details", /signed to justify.*cannot say who voted to finalize/);
+  assert.doesNotMatch((await page.textContent("#details .legend"))!, /only|neither/);
+  await page.click("summary");
+  // The list stays open through a refresh.
+  for (const _ of [1, 2]) await page.waitForResponse(/v1\/status/);
+  assert.equal(await page.locator("details a:visible").count(), 4);
+});
+
+test("B1321: an account's rows hold still while they are aimed at, and lead to their transfers", async (t) => {
+  const wallet = Wallet.dev(6);
+  let nonce = 0;
+  const pay = async () => {
+    const signed = wallet.sign({ ...payment, nonce: String(nonce++), amount: "1" });
+    await page.request.post(`${nodes[0]}/v1/transfers`, { data: signed });
+    await shows(page, "dl", `Next nonce${nonce}`);
+    return transferId(signed.transfer);
+  };
+  const page = await open(t, `account/${wallet.address}`);
+  let latest = await pay();
+  const holds = {
+    pointer: [() => page.hover("#statement"), () => page.hover("h1")],
+    selection: [
+      () => page.locator("#statement code").first().selectText(),
+      () => page.evaluate(() => getSelection()!.empty()),
+    ],
+    button: [() => page.click("#pause-list"), () => page.click("#pause-list")],
+  };
+  for (const [by, [hold, release]] of Object.entries(holds)) {
+    await page
+      .locator("#statement tbody tr")
+      .nth(nonce - 1)
+      .waitFor();
+    await hold!();
+    const rows = await page.innerHTML("#statement");
+    latest = await pay();
+    assert.equal(await page.innerHTML("#statement"), rows, by);
+    await release!();
+  }
+  await page
+    .locator("#statement tbody tr")
+    .nth(nonce - 1)
+    .waitFor();
+  await page.setViewportSize({ width: 320, height: 800 });
+  await page
+    .locator("#statement a", { hasText: /\d\d:\d\d:\d\d/ })
+    .first()
+    .click();
+  await page.waitForURL(`${nodes[0]}/transfer/${latest}`);
+});
+
+test("B1321: a node through which nobody has paid shows the chain's wait", async (t) => {
+  const page = await staged(t, "", { waits: () => ({ transfers: 0, median_ms: null, p99_ms: null }) });
+  await shows(page, "#wait", /\d m?s/);
+  await shows(page, "#wait-note", "estimated");
+});
+
+test("B1321: a node that is down or busy is reported in words for people", async (t) => {
+  const page = await open(t, `account/${payment.to}`);
+  await page.route(/\/proof$/, (route) => route.abort());
+  await page.route(/v1\/status/, (route) => (isDown ? route.abort() : route.continue()));
+  let isDown = false;
+  await shows(page, "#details", "Download the proof");
+  isDown = true;
+  await shows(page, "#notice", "The node does not answer. What is shown");
+  await page.click("text=Download the proof");
+  await shows(page, "#details", "Nothing was saved. The node does not answer.");
+  const json = { code: "busy", message: "the node is busy; ask again for what was unanswered", retry: true };
+  await page.route(/v1\/status/, (route) => route.fulfill({ status: 503, json }));
+  await shows(page, "#notice", "This node is busy. Wait a moment");
+});
+
 test("when the chain stands, the front page says who is silent", async (t) => {
   const page = await open(t, "");
   const tasks = `/proc/${devnet.pid}/task`;

@@ -1,5 +1,5 @@
 //! The API as outside tools see it: the status page in Chromium, and the OpenAPI description under
-//! schemathesis. `CHROMIUM` and `SCHEMATHESIS` name the programs, if they are not on the path.
+//! schemathesis and a generator of clients. `CHROMIUM`, `SCHEMATHESIS` and `PYTHON3` name the programs, if they are not on the path.
 //! With `SCREENSHOTS` set, those are left in `target/tmp`. `SCHEMATHESIS_SEED` repeats a run, which is otherwise random.
 
 #[expect(dead_code, reason = "the other tests use the rest of it")]
@@ -9,6 +9,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tessel_client::Outcome;
+use tessel_ledger::Refusal;
 use tessel_node::api::Limits;
 use tessel_protocol::{Beat, Height, Round, SignedTransfer, fixture};
 use tessel_replica::Phase;
@@ -53,7 +55,7 @@ fn browse(stage: &Stage, path: &str, name: &str, size: &str) -> String {
     };
     // A browser that hangs is started again. The first page that it gives is judged.
     let page = [60, 120, 240, 480].into_iter().find_map(attempt).expect("Chromium never ends on this page");
-    assert!(!page.contains("The node does not answer"), "the script failed: {page}");
+    assert!(!page.contains("What is shown below is out of date"), "the script failed: {page}");
     page
 }
 
@@ -172,6 +174,15 @@ fn a_block_a_transfer_and_an_account_each_have_a_page_that_links_to_the_others()
     stage.run(stage.client.submit(&pending, Duration::ZERO)).unwrap();
     let page = browse(&stage, &format!("transfer/{}", pending.transfer.id()), "transfer-pending", "1320,400");
     assert!(page.contains(">pending<") && !page.contains("Download the receipt"));
+    // B1321
+    stage.core().give_back(&pending, Refusal::Expired);
+    while stage.run(stage.client.transfer(pending.transfer.id(), Duration::from_secs(1)))
+        == Ok(Some(Outcome::Pending))
+    {}
+    assert_shows(
+        &browse(&stage, &format!("transfer/{}", pending.transfer.id()), "transfer-expired", "1320,500"),
+        &["under another id", &format!("account/{}", pending.transfer.from), "Nonce</dt><dd>0<"],
+    );
     assert_shows(&browse(&stage, "account/tsl1mistake", "account-mistake", "1320,400"), &["typing mistake"]);
     assert_shows(
         &browse(&stage, "block/20", "block-missing", "1320,400"),

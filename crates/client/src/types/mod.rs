@@ -22,7 +22,7 @@ pub use status::{
 };
 pub use tessel_protocol::BlockPage;
 pub use transfer::{
-    Batch, BatchStatus, FailureRequest, ID_PREFIX_BYTES, Inclusion, MAX_BATCH_TRANSFERS, Outcome,
+    Batch, BatchStatus, FailureRequest, ID_PREFIX_BYTES, Inclusion, MAX_BATCH_TRANSFERS, Outcome, Sender,
     TransferStatus, Update,
 };
 pub use upgrades::{PendingChange, Upgrades};

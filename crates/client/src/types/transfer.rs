@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Transfer, TransferId};
+use tessel_protocol::{Address, FinalityProof, Hash, Receipt, SignedTransfer, Transfer, TransferId, decimal};
 use utoipa::ToSchema;
 
 use crate::Problem;
@@ -33,6 +33,18 @@ pub struct TransferStatus {
     pub id: TransferId,
     #[serde(flatten)]
     pub outcome: Outcome,
+    /// Given when a transfer is looked up that this node took, and has dropped lately.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sender: Option<Sender>,
+}
+
+/// Another transfer with this sender and nonce may have made the same payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Sender {
+    pub address: Address,
+    #[serde(with = "decimal")]
+    #[schema(value_type = decimal::Decimal)]
+    pub nonce: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

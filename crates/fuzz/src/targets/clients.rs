@@ -105,6 +105,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     let status = TransferStatus {
         id: receipt.transfer.id(),
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },
+        sender: None,
     };
     let included = vec![Inclusion { line: 0, index: 1, path: receipt.path.clone() }];
     let terms = fixture::terms(&SAMPLE.chain, *SAMPLE.chain.parameters(), &[0], &[9]);

@@ -10,6 +10,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use tessel_client::Sender;
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{FinalityProof, Height, SignedTransfer, TransferId, Verified};
 use tessel_replica::Doubt;
@@ -52,7 +53,7 @@ struct Files {
     submitted: HashMap<u64, Vec<Submission>>,
     /// Bounded by the pool, for those that it holds, and by the permits for the rest.
     watched: HashMap<TransferId, Watch>,
-    failures: VecDeque<(TransferId, Refusal)>,
+    failures: VecDeque<(TransferId, (Refusal, Option<Sender>))>,
     waits: Waits,
     /// How many final blocks have had room to spare.
     roomy_blocks: u64,
@@ -65,6 +66,7 @@ struct Watch {
     /// Whether the pool took it while the node was behind, and the node has not accepted it since.
     is_unconfirmed: bool,
     accepted: Option<Instant>,
+    sender: Option<Sender>,
     /// The count of roomy blocks when it was first accepted.
     roomy_blocks: Option<u64>,
     waiters: Vec<Waiter>,
@@ -118,8 +120,8 @@ impl Desk {
     }
 
     /// Why the pool last dropped this transfer, if it did so lately.
-    pub fn failure(&self, id: &TransferId) -> Option<Refusal> {
-        lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, refusal)| refusal)
+    pub fn failure(&self, id: &TransferId) -> Option<(Refusal, Option<Sender>)> {
+        lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, failure)| failure)
     }
 
     /// The id of a transfer that the pool holds or has lately dropped, which starts with these bytes.
@@ -154,6 +156,8 @@ impl Desk {
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
                     (watch.held, watch.is_unconfirmed) = (true, false);
                     watch.accepted.get_or_insert(now);
+                    watch.sender =
+                        Some(Sender { address: signed.transfer.from, nonce: signed.transfer.nonce });
                     watch.roomy_blocks = watch.roomy_blocks.or(roomy_blocks);
                     watch.add(waiter);
                 }
@@ -221,13 +225,14 @@ impl Desk {
     fn failed(&self, failures: Vec<(TransferId, Refusal)>) {
         let mut files = lock(&self.files);
         for (id, refusal) in failures {
-            for waiter in files.watched.remove(&id).unwrap_or_default().waiters {
+            let Watch { waiters, sender, .. } = files.watched.remove(&id).unwrap_or_default();
+            for waiter in waiters {
                 waiter.reject(refusal);
             }
             if files.failures.len() == REMEMBERED_FAILURES {
                 files.failures.pop_front();
             }
-            files.failures.push_back((id, refusal));
+            files.failures.push_back((id, (refusal, sender)));
         }
     }
 

@@ -85,12 +85,20 @@ export function table(id, headings, rows) {
 export function draw(parent, children) {
   children.forEach((child, i) => {
     const old = parent.childNodes[i];
+    if (old?.open) child.open = true;
     if (!old) parent.append(child);
     else if (old.isEqualNode(child)) return;
     else if (old.nodeType === Node.ELEMENT_NODE && old.cloneNode().isEqualNode(child.cloneNode())) draw(old, [...child.childNodes]);
     else old.replaceWith(child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** Whether somebody points at these rows, or has focused or selected a part. A finger leaves what it has touched hovered. */
+export function isAimedAt(rows) {
+  const selection = getSelection();
+  return rows.matches(matchMedia("(pointer: coarse)").matches ? ":focus-within" : ":hover, :focus-within")
+    || (!selection.isCollapsed && rows.contains(selection.anchorNode));
 }
 
 /** A square for each validator, which leads to its page. */
@@ -107,10 +115,26 @@ export function grid(classOf, members = known.validators) {
 export const legend = (entries) => element("ul", "legend", ...entries.map(([kind, ...text]) => element("li", "", element("i", kind), ...text)));
 
 /** The answer, be it a refusal. */
-export const ask = async (path) => (await fetch(urlOf(path), { signal: AbortSignal.timeout(5000) })).json();
+export const ask = (path) =>
+  fetch(urlOf(path), { signal: AbortSignal.timeout(5000) }).then((answer) => answer.json()).catch((cause) => {
+    throw new Error("The node does not answer.", { cause });
+  });
 
 export async function get(path) {
   const answer = await ask(path);
-  if (answer.code) throw new Error(answer.message);
+  if (answer.code) throw new Error(reasonOf(answer));
   return answer;
 }
+
+/** The node's own words for these are for programs. One repeats a signed transfer, where a person would sign another. */
+const REASONS = new Map(Object.entries({
+  catching_up: "This node is behind the chain. Open this page at another node.",
+  busy: "This node is busy. Wait a moment, or open this page at another node.",
+  rate_limited: "This node has had too many requests from your address. Wait a moment, or close some of its pages.",
+  history_unavailable: "This node no longer keeps those blocks. Open this page at an archive, which keeps them all.",
+  no_statements: "This node keeps no statements. Open this page at a follower or an archive.",
+  outbid: "This node dropped it for transfers with higher fees. Another node may still hold it.",
+  stalled: "This node dropped it while it waited for an earlier nonce, or for funds. Another node may still hold it.",
+  insufficient_funds: "The sender's balance did not cover it, so this node dropped it. Another node may still hold it.",
+}));
+export const reasonOf = ({ code, message }) => REASONS.get(code) ?? `${tamed(message, 300).replace("Invalid URL: ", "").replace(/^./, (first) => first.toUpperCase())}.`;

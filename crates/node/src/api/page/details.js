@@ -1,7 +1,7 @@
 // A page for each block, transfer, account and validator, and the list of validators.
 
-import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf, numbered } from "./common.js";
-import { lastSeen, pill, presencePill, signed, small, standingPill, table, tamed, timeOf, units, urlOf, validatorLink } from "./common.js";
+import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, isAimedAt, known, legend, link, nameOf, numbered } from "./common.js";
+import { lastSeen, pill, presencePill, reasonOf, signed, small, standingPill, table, tamed, timeOf, units, urlOf, validatorLink } from "./common.js";
 import { forSaving, leavers, settingOf } from "./epochs.js";
 import { SEARCHED_BLOCKS, heightOf, pathFor } from "./search.js";
 import { exitOf, seatTables } from "./seats.js";
@@ -11,7 +11,7 @@ const LISTED_TRANSFERS = 50;
 
 const title = (words, ...more) => element("div", "title wide", element("h2", "", ...[words].flat()), ...more);
 const card = (className, heading, ...children) =>
-  element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", heading[0]), ...heading.slice(1))] : []), ...children);
+  element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", ...[heading[0]].flat()), ...heading.slice(1))] : []), ...children);
 const text = (...children) => element("p", "", ...children);
 const accountLink = (address) => link(`account/${address}`, code(address));
 
@@ -33,9 +33,6 @@ function proofCard(noun, href, file, ...more) {
     text(button, ...more), text(element("code", "command", `tessel verify ${file} --genesis genesis.json`)));
 }
 
-const sentence = (message) => `${tamed(message, 300).replace(/^./, (first) => first.toUpperCase())}.`;
-/** Such a refusal was written for a program, which repeats one signed transfer. A person would sign another. */
-const reasonOf = ({ code, message }) => (code === "catching_up" ? "This node is behind the chain. Open this page at another node." : sentence(message));
 const problem = (noun, answer, ...first) => [title(noun, pill(answer.code.replaceAll("_", " "), "warn")), card("wide", null, ...first, text(reasonOf(answer)))];
 const mayBePaid = () => text(element("b", "", "It may have been paid, or be paid later, so do not pay it again."));
 
@@ -48,11 +45,26 @@ async function askUntil(path, status, isSettled) {
   return answer;
 }
 
+function signersCard(justifiers, finalizers, members) {
+  const kindOf = (i) => (signed(finalizers, i) ? "final" : signed(justifiers, i) ? "justified" : "absent");
+  const words = finalizers ? { final: "signed to finalize", justified: "in the justify certificate only", absent: "in neither certificate" }
+    : { justified: "signed to justify", absent: "not in that certificate" };
+  const groups = Object.keys(words).map((kind) => [kind, members.flatMap((_, i) => (kindOf(i) === kind ? [i] : []))]).filter(([, all]) => all.length > 0);
+  const names = ([kind, all]) => element("p", "names", element("b", "", `${count(all.length)} ${words[kind]}`), ...all.map((i) => validatorLink(i, members)));
+  return card("", ["Who signed"], grid(kindOf, members), legend(groups.map(([kind, all]) => [kind, `${count(all.length)} ${words[kind]}`])),
+    small("A certificate holds only the first quorum of votes.",
+      finalizers ? "" : " This node keeps no finalize certificate of this block, so it cannot say who voted to finalize it. A later block's certificate proves it final."),
+    element("details", "", element("summary", "", "Their names"), ...groups.map(names)));
+}
+
 async function block(height, status) {
-  const from = Math.min(2 ** 31, Math.max(0, parseInt(new URLSearchParams(location.search).get("from")) || 0));
+  const query = new URLSearchParams(location.search);
+  const from = Math.min(2 ** 31, Math.max(0, parseInt(query.get("transfer") ?? query.get("from")) || 0));
   const answer = await askUntil(`v1/blocks/${Math.min(height, 2 ** 32 - 1)}/summary?from=${from}`, status, (it) => it.header);
   if (!answer.header) return problem("Block", answer);
   const { header, hash, justified_by, finalized_by, transfers } = answer;
+  // A statement has no ids, so its rows name their transfers by block and place.
+  if (query.has("transfer") && transfers?.[0]) location.replace(urlOf(`transfer/${transfers[0].id}`));
   const steps = element("nav", "");
   if (header.height > 1) steps.append(link(`block/${header.height - 1}`, "← Previous"));
   if (header.height < status.height) steps.append(link(`block/${header.height + 1}`, "Next →"));
@@ -67,10 +79,7 @@ async function block(height, status) {
     : transfers ? table("transfers", ["Id", "From", "To", " Amount", " Fee"], transfers.map(row))
     : text("This node no longer holds them. An archive does.");
 
-  const kindOf = (i) => (signed(finalized_by, i) ? "final" : signed(justified_by, i) ? "justified" : "absent");
   const setting = await settingOf(header, status);
-  const total = (kind) => setting.members.filter((_, i) => kindOf(i) === kind).length;
-  const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "in neither certificate"]];
   return [
     title(`Block ${count(header.height)}`, pill("final", "good"), steps),
     card("", null, facts({
@@ -83,8 +92,7 @@ async function block(height, status) {
       Parent: header.height > 1 ? link(`block/${header.height - 1}`, code(header.parent.hash)) : "The genesis",
       "State after it": [code(header.state.root), small(`${numbered(header.state.accounts, "account")}; ${units(header.state.burned)} burned so far`)],
     })),
-    card("", ["Who signed"], grid(kindOf, setting.members), legend(kinds.filter(([kind]) => total(kind) > 0).map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
-      small(finalized_by ? "A certificate holds only the first quorum of votes." : "It is final by a later block's certificate.")),
+    signersCard(justified_by, finalized_by, setting.members),
     card("wide", ["Transfers", pages], list),
   ];
 }
@@ -101,15 +109,26 @@ async function unknownTransfer(id, status) {
     text(small(`Nor is it the hash of one of the last ${count(SEARCHED_BLOCKS)} blocks. Find an older one by its height.`)))];
 }
 
+const senderOf = ({ sender }) => ({ From: sender && accountLink(sender.address), Nonce: sender?.nonce });
+
+/** The node knows only that this id has failed, and a payment can have several. */
+function failedTransfer(answer) {
+  const isExpired = answer.status === "expired";
+  return [title("Transfer", pill(isExpired ? "expired" : "replaced", "warn")), card("wide", null,
+    text(element("b", "", "This payment may have been made under another id, so do not pay it again before you have looked."),
+      " A payment that is tried again or hurried gets a new id. Look on the page of the sender's account for an equal transfer, with this nonce or a later one."),
+    facts({ Id: code(answer.id), ...senderOf(answer), Why: isExpired ? "Its time ran out before a block took it." : "Another transfer with its nonce is final." }))];
+}
+
 let proofFile = null;
 async function transfer(id, status) {
   const answer = await askUntil(`v1/transfers/${id}`, status, (it) => it.receipt);
-  const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
-  if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
+  if (answer.status === "pending") {
+    return [title("Transfer", pill("pending", "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: "It is not paid yet. This page will say when it is." }))];
+  }
   if (answer.code === "not_found") return unknownTransfer(id, status);
-  if (answer.code === "nonce_used") return problem("Transfer", answer, text(element("b", "", "This payment may have been made under another id, so do not pay it again."),
-    " One that is hurried gets a new id. The page of the sender's account lists the transfer that has its nonce."));
-  if (!answer.receipt) return problem("Transfer", answer, mayBePaid());
+  if (answer.status === "expired" || answer.code === "nonce_used") return failedTransfer(answer);
+  if (!answer.receipt) return problem("Transfer", answer, mayBePaid(), ...(answer.sender ? [facts(senderOf(answer))] : []));
   const { transfer, finality: { header } } = answer.receipt;
   proofFile ??= await forSaving(answer.receipt);
   return [
@@ -143,7 +162,8 @@ async function transfersCard(address, status) {
     const isOwn = transfer.from === address;
     const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
     return [
-      link(`block/${header.height}?from=${index}`, count(header.height)), when(header.beat, calendars[place])[0],
+      link(`block/${header.height}?from=${index}`, count(header.height)),
+      link(`block/${header.height}?transfer=${index}`, when(header.beat, calendars[place])[0]),
       accountLink(isOwn ? transfer.to : transfer.from), sign + units(transfer.amount),
       isOwn ? units(transfer.fee) : "", isOwn ? transfer.nonce : "", transfer.tag ?? "",
     ];
@@ -152,10 +172,27 @@ async function transfersCard(address, status) {
   if (cursor) pages.append(link(`account/${address}`, "← Newest"));
   if (page.next) pages.append(link(`account/${address}?cursor=${encodeURIComponent(page.next)}`, "Earlier →"));
   pages.append(Object.assign(link(`${route}.csv?from=${from}`, "Download as CSV"), { download: "transfers.csv" }));
-  return card("wide", ["Transfers", pages],
+  if (!cursor && rows.length > 0) pages.append(Object.assign(element("button", "plain", "Pause"), { id: "pause-list", type: "button" }));
+  return card("wide", [["Transfers ", Object.assign(pill("paused", ""), { hidden: true })], pages],
     rows.length > 0 ? element("div", "scrolling", table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows))
       : text(page.next ? "There are none in these blocks." : "There are none."),
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
+}
+
+let isPaused = false;
+addEventListener("click", ({ target }) => {
+  if (target.id !== "pause-list") return;
+  isPaused = !isPaused;
+  target.textContent = isPaused ? "Resume" : "Pause";
+});
+
+/** On a busy account every row changes at each refresh, so a click or a copy would get another address. */
+function unlessHeld(list) {
+  const rows = $("statement");
+  if (!rows || !(isPaused || isAimedAt(rows))) return list;
+  const shown = rows.closest(".card").cloneNode(true);
+  shown.querySelector(".pill").hidden = false;
+  return shown;
 }
 
 // By the time that a link of epoch 0 is followed, the node's proof may need a handover.
@@ -164,7 +201,11 @@ addEventListener("click", async (event) => {
   const route = /v1\/accounts\/\w+\/proof$/.exec(href)?.[0];
   if (!route) return;
   event.preventDefault();
-  Object.assign(element("a"), { href: await forSaving(await get(route)), download }).click();
+  try {
+    Object.assign(element("a"), { href: await forSaving(await get(route)), download }).click();
+  } catch ({ message }) {
+    event.target.nextSibling.textContent = ` Nothing was saved. ${message}`;
+  }
 });
 
 /** The account that `proofFile` is for, and its block. */
@@ -189,7 +230,7 @@ async function account(address, status) {
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
     ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
-    await transfersCard(answer.account.address, status),
+    unlessHeld(await transfersCard(answer.account.address, status)),
   ];
 }
 

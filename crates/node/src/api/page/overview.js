@@ -1,7 +1,7 @@
 // The front page: how the chain is doing, round by round, and who is alive.
 
 import { $, PRESENCE, ago, ask, beatMs, blockLink, count, draw, duration, element, get, grid, isStalled, known, legend } from "./common.js";
-import { lastSeen, link, pill, small, standingPill, table, those, timeOf, validatorLink } from "./common.js";
+import { lastSeen, link, numbered, pill, small, standingPill, table, those, timeOf, validatorLink } from "./common.js";
 import { drawRounds } from "./rounds.js";
 import { drawSeats } from "./seats.js";
 
@@ -23,9 +23,17 @@ function tile(id, value, note) {
   $(`${id}-note`).textContent = note;
 }
 
-function waitOf(status, { transfers, median_ms, p99_ms }) {
+/** A payment waits half a beat for the next block, on average, and then until that is final. */
+function chainsWait(status, rounds) {
+  const times = rounds.map((round) => round.finalized_ms).filter((ms) => ms !== null).sort((a, b) => a - b);
+  if (times.length === 0) return ["–", "this node has timed no block yet"];
+  const wait = beatMs(status) / 2 + Math.max(0, times[times.length >> 1]);
+  return [`≈ ${duration(wait)}`, `estimated from the last ${numbered(times.length, "block")}`];
+}
+
+function waitOf(status, rounds, { transfers, median_ms, p99_ms }) {
   if (status.phase === "halted" || isStalled(status)) return ["–", "no payment becomes final here now"];
-  if (transfers === 0) return ["–", "nobody paid here in the last minute"];
+  if (transfers === 0) return chainsWait(status, rounds);
   return [duration(median_ms), `median of ${count(transfers)}; 99% within ${duration(p99_ms)}`];
 }
 
@@ -84,7 +92,7 @@ let listed = null;
 export async function overview(status) {
   const [rounds, waits] = await Promise.all([get("v1/rounds"), get("v1/waits")]);
   drawTiles(status, rounds);
-  tile("wait", ...waitOf(status, waits));
+  tile("wait", ...waitOf(status, rounds, waits));
   drawRounds(status, rounds);
   if (listed !== known.attendance) {
     drawSeats(status, await ask("v1/seats"));

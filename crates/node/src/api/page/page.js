@@ -106,13 +106,15 @@ async function poll() {
     document.body.className = "unreachable";
     $("phase").textContent = "no answer";
     $("phase").dataset.tone = "warn";
-    drawNotice(`The node does not answer (${error.message}). What is shown below is out of date.`);
+    drawNotice(`${error.message} What is shown below is out of date.`);
   }
   setTimeout(poll, POLL_MS);
 }
 
 $("search").addEventListener("submit", (event) => {
   event.preventDefault();
+  // The form is `novalidate`, or the last answer would keep the node from being asked again.
+  $("query").setCustomValidity("");
   search($("query").value).then((found) => location.assign(urlOf(found)), ({ message }) => {
     $("query").setCustomValidity(message);
     $("query").reportValidity();

@@ -1,6 +1,6 @@
 // The front page's card on the latest rounds. Its rows stand still for long enough to be read and clicked.
 
-import { $, beatMs, blockLink, count, draw, duration, element, pill, small, timeOf, validatorLink } from "./common.js";
+import { $, beatMs, blockLink, count, draw, duration, element, isAimedAt, pill, small, timeOf, validatorLink } from "./common.js";
 import { membersIn } from "./epochs.js";
 
 const SHOWN_ROWS = 11;
@@ -16,10 +16,9 @@ $("pause").addEventListener("click", () => {
 });
 
 function isHeld(status) {
-  // A finger leaves what it has touched hovered.
-  const isAimedAt = $("rounds").matches(matchMedia("(pointer: coarse)").matches ? ":focus-within" : ":hover, :focus-within");
-  $("held").hidden = !isAimedAt && !isPaused;
-  return isAimedAt || isPaused || (beatMs(status) < QUICK_BEAT_MS && performance.now() < drawnAt + READING_MS);
+  const isWanted = isPaused || isAimedAt($("rounds"));
+  $("held").hidden = !isWanted;
+  return isWanted || (beatMs(status) < QUICK_BEAT_MS && performance.now() < drawnAt + READING_MS);
 }
 
 function bar(className, dimension, share) {

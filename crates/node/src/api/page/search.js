@@ -1,6 +1,6 @@
 // From what somebody has typed or pasted to the page that it names.
 
-import { ask, count, get, known, tamed, validatorPath } from "./common.js";
+import { ask, count, get, known, reasonOf, tamed, validatorPath } from "./common.js";
 import { leavers } from "./epochs.js";
 
 /** Nodes keep no index of blocks' hashes, so only the latest are looked through. */
@@ -11,6 +11,7 @@ const squeezed = (text) => text.replace(/\s/g, "").toLowerCase();
 /** Nothing, if it is none of the things that have a page. */
 export function pathFor(query) {
   const plain = squeezed(query);
+  if (!plain) return undefined;
   // These come before any name, or a validator could take another thing's for its own.
   const [, hash] = /^(?:0x)?([\da-f]{64})$/.exec(plain) ?? [];
   if (hash) return `transfer/${hash}`;
@@ -38,7 +39,7 @@ export async function search(query) {
   if (height) return `block/${height}`;
   const reason = answer.id || answer.code === "not_found"
     ? `This node holds no such transfer, and none of its last ${count(SEARCHED_BLOCKS)} blocks has that hash.`
-    : `This node cannot look that up now: ${answer.message}.`;
+    : reasonOf(answer);
   throw new Error(`It may have been paid, or be paid later, so do not pay it again. ${reason} Try an archive.`);
 }
 

@@ -28,7 +28,7 @@ pub struct BlockSummary {
     hash: Hash,
     header: Header,
     justified_by: Option<Signers>,
-    /// Null if it is final by a later block's certificate.
+    /// Null if it had no such certificate, or this node no longer keeps it. A later block's then proves it final.
     finalized_by: Option<Signers>,
     /// Up to 50. Null if this node lacks the body.
     transfers: Option<Vec<ListedTransfer>>,

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
-use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, TransferStatus};
+use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, Sender, TransferStatus};
 use tessel_protocol::{Height, SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
@@ -57,7 +57,7 @@ pub async fn submit(
     caller.refund_bytes(text.len().min(USUAL_TRANSFER_BYTES));
     drop(text);
     let letter = submit_and_wait(&api, &caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
-    respond(&caller, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
+    respond(&caller, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer, None)
 }
 
 /// Submit up to 1,000 transfers, and wait until all are settled.
@@ -89,7 +89,10 @@ pub async fn submit_batch(
     let room = [room, caller.reserve_proof(longest)?];
     let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
         let comma: &[u8] = if line > 0 { b"," } else { b"" };
-        with_claim([comma, &to_json(&TransferStatus { id, outcome: answer.into() })].concat(), permit)
+        with_claim(
+            [comma, &to_json(&TransferStatus { id, outcome: answer.into(), sender: None })].concat(),
+            permit,
+        )
     });
     let pieces = once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}", room)]);
     Ok((status, [(CONTENT_TYPE, JSON)], body_of(stream::iter(pieces))).into_response())
@@ -136,7 +139,7 @@ pub async fn transfer(
         };
         let proof = api.prove_from(Kind::Receipts, &caller, height, find).await?;
         let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
-        return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
+        return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()), None);
     }
     by_id(api, caller, id, wait.or(Duration::ZERO)).await
 }
@@ -151,7 +154,7 @@ async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> R
         }
     };
     match api.prove(Kind::Receipts, caller, search).await? {
-        (LookUp::Paid(proof), _) => respond(caller, proof.transfer.id(), Answer::Final(proof)),
+        (LookUp::Paid(proof), _) => respond(caller, proof.transfer.id(), Answer::Final(proof), None),
         (_, Some(id)) => by_id(Arc::clone(api), Arc::clone(caller), id, Duration::ZERO).await,
         (LookUp::Absent, None) => Err(UNKNOWN),
         (LookUp::Unsure, None) => Err(FETCHING),
@@ -166,11 +169,15 @@ async fn by_id(
 ) -> Result<Response, Rejection> {
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
+    let say = |answer: Answer| {
+        let failure = matches!(answer, Answer::Rejected(_)).then(|| api.desk.failure(&id)).flatten();
+        respond(&caller, id, answer, failure.and_then(|(_, sender)| sender))
+    };
     let mut unknown = None;
     if !held {
         match settled(&api, &caller, id).await? {
             Ok(answer) if wait.is_zero() || !answer.may_be_overtaken() => {
-                return respond(&caller, id, answer);
+                return say(answer);
             }
             first => unknown = first.err().filter(|_| wait.is_zero()),
         }
@@ -185,7 +192,7 @@ async fn by_id(
             None => settled(&api, &caller, id).await??,
         },
     };
-    respond(&caller, id, answer)
+    say(answer)
 }
 
 /// What became of a transfer that the pool does not hold. The inner error is what to say if nothing comes of waiting.
@@ -202,7 +209,7 @@ async fn settled(
         LookUp::Absent => UNKNOWN,
         LookUp::Unsure => FETCHING,
     };
-    Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())).ok_or(unknown))
+    Ok(api.desk.failure(&id).map(|(refusal, _)| Answer::Rejected(refusal.into())).ok_or(unknown))
 }
 
 /// A batch's transfers, and room for their answers.
@@ -248,13 +255,19 @@ async fn submit_and_wait(
 }
 
 /// Only a receipt is ever a 200.
-fn respond(caller: &Caller, id: TransferId, mut answer: Answer) -> Result<Response, Rejection> {
+fn respond(
+    caller: &Caller,
+    id: TransferId,
+    mut answer: Answer,
+    sender: Option<Sender>,
+) -> Result<Response, Rejection> {
     let status = match &answer {
         Answer::Final(_) => StatusCode::OK,
         Answer::Pending => StatusCode::ACCEPTED,
         Answer::Rejected(rejection) => rejection.status(),
     };
     answer.abridge(caller);
-    let body = with_proof(caller, answer.descendants(), &TransferStatus { id, outcome: answer.into() })?;
+    let body =
+        with_proof(caller, answer.descendants(), &TransferStatus { id, outcome: answer.into(), sender })?;
     Ok((status, body).into_response())
 }
