@@ -278,6 +278,17 @@ fn the_pages_show_1200_validators_and_their_fork() {
 }
 
 #[test]
+fn b1320_a_generated_client_returns_every_answer_whole() {
+    let (stage, paid, _) = play(4, 0, 8);
+    stage.handle.store().keep_statements(&stage.chain, SPAN_TRANSFERS).unwrap();
+    stage.core().convict([1], [1]);
+    let transfers = [paid, stage.payment(1, 0), stage.transfer(2, 0, |it| it.amount = u64::MAX / 2)];
+    let [paid, payable, overdraft] = transfers.map(|it| serde_json::to_string(&it).unwrap());
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/generated/calls.py");
+    run("python3", &[script, &stage.url, &paid, &payable, &overdraft], &[], 3_600).expect("the client hangs");
+}
+
+#[test]
 fn schemathesis_finds_no_error_and_no_mismatch() {
     let (stage, paid, _) = play(4, 0, 8);
     stage.handle.store().keep_statements(&stage.chain, SPAN_TRANSFERS).unwrap();

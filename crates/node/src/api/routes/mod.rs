@@ -3,6 +3,7 @@
 mod accounts;
 mod balances;
 mod blocks;
+mod description;
 mod evidence;
 mod failures;
 mod handovers;
@@ -33,7 +34,6 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tessel_client::Problem;
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -84,7 +84,7 @@ impl Wait {
 }
 
 pub fn router(api: Arc<Api>) -> Router {
-    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::submit_batch))
         .routes(routes!(pipeline::submit_stream))
@@ -118,9 +118,8 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(sync::sync))
         .routes(routes!(offers::offer))
         .split_for_parts();
-    describe_problems(&mut description);
     let parameters = Arc::new(screening::Parameters::of(&description));
-    let description = Bytes::from(to_json(&description));
+    let description = Bytes::from(to_json(&description::finish(description)));
     let files =
         page::router().route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }));
     router
@@ -130,22 +129,6 @@ pub fn router(api: Arc<Api>) -> Router {
         .layer(middleware::from_fn_with_state(parameters, screening::screen))
         .layer(middleware::from_fn_with_state(Arc::clone(&api), meter))
         .with_state(api)
-}
-
-/// Any route can answer with a [`Problem`].
-fn describe_problems(description: &mut utoipa::openapi::OpenApi) {
-    let problems = [
-        ("4XX", "The request is wrong, or comes too fast. `retry` says whether trying again can help."),
-        ("5XX", "The node is busy, catching up or halted."),
-    ];
-    let items = description.paths.paths.values_mut();
-    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
-        for (status, meaning) in problems {
-            let content = Content::new(Some(Ref::from_schema_name("Problem")));
-            let response = ResponseBuilder::new().description(meaning).content(JSON, content);
-            operation.responses.responses.insert(status.to_owned(), response.into());
-        }
-    }
 }
 
 /// Charges for each request, and counts it.
