@@ -8,6 +8,8 @@
 
 **Fix.** Each such try has a mark that holds its own inode and time of creation. Where those differ, the journal is a copy, and `send` treats the try as an old one: it pays nothing, says what became of it, and exits 1.
 
+The marks went with [entry 415](415-a-send-that-does-not-guess.md), since no journal passes an old receipt off now.
+
 **Cost.** A `send` with no id that is repeated from a copy of its journal exits 1, where it printed the receipt. Tries of earlier builds have no mark, and go by their dates. A disk's snapshot keeps the inode, which is part of [B705](B705-an-end-that-was-learnt-elsewhere.md).
 
 **Not taken.** Writing the time into the try bounds its age, but leaves every restore within the hour.

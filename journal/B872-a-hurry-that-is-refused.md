@@ -4,7 +4,7 @@
 
 **How it shows.** If two equal orders with no id share a nonce, or the second has signed nothing yet, a higher `--fee` is refused until the running command is stopped.
 
-**Open, since no fix exists.** Order A was stopped with its end unknown, and an equal order B is running. One user wants to hurry A, and another B. The manual gives both the same command, and they have the same files. Each takes its exit 0 for the end of the order that they meant.
+**No fix exists.** Order A was stopped with its end unknown, and an equal order B is running. One user wants to hurry A, and another B. The manual gives both the same command, and they have the same files. Each takes its exit 0 for the end of the order that they meant.
 
 | If it hurries | Then |
 |---|---|
@@ -13,4 +13,6 @@
 
 So it refuses, and says how to go on: stop B, and run the command once for each order. No money is lost, and orders with ids are always hurried.
 
-**Test.** `known_b872_…`, in the command line's `journals`.
+Since [entry 415](415-a-send-that-does-not-guess.md) that is the rule for every payment with no id, and the manual says so.
+
+**Test.** `b872_…`, in the command line's `journals`.

@@ -63,17 +63,22 @@ pub const FOUNDERS_MAY_HAVE_LEFT: &str = "\n\nThis is in epoch 0, whose validato
     with `tessel receipt`.";
 
 pub fn undecided(transfer: &Transfer, journal: Option<&std::path::Path>, retry: &str) -> String {
+    let (command, slot) = (look_up(transfer, journal), transfer.last_valid_slot);
+    format!(
+        "the transfer may still be paid, up to slot {slot}, or have been paid already; look it up with \
+         {command}, or {retry}"
+    )
+}
+
+/// The command that shows a transfer, and notes in this journal that it has been shown.
+pub fn look_up(transfer: &Transfer, journal: Option<&std::path::Path>) -> String {
     let quoted = journal.map(|it| it.display().to_string().replace('\'', r"'\''"));
     let is_bare = |path: &str| path.chars().all(|it| it.is_alphanumeric() || "/._-".contains(it));
     let journal = quoted.map_or(String::new(), |it| match is_bare(&it) {
         true => format!(" --journal {it}"),
         false => format!(" --journal '{it}'"),
     });
-    let (id, slot) = (transfer.id(), transfer.last_valid_slot);
-    format!(
-        "the transfer may still be paid, up to slot {slot}, or have been paid already; look it up with \
-         `tessel receipt {id}{journal}`, or {retry}"
-    )
+    format!("`tessel receipt {}{journal}`", transfer.id())
 }
 
 /// A proof of expiry is about one transfer. Another try with its nonce may be valid for longer.

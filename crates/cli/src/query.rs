@@ -175,7 +175,7 @@ impl Receipt {
         };
         let printout = explain::outcome(text, json!({ "id": self.id }), &outcome);
         let Outcome::Finalized { receipt } = outcome else { return Ok(printout) };
-        // An equal `send` is now a new payment, and no repeat of this one.
+        // An equal `send` is now a new payment, and need not ask.
         let journal = self.journal.clone();
         Ok(printout.once_printed(move || Journal::learn(&receipt.transfer, journal)))
     }

@@ -4,7 +4,6 @@
 //! open/NONCE-TRANSFER      synced before the transfer is sent
 //! settled/NONCE-TRANSFER   moved here once it has failed for good, or its user has been told that it is paid
 //! told/NONCE-TRANSFER      empty: a refusal has shown how this open try ended, so --again may settle it
-//! original/NONCE-TRANSFER  this file's own inode, by which a copy of an open try with no id is known; not synced
 //! ids/HASH                 what an --id pays, for ever
 //! ids/HASH.receipt         its receipt, for ever
 //! batches/, paid/          the same for `tessel pay`, many to a file, for ever

@@ -21,8 +21,6 @@ pub struct Bid {
     /// 0 without `--fee`.
     pub fee: u64,
     pub again: bool,
-    /// Whether it has taken up an earlier command's tries, or with `again` has signed one of its own.
-    pub has_tries: bool,
 }
 
 #[derive(Default)]
@@ -46,20 +44,16 @@ impl Running {
         running
     }
 
-    pub fn add(&mut self, Bid { fee, again, has_tries }: Bid) {
-        let name = format!("{}{fee}-{again}-{has_tries}-{}", self.start, rand::random::<u64>());
+    fn add(&mut self, Bid { fee, again }: Bid) {
+        let name = format!("{}{fee}-{again}-{}", self.start, rand::random::<u64>());
         self.notices.extend(self.parents.iter().flat_map(|parent| post(parent, &name)));
     }
 
     /// The equal commands that are running now. The notices of all that were killed are removed.
     pub fn others(&self) -> Vec<Bid> {
         let bid_in = |name: &str| {
-            let (fee, again, has_tries) = name.strip_prefix(&self.start)?.split('-').next_tuple()?;
-            Some(Bid {
-                fee: fee.parse().ok()?,
-                again: again.parse().ok()?,
-                has_tries: has_tries.parse().ok()?,
-            })
+            let (fee, again) = name.strip_prefix(&self.start)?.split('-').next_tuple()?;
+            Some(Bid { fee: fee.parse().ok()?, again: again.parse().ok()? })
         };
         let mut others = Vec::new();
         for parent in &self.parents {

@@ -82,6 +82,11 @@ impl Journal {
         Ok(self.spent_files()?.into_iter().map(|(nonces, _)| nonces).collect())
     }
 
+    /// The nonce after the last that is known to be paid.
+    pub fn least_unpaid_nonce(&self) -> Result<u64> {
+        Ok(self.unless_optional(self.accounted())?.last().map_or(0, |nonces| nonces.end))
+    }
+
     /// What a final transfer was for, given the owner of the try that this journal has of it.
     pub(super) fn purpose_of(&self, paid: &Transfer, owner: Option<&Owner>) -> Result<Purpose> {
         Ok(match owner {

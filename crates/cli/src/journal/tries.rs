@@ -1,15 +1,14 @@
 //! The tries that have files of their own: signing them, finding them, and settling them.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessel_node::files;
-use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
+use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, Wallet};
 
 use super::ids::{receipt_name, terms_name};
 use super::{Journal, Places, Terms, claim, names_in, places, read, unless_missing};
@@ -20,8 +19,7 @@ pub const SETTLED: &str = "settled";
 /// A file among the open tries that is none, so that earlier builds fail on it.
 pub const BAR: &str = "needs-a-newer-tessel";
 const TOLD: &str = "told";
-const ORIGINAL: &str = "original";
-/// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
+/// A settled try is kept for this long after it was signed.
 const RECENT: Duration = Duration::from_secs(3_600);
 /// How many settled tries one command looks at, to remove the old ones.
 const PRUNED_AT_ONCE: usize = 64;
@@ -43,9 +41,6 @@ pub enum Owner {
 pub struct Try {
     pub signed: SignedTransfer,
     pub owner: Owner,
-    /// The payment's first try, if this is a later one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    first: Option<Box<TransferId>>,
     /// Whether the payment was ordered with `--again`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub again: bool,
@@ -53,15 +48,12 @@ pub struct Try {
 
 impl Try {
     pub fn of_id(id: Hash, signed: SignedTransfer) -> Self {
-        Self { signed, owner: Owner::Id(id), first: None, again: false }
+        Self { signed, owner: Owner::Id(id), again: false }
     }
 
-    fn first(&self) -> TransferId {
-        self.first.as_deref().copied().unwrap_or_else(|| self.signed.transfer.id())
-    }
-
+    /// Only an id says that two commands' tries are for one payment.
     pub fn is_for_same_payment(&self, other: &Self) -> bool {
-        self.owner == other.owner && (matches!(self.owner, Owner::Id(_)) || self.first() == other.first())
+        self.owner == other.owner && matches!(self.owner, Owner::Id(_))
     }
 }
 
@@ -75,15 +67,14 @@ impl Journal {
         })
     }
 
-    /// For a command that does not know its chain yet: the open tries with these terms and no id, that it would repeat.
-    pub fn recent_plain_tries(wallet: Address, terms: Terms, parents: &[PathBuf]) -> Result<Vec<Try>> {
+    /// For a command that does not know its chain yet: the open tries with these terms, and no id or given nonce.
+    pub fn plain_tries(wallet: Address, terms: Terms, parents: &[PathBuf]) -> Result<Vec<Try>> {
         let places = Places { chain: ChainId([0; 32]), wallet };
         let chains = parents.iter().flat_map(|parent| places.on_other_chains(&[places.within(parent)]));
         let journal = Self::in_folders(places, chains.flat_map(BTreeMap::into_values).flatten().collect());
         let mut tries = journal.open_tries()?;
         tries.retain(|Try { signed, owner, .. }| {
             (owner, Terms::of(&signed.transfer)) == (&Owner::Plain, terms)
-                && journal.was_left_lately(&signed.transfer)
         });
         Ok(tries)
     }
@@ -117,30 +108,6 @@ impl Journal {
         Ok(tries)
     }
 
-    /// Whether a command has worked on this open try lately. If so, this one counts too.
-    pub fn renew_if_recent(&self, transfer: &Transfer) -> bool {
-        let is_recent = self.was_left_lately(transfer);
-        for path in self.paths(&name_of(OPEN, transfer)).filter(|_| is_recent) {
-            _ = File::open(path).and_then(|file| file.set_modified(SystemTime::now()));
-        }
-        is_recent
-    }
-
-    /// A copy of the journal does not count. It may be dated by the copying, and the original may have shown the try's end.
-    fn was_left_lately(&self, transfer: &Transfer) -> bool {
-        let is_original = |mark: PathBuf| Some(read::<Identity>(&mark).ok()?? == identity(&mark).ok()?);
-        // Earlier builds made no mark.
-        self.paths(&name_of(ORIGINAL, transfer)).filter_map(is_original).max().unwrap_or(true)
-            && self.paths(&name_of(OPEN, transfer)).any(|path| is_recent(&path))
-    }
-
-    fn mark_original(&self, transfer: &Transfer) {
-        for mark in self.paths(&name_of(ORIGINAL, transfer)) {
-            let made = fs::create_dir_all(files::folder_of(&mark)).and_then(|()| File::create(&mark));
-            _ = made.and_then(|_| fs::write(&mark, serde_json::to_vec(&identity(&mark)?)?));
-        }
-    }
-
     /// Whether this transfer was signed here for a payment of its own, and so was no second try at another.
     pub fn is_a_payment_apart(&self, transfer: &Transfer) -> Result<bool> {
         Ok(self.try_of(transfer)?.is_some_and(|it| it.owner != Owner::Nonce))
@@ -171,17 +138,16 @@ impl Journal {
         Ok(self.files_in(OPEN)?.into_keys().chain(self.files_in(SETTLED)?.into_keys()).collect())
     }
 
-    /// A try, open or settled, by which another command has gone on from one of a payment's `known` tries. For an id
-    /// that can only be one that hurries it, since the others' commands take turns.
+    /// A try, open or settled, by which another command has hurried one of an id's `known` tries.
     pub fn sequel_of(&self, known: &[Try]) -> Result<Option<Try>> {
         for one in known {
-            let (Transfer { nonce, fee, .. }, is_plain) = (one.signed.transfer, one.owner == Owner::Plain);
+            let Transfer { nonce, fee, .. } = one.signed.transfer;
             for name in self.single_names()? {
                 let its_nonce = name.to_str().and_then(|it| it.split('-').next()?.parse().ok());
-                if (its_nonce == Some(nonce) || is_plain && its_nonce > Some(nonce))
+                if its_nonce == Some(nonce)
                     && let Some(other) = self.single(&name)?
                     && other.is_for_same_payment(one)
-                    && (is_plain || other.signed.transfer.fee > fee)
+                    && other.signed.transfer.fee > fee
                     && known.iter().all(|it| it.signed != other.signed)
                 {
                     return Ok(Some(other));
@@ -221,14 +187,7 @@ impl Journal {
     ///
     /// A node that lags or lies can give two equal commands one nonce. If their slots agreed too, the transfers would be
     /// [twins](super::twins).
-    pub fn sign(
-        &self,
-        payer: &Wallet,
-        transfer: Transfer,
-        owner: &Owner,
-        earlier: Option<&Try>,
-        again: bool,
-    ) -> Result<Try> {
+    pub fn sign(&self, payer: &Wallet, transfer: Transfer, owner: &Owner, again: bool) -> Result<Try> {
         let wanted = transfer.last_valid_slot.0;
         for slot in (wanted..=u32::MAX).chain((0..wanted).rev()) {
             let transfer = Transfer { last_valid_slot: Slot(slot), ..transfer };
@@ -239,12 +198,8 @@ impl Journal {
                 signed: payer
                     .sign_with_salt(transfer, if let Owner::Id(id) = owner { id.0 } else { rand::random() }),
                 owner: owner.clone(),
-                first: earlier.map(|it| it.first().into()),
-                again: again || earlier.is_some_and(|it| it.again),
+                again,
             };
-            if *owner == Owner::Plain {
-                self.mark_original(&transfer);
-            }
             if self.note(&new)? {
                 if self.is_chosen && !matches!(owner, Owner::Id(_)) {
                     places::put_signpost(&transfer, &self.folders[0]);
@@ -278,7 +233,6 @@ impl Journal {
             self.unless_optional(settle().with_context(|| format!("cannot move {}", open.display())))?;
         }
         self.paths(&name_of(TOLD, transfer))
-            .chain(self.paths(&name_of(ORIGINAL, transfer)))
             .chain(places::signpost(transfer))
             .for_each(|it| _ = fs::remove_file(it));
         Ok(())
@@ -325,13 +279,6 @@ impl Journal {
 
 pub fn name_of(part: &str, transfer: &Transfer) -> PathBuf {
     Path::new(part).join(format!("{}-{}", transfer.nonce, transfer.id()))
-}
-
-/// A file's inode, and when it was made if its file system says. No copy has both.
-type Identity = (u64, Option<SystemTime>);
-
-fn identity(path: &Path) -> std::io::Result<Identity> {
-    path.metadata().map(|it| (it.ino(), it.created().ok()))
 }
 
 fn is_recent(path: &Path) -> bool {

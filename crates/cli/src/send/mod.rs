@@ -29,7 +29,7 @@ pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
 /// even if the node refused it.
 ///
 /// In a script, give each payment an --id. It is then paid once, however often the command is run. Without one,
-/// a command that repeats an undecided payment settles that, and makes no second unless you give --again.
+/// if an equal payment was made and no command has shown its end, this pays nothing and fails, unless you give --again.
 ///
 /// Both rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. An --id is refused if the wallet
 /// has made an equal payment that this journal lacks. Commands on two machines need one --journal, or a --nonce each.
@@ -137,10 +137,8 @@ impl Arguments {
             let places = Places { chain: chain.id(), wallet };
             let is_optional = self.id.is_none() && self.nonce.is_some();
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), is_optional)?;
-            intent.resumed.retain(|it| it.signed.transfer.chain == chain.id());
-            let turn = self
-                .take_turn(&mut journal, terms, std::mem::take(&mut intent.resumed), deadline, format)
-                .await?;
+            intent.abandoned.retain(|it| it.signed.transfer.chain == chain.id());
+            let turn = self.take_turn(&mut journal, terms, deadline, format).await?;
             anyhow::Ok((journal, turn))
         };
         let (journal, turn::Turn { owner, resumed, is_held }) = prepare.await.context("nothing was sent")?;
@@ -149,9 +147,9 @@ impl Arguments {
             payer,
             terms,
             owner,
-            may_adopt: !self.again && resumed.is_empty() && intent.may_adopt(),
             resumed,
             intent,
+            rivals: Vec::new(),
             has_turn: is_held,
             journal,
             nodes: nodes.clone(),

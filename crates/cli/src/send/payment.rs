@@ -10,7 +10,7 @@ use tessel_client::Nodes;
 use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
 
 use super::delivery::Sent;
-use super::intent::{Intent, keep_latest_payment};
+use super::intent::Intent;
 use super::{Arguments, present_slot};
 use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, outside_advice};
 use crate::printout::{Format, Printout};
@@ -24,9 +24,9 @@ pub struct Payment<'a> {
     pub terms: Terms,
     pub owner: Owner,
     pub resumed: Vec<Try>,
-    /// Without an id: whether it repeats an equal command that has ended undecided while this one waited.
-    pub may_adopt: bool,
     pub intent: Intent,
+    /// Equal transfers with no id that are not paid yet. This one takes their nonce, so that the chain pays only one.
+    pub rivals: Vec<Transfer>,
     pub has_turn: bool,
     pub journal: Journal,
     pub nodes: Nodes,
@@ -62,7 +62,7 @@ impl Standing {
 }
 
 impl Payment<'_> {
-    pub async fn make(self) -> Result<Printout> {
+    pub async fn make(mut self) -> Result<Printout> {
         if let Owner::Id(id) = self.owner
             && let Some(receipt) = self.journal.receipt(id)?
         {
@@ -73,33 +73,18 @@ impl Payment<'_> {
             receipt.verify(&chain).context("the journal's receipt for this --id is damaged")?;
             return self.paid(receipt, None);
         }
-        self.resumed.iter().for_each(|it| _ = self.journal.renew_if_recent(&it.signed.transfer));
         let mut equal = self.journal.open_tries()?;
-        equal.retain(|it| {
-            Terms::of(&it.signed.transfer) == self.terms
-                && self.resumed.iter().all(|own| own.signed != it.signed)
-        });
-        let (mut own, mut others): (Vec<_>, Vec<_>) = equal.into_iter().partition(|it| self.is_own(it));
-        own.extend(self.resumed.iter().cloned());
-        keep_latest_payment(&mut own);
-        // An equal payment beside its own was ordered with --again, so its user has told them apart.
-        others.retain(|it| own.is_empty() || it.owner != self.owner);
-        self.settle_others(others).await?;
+        for known in self.resumed.iter().chain(&self.intent.abandoned) {
+            if equal.iter().all(|it| it.signed != known.signed) {
+                equal.push(known.clone());
+            }
+        }
+        equal.retain(|it| Terms::of(&it.signed.transfer) == self.terms);
+        let is_own = |it: &Try| it.owner == self.owner && matches!(it.owner, Owner::Id(_));
+        let (own, others): (Vec<_>, Vec<_>) = equal.into_iter().partition(is_own);
+        self.rivals = self.settle_others(others).await?;
         let given = self.arguments.nonce;
         if own.is_empty() { self.try_anew(given, own).await } else { self.resume(own).await }
-    }
-
-    /// For an equal try. Without an id, only a command that comes soon after it is taken for its repeat.
-    fn is_own(&self, earlier: &Try) -> bool {
-        earlier.owner == self.owner
-            && match self.owner {
-                Owner::Id(_) => true,
-                Owner::Nonce => false,
-                Owner::Plain => {
-                    self.resumed.iter().any(|it| it.is_for_same_payment(earlier))
-                        || self.may_adopt && self.journal.renew_if_recent(&earlier.signed.transfer)
-                }
-            }
     }
 
     /// Advice about a transfer, which `tessel receipt` must note as shown if it has no id.
@@ -176,13 +161,20 @@ impl Payment<'_> {
         if fee.is_some_and(|fee| live.iter().all(|it| it.fee != fee))
             && (self.has_turn || nonce == standing.next_nonce)
         {
-            return self.sign(self.draft(Some(nonce)).await?, own).map(Some);
+            return self.sign(self.draft(Some(nonce)).await?).map(Some);
         }
         Ok(None)
     }
 
+    /// With the slot of the nodes' latest proof. That may be older than a receipt which the journal has had, as when one
+    /// URL leads to several nodes.
+    async fn next_nonce(&self) -> Result<(u64, Option<Slot>)> {
+        let (proved, slot) = self.nodes.next_nonce(self.payer.address(), self.deadline).await?;
+        Ok((proved.max(self.journal.least_unpaid_nonce()?), slot))
+    }
+
     pub async fn standing(&self, tries: &[Try]) -> Result<Standing> {
-        let asked = self.nodes.next_nonce(self.payer.address(), self.deadline).await;
+        let asked = self.next_nonce().await;
         let (next_nonce, slot) = asked.with_context(|| {
             self.undecided(&tries[0].signed.transfer, &tries[0].owner, "run this command again")
         })?;
@@ -224,29 +216,29 @@ impl Payment<'_> {
         let mut least_nonce = 0;
         loop {
             let draft = self.draft(nonce).await?;
-            let draft = Transfer { nonce: draft.nonce.max(least_nonce), ..draft };
+            let rivals_nonce = self.rivals.first().map(|it| it.nonce);
+            let draft = Transfer { nonce: rivals_nonce.unwrap_or(draft.nonce.max(least_nonce)), ..draft };
             if let Some(sequel) = self.journal.sequel_of(&own)? {
                 own.push(sequel);
                 return Box::pin(self.resume(own)).await;
             }
             let next_nonce = match (nonce, &self.owner) {
-                (Some(_), Owner::Id(_)) => self.nodes.next_nonce(draft.from, self.deadline).await?.0,
+                (Some(_), Owner::Id(_)) => self.next_nonce().await?.0,
                 _ => draft.nonce,
             };
             if let Some(receipt) = self.check_books(next_nonce, &own).await? {
                 return self.paid(receipt, None);
             }
-            let new = self.sign(draft, &own)?;
-            if self.arguments.again {
-                self.intent.note_signed_again(self.arguments.fee);
-            }
+            let new = self.sign(draft)?;
             let sent = Sent::to(&self.nodes, &new.signed, self.deadline, self.format).await;
             own.push(new);
+            self.check_rivals(&sent)?;
             match self.fate(&sent, &own).await? {
                 Fate::Paid(receipt) if receipt.transfer != sent.transfer => return self.paid(*receipt, None),
                 Fate::Paid(receipt) => return self.paid(*receipt, Some(sent)),
                 Fate::Outrun if nonce.is_none() => {
                     self.journal.settle(&sent.transfer)?;
+                    self.rivals.drain(..).try_for_each(|it| self.journal.settle(&it))?;
                     least_nonce = sent.transfer.nonce.saturating_add(1);
                     continue;
                 }
@@ -288,7 +280,7 @@ impl Payment<'_> {
         // This comes first, since it leaves a stale node, whose fees may be old.
         let (nonce, proved) = match nonce {
             Some(nonce) => (nonce, nodes.proved_slot(from, *deadline).await),
-            None => nodes.next_nonce(from, *deadline).await?,
+            None => self.next_nonce().await?,
         };
         // Asking for the fee may bring handovers, and with them other fees.
         let most = || fees::ceiling(&nodes.home().verifier().latest(), arguments.max_fee);
@@ -304,9 +296,9 @@ impl Payment<'_> {
         Ok(Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag })
     }
 
-    fn sign(&self, transfer: Transfer, own: &[Try]) -> Result<Try> {
+    fn sign(&self, transfer: Transfer) -> Result<Try> {
         self.journal
-            .sign(&self.payer, transfer, &self.owner, own.last(), self.arguments.again)
+            .sign(&self.payer, transfer, &self.owner, self.arguments.again)
             .context("nothing was sent")
     }
 

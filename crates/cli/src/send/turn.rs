@@ -10,7 +10,7 @@ use crate::printout::Format;
 
 pub struct Turn {
     pub owner: Owner,
-    /// The tries that were its payment's when this command began, even if another command has settled them since.
+    /// The tries that were its id's when this command began, even if another command has settled them since.
     pub resumed: Vec<Try>,
     /// Without its turn, a command may sign only with the nonce of a hurried try.
     pub is_held: bool,
@@ -21,10 +21,10 @@ impl Arguments {
         &self,
         journal: &mut Journal,
         terms: Terms,
-        mut resumed: Vec<Try>,
         deadline: Instant,
         format: Format,
     ) -> Result<Turn> {
+        let mut resumed = Vec::new();
         if self.id.is_some() && self.fee.is_some() {
             let owner = self.owner(journal, terms)?;
             resumed = journal.open_tries()?;
@@ -34,13 +34,10 @@ impl Arguments {
             resumed.iter().find(|it| Some(it.signed.transfer.fee) < self.fee).map(|it| it.owner.clone());
         if self.nonce.is_none() && journal.take_turn(Instant::now()).await.is_err() {
             // A payroll gives an id any nonce, so an id is hurried only while none runs.
-            if let Some(owner) = hurried.clone()
-                && match owner {
-                    Owner::Id(id) => journal.share_id(id, Instant::now()).await.is_ok(),
-                    _ => true,
-                }
+            if let Some(Owner::Id(id)) = hurried
+                && journal.share_id(id, Instant::now()).await.is_ok()
             {
-                return Ok(Turn { owner, resumed, is_held: false });
+                return Ok(Turn { owner: Owner::Id(id), resumed, is_held: false });
             }
             format.progress("Waiting for another command that is paying from this wallet...");
             journal.take_turn(deadline).await?;

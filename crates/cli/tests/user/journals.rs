@@ -187,7 +187,7 @@ fn b609_send_and_pay_see_each_others_undecided_payments() {
 
     scene.interrupt(Transfers::Unanswered, &scene.send(""));
     shell.fails(&scene.pay("b", ""), "line 1 is equal to a `tessel send`");
-    shell.ok(&scene.send(""));
+    scene.finish_paid(&scene.send(""));
     shell.ok(&scene.pay("b", ""));
     assert_eq!(scene.payments(), 4);
 }
@@ -207,9 +207,16 @@ fn b601_a_higher_fee_hurries_a_command_that_is_still_waiting_and_pays_once() {
         shell.fails(&direct("--tag 1 --fee 9"), "stop that one first");
         drop(queued);
 
-        assert_eq!(shell.json(&direct(&format!("{id} --fee 9")))["transfer"]["fee"], "9");
+        let (hurry, mut first) = (direct(&format!("{id} --fee 9")), Some(first));
+        if id.is_empty() {
+            // Without an id this may as well be another order, and both would show one receipt.
+            shell.fails(&hurry, "stop that one first");
+            first = None;
+        }
+        assert_eq!(shell.json(&hurry)["transfer"]["fee"], "9");
         scene.gateway.state().transfers = Transfers::Passed;
-        assert_eq!((first.end().code(), scene.payments()), (Some(0), paid));
+        assert!(first.is_none_or(|it| it.end().success()));
+        assert_eq!(scene.payments(), paid);
     }
 }
 
@@ -228,7 +235,7 @@ fn b862_hurrying_a_command_that_has_again_pays_no_third_time() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Unanswered, &scene.send("--again"));
     shell.fails(&scene.send("--again --fee 9"), "leave out --again");
-    shell.ok(&scene.send("--fee 9"));
+    scene.finish_paid(&scene.send("--fee 9"));
     assert_eq!(scene.payments(), 1);
 }
 
@@ -240,20 +247,21 @@ fn b865_a_repeat_that_waits_its_turn_pays_nothing_once_another_command_has_finis
     turn.lock().unwrap();
     let repeat = shell.start(&scene.send(""));
     until(|| repeat.errors().contains("Waiting for another command"));
-    shell.ok(&scene.send("--fee 9"));
+    for hurry in [scene.send("--fee 9"), scene.with_copy("copy.key", &scene.send("--fee 9"))] {
+        shell.fails(&hurry, "stop that one first");
+    }
     turn.unlock().unwrap();
     assert_eq!((repeat.end().code(), scene.payments()), (Some(0), 1));
 
-    // This time the first try loses its nonce, and the other command signs anew.
-    scene.interrupt(Transfers::Lost, &scene.send(""));
+    // This time the first try is paid, and is looked up while its repeat waits.
+    scene.interrupt(Transfers::Unanswered, &scene.send(""));
     turn.lock().unwrap();
     let repeat = shell.start(&scene.send(""));
     until(|| repeat.errors().contains("Waiting for another command"));
-    ["--tag 1 --journal elsewhere", "--fee 9"]
-        .iter()
-        .for_each(|it| _ = shell.ok(&scene.with_copy("copy.key", &scene.send(it))));
+    let note = scene.place(HOME).join("open").read_dir().unwrap().next().unwrap().unwrap().file_name();
+    shell.ok(&format!("receipt {} --node {}", note.to_str().unwrap().split_once('-').unwrap().1, scene.node));
     turn.unlock().unwrap();
-    assert_eq!((repeat.end().code(), scene.payments()), (Some(0), 3));
+    assert_eq!((repeat.end().code(), scene.payments()), (Some(1), 2));
 }
 
 #[test]
@@ -287,12 +295,8 @@ fn b862_the_repeat_of_a_command_that_had_again_finishes_its_own_payment() {
     let scene @ Scene { shell, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Unanswered, &scene.send(""));
     scene.interrupt(Transfers::Lost, &scene.send("--again"));
-    for nonce in ["1", "0"] {
-        assert_eq!(
-            (shell.json(&scene.send(""))["transfer"]["nonce"].as_str(), scene.payments()),
-            (Some(nonce), 2)
-        );
-    }
+    assert_eq!((shell.json(&scene.send(""))["transfer"]["nonce"].as_str(), scene.payments()), (Some("1"), 2));
+    assert_eq!((scene.finish_paid(&scene.send("")), scene.payments()), (0, 2));
 }
 
 /// Two equal orders are made, and `second` waits. Its user tries to hurry it, and later repeats the first.
@@ -328,30 +332,31 @@ fn b870_a_hurry_is_refused_while_a_command_with_again_has_signed_nothing() {
 }
 
 #[test]
-fn known_b872_one_of_two_equal_orders_is_hurried_only_once_its_command_is_stopped() {
+fn b872_each_of_two_equal_orders_is_hurried_once_its_command_is_stopped() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Lost, &scene.send(""));
     gateway.state().transfers = Transfers::Lost;
     let second = shell.start(&scene.send("--again --timeout 900"));
     until(|| second.errors().contains("waiting for finality"));
     let hurry = scene.send("--fee 9").replace(&gateway.url, node);
-    shell.fails(&hurry, "stop the running one");
+    shell.fails(&hurry, "stop that one first");
     drop(second);
     let nonces = [(); 2].map(|()| shell.json(&hurry)["transfer"]["nonce"].take());
     assert_eq!((nonces, scene.payments()), (["0".into(), "1".into()], 2));
 }
 
 #[test]
-fn b870_a_command_with_again_is_hurried_once_it_has_a_nonce_of_its_own() {
+fn b870_a_command_with_again_is_hurried_with_its_own_nonce() {
     let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Unanswered, &scene.send(""));
     gateway.state().transfers = Transfers::Lost;
     let second = shell.start(&scene.send("--again --timeout 900"));
     until(|| second.errors().contains("waiting for finality"));
-    assert_eq!(shell.json(&scene.send("--fee 9").replace(&gateway.url, node))["transfer"]["nonce"], "1");
-    gateway.state().transfers = Transfers::Passed;
-    assert_eq!(second.end().code(), Some(0));
-    assert_eq!((shell.json(&scene.send(""))["transfer"]["nonce"].as_str(), scene.payments()), (Some("0"), 2));
+    let hurry = scene.send("--fee 9").replace(&gateway.url, node);
+    shell.fails(&hurry, "stop that one first");
+    drop(second);
+    assert_eq!(shell.json(&hurry)["transfer"]["nonce"], "1");
+    assert_eq!((scene.finish_paid(&hurry), scene.payments()), (0, 2));
 }
 
 #[test]
@@ -442,6 +447,18 @@ fn b622_pay_goes_by_the_node_that_has_seen_the_top_up() {
 }
 
 #[test]
+fn b1322_no_nonce_is_signed_that_the_journal_knows_to_be_paid() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    scene.freeze_the_payers_proof();
+    shell.ok(&scene.pay("a", ""));
+    for options in ["--id b", "", "--id c", ""] {
+        shell.ok(&scene.send(options));
+    }
+    let signed = ["open", "settled"].map(|it| scene.place(HOME).join(it).read_dir().unwrap().count());
+    assert_eq!((signed, scene.payments()), ([0, 4], 5));
+}
+
+#[test]
 fn b626_a_check_gives_up_by_its_own_timeout() {
     let scene = Scene::with_payer();
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -459,7 +476,7 @@ fn b1091_a_restored_journal_does_not_pass_an_old_receipt_off_as_a_new_orders() {
     let copied =
         std::process::Command::new("cp").args(["-R", "books", "backup"]).current_dir(shell.path("")).status();
     assert!(copied.unwrap().success());
-    assert_eq!(shell.json(&send)["earlier"], true);
+    scene.finish_paid(&send);
     let restored = send.replace("books", "backup");
     shell.fails(&restored, "give --again");
     shell.ok(&format!("{restored} --again"));
@@ -514,15 +531,32 @@ fn b1092_a_lost_answer_does_not_make_pay_go_by_a_stale_balance() {
 
 /// The command cannot tell this from a repeat by someone who never learnt the end.
 #[test]
-fn known_b705_without_an_id_an_equal_order_is_taken_for_one_whose_end_was_learnt_elsewhere() {
-    let scene = Scene::with_payer();
+fn b705_without_an_id_an_equal_order_is_not_taken_for_one_whose_end_was_learnt_elsewhere() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
     scene.interrupt(Transfers::Unanswered, &scene.send(""));
-    scene.shell.ok(&scene.send(""));
+    for options in ["--receipt paid.json", "--receipt paid.json --fee 9"] {
+        shell.fails(&scene.send(options), "shows its receipt; to pay once more, give --again");
+    }
+    assert_eq!((shell.path("paid.json").exists(), scene.payments()), (false, 1));
     assert_eq!(
-        scene.payments(),
-        1,
-        "B705 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+        (shell.json(&scene.send("--again"))["transfer"]["nonce"].as_str(), scene.payments()),
+        (Some("1"), 2)
     );
+}
+
+#[test]
+fn b705_nor_is_it_if_the_earlier_transfer_wins_the_nonce_that_they_share() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::with_payer();
+    scene.interrupt(Transfers::Lost, &scene.send(""));
+    let open = scene.place(HOME).join("open").read_dir().unwrap().next().unwrap().unwrap().path();
+    shell.write("late.json", &shell.read_json(open.to_str().unwrap())["signed"]);
+    gateway.state().transfers = Transfers::Lost;
+    let second = shell.start(&scene.send("--timeout 900"));
+    until(|| second.errors().contains("with nonce 0, and waiting for finality"));
+    shell.ok(&format!("transfer submit late.json --node {node}"));
+    gateway.state().transfers = Transfers::Passed;
+    assert_eq!((second.end().code(), scene.payments()), (Some(1), 1));
+    assert_eq!((scene.finish_paid(&scene.send("")), scene.payments()), (0, 1));
 }
 
 /// Two machines' equal orders, signed with one nonce. Returns whether they are the same transfer.

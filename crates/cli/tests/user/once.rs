@@ -35,6 +35,16 @@ impl Scene {
         self.gateway.state().transfers = Transfers::Passed;
     }
 
+    /// Repeats a command whose payment was made unseen, and shows that as the refusal advises. Returns its nonce.
+    #[track_caller]
+    pub fn finish_paid(&self, line: &str) -> u64 {
+        let advice = self.shell.exits(1, line);
+        assert!(advice.contains("was PAID") && advice.contains("give --again"), "{advice}");
+        let look_up = advice.split('`').find_map(|it| it.strip_prefix("tessel ")).unwrap();
+        let shown = self.shell.json(&format!("{look_up} --node {}", self.node));
+        shown["receipt"]["transfer"]["nonce"].as_str().unwrap().parse().unwrap()
+    }
+
     /// How many payments of 100 the payee has had.
     pub fn payments(&self) -> u64 {
         let balance = self.shell.json(&format!("balance dev:1 --node {}", self.node));
@@ -74,10 +84,10 @@ fn within(folder: &Path) -> Vec<std::path::PathBuf> {
 fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
     let scene = Scene::with_payer();
     let (shell, send) = (&scene.shell, scene.send("--tag 1"));
-    for (paid, transfers) in [(1, Transfers::Unanswered), (2, Transfers::Lost)] {
-        scene.interrupt(transfers, &send);
-        assert_eq!((shell.json(&send)["earlier"].as_bool(), scene.payments()), (Some(true), paid));
-    }
+    scene.interrupt(Transfers::Unanswered, &send);
+    assert_eq!((scene.finish_paid(&send), scene.payments()), (0, 1));
+    scene.interrupt(Transfers::Lost, &send);
+    assert_eq!((shell.json(&send)["transfer"]["nonce"].as_str(), scene.payments()), (Some("1"), 2));
     // Its end has been seen, so this is a new payment.
     assert_eq!((shell.json(&send)["earlier"].as_bool(), scene.payments()), (Some(false), 3));
 
@@ -85,21 +95,21 @@ fn b178_a_repeated_send_settles_the_first_and_pays_no_second() {
     shell.ok(&scene.send("--tag 2"));
     shell.ok(&format!("{send} --again"));
     // B862: nobody has seen the end of the interrupted one yet.
-    assert_eq!(shell.json(&send)["earlier"], true);
-    assert_eq!((scene.payments(), scene.notes("open").len()), (6, 0));
+    assert_eq!(scene.finish_paid(&send), 3);
+    assert_eq!((scene.payments(), scene.notes("open")), (6, vec![]));
 
     shell.exits_on_a_full_disk(1, &send);
-    assert_eq!((shell.json(&send)["earlier"].as_bool(), scene.payments()), (Some(true), 7));
+    assert_eq!((scene.finish_paid(&send), scene.payments()), (6, 7));
 }
 
 #[test]
-fn b863_a_receipt_that_nobody_could_read_is_shown_by_the_repeat() {
+fn b863_a_receipt_that_nobody_could_read_is_named_by_the_repeat() {
     let (scene, (reader, pipe)) = (Scene::with_payer(), std::io::pipe().unwrap());
     drop(reader);
     // A process that another test is starting may hold the reader for a moment.
     until(|| std::io::Write::write(&mut &pipe, b"\n").is_err());
     assert_eq!(scene.shell.start_into(&scene.send(""), pipe).end().code(), Some(1));
-    assert_eq!((scene.shell.json(&scene.send(""))["earlier"].as_bool(), scene.payments()), (Some(true), 1));
+    assert_eq!((scene.finish_paid(&scene.send("")), scene.payments()), (0, 1));
 }
 
 #[test]
