@@ -360,8 +360,14 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
             _ => (if problem.retry { Worth::NotYet } else { Worth::Refusal }, false),
         },
     };
-    let failure = if is_called_lost { client.failure(signed.transfer, None).await.ok() } else { None };
-    (if failure.is_some() { Worth::Conclusive } else { worth }, Ok(Settlement { outcome, failure }))
+    let proof = if is_called_lost { Some(client.failure(signed.transfer, None).await) } else { None };
+    let (worth, failure) = match proof {
+        Some(Ok(proof)) => (Worth::Conclusive, Some(proof)),
+        // Behind a load balancer, this request may have reached a node that is not as far on.
+        Some(Err(Error::Node(problem))) if problem.code == "undecided" => (Worth::NotYet, None),
+        _ => (worth, None),
+    };
+    (worth, Ok(Settlement { outcome, failure }))
 }
 
 #[cfg(test)]

@@ -102,14 +102,37 @@ async fn an_https_node_is_never_taken_at_a_plain_answer() {
     assert!(matches!(answer, Err(Error::Unreachable(_))), "{answer:?}");
 }
 
-#[tokio::test]
-async fn a_node_that_lacks_old_blocks_is_asked_to_prove_that_a_transfer_was_replaced() {
+/// A chain, and its proof that a transfer was replaced.
+fn replaced() -> (Chain, FailureProof, String) {
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
     let chain = Chain::new(serde_json::from_value(vectors["genesis"].clone()).unwrap()).unwrap();
     let pinned = vectors["proofs"].as_array().unwrap().iter().find(|vector| vector["about"] == "replaced");
     let text = pinned.unwrap()["proof"].to_string();
     let proof: FailureProof = serde_json::from_str(&text).unwrap();
+    (chain, proof, text)
+}
+
+#[tokio::test]
+async fn b1322_a_failure_proof_is_asked_for_again_if_the_request_reached_a_node_that_lags() {
+    let ((chain, proof, text), asked) = (replaced(), AtomicU32::new(0));
+    let problem = |code, retry| serde_json::json!(Problem::new(code, "", retry));
+    let mut refusal = problem("nonce_used", false);
+    (refusal["status"], refusal["id"]) = ("refused".into(), proof.transfer.id().to_string().into());
+    let answer = move |request: &[u8]| match request.starts_with(b"POST /v1/failures") {
+        true if asked.fetch_add(1, Relaxed) > 0 => (200, text.clone()),
+        true => (409, problem("undecided", true).to_string()),
+        false => (409, refusal.to_string()),
+    };
+    let nodes = Nodes::new(&[node(answer, 0)], &Verifier::new(Arc::new(chain))).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(600);
+    let settlement = nodes.send(&Wallet::dev(0).sign(proof.transfer), deadline).await.unwrap();
+    assert_eq!(settlement.failure, Some(proof));
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_old_blocks_is_asked_to_prove_that_a_transfer_was_replaced() {
+    let (chain, proof, text) = replaced();
     let refusal = serde_json::to_string(&Problem::new("history_unavailable", "", true)).unwrap();
     let answer = move |request: &[u8]| match request.starts_with(b"POST /v1/failures") {
         true => (200, text.clone()),

@@ -5,7 +5,7 @@
 //! the client one small table entry, and no socket.
 //!
 //! A node speaks no TLS, so an `https://` one is behind a proxy, and gets batches instead. So does one whose proxy
-//! refuses the stream.
+//! refuses the stream, or holds it back.
 
 mod batches;
 
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use reqwest::{Body, Method, header::CONTENT_TYPE};
+use serde::de::IgnoredAny;
 use tessel_protocol::{FinalityProof, SignedTransfer};
 use tokio::sync::{mpsc, oneshot};
 
@@ -25,6 +26,9 @@ const MAX_UNSETTLED_TRANSFERS: usize = 200_000;
 const LINES_PER_WRITE: usize = 256;
 /// The client hangs up on an idle connection well before the node would, so no transfer meets a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the head of a stream's answer may take before a proxy is suspected.
+const HEAD_TIME: Duration = Duration::from_millis(1_500);
+const NO_STREAM: &str = "unknown_route";
 
 /// Submits transfers to one node, and connects again by itself when it is next used after an error.
 /// It must be used inside a Tokio runtime. Clones share the connection.
@@ -180,8 +184,7 @@ impl Reader {
         } else {
             Some(self.converse(queue).await)
         };
-        let is_refused =
-            |it: &_| matches!(it, Err(Error::Node(Problem { code, .. })) if code == "unknown_route");
+        let is_refused = |it: &_| matches!(it, Err(Error::Node(Problem { code, .. })) if code == NO_STREAM);
         let ending = match streamed.filter(|it| !is_refused(it)) {
             Some(ending) => ending,
             None => self.send_batches().await,
@@ -203,7 +206,11 @@ impl Reader {
         self.client.check_unforked().await?;
         let request = self.client.endpoint().request(Method::POST, "/v1/transfers/stream");
         let request = request.header(CONTENT_TYPE, "application/x-ndjson").body(lines_of(queue));
-        let mut updates = Lines::new(self.client.endpoint().success(request).await?);
+        let mut updates = Lines::new(tokio::select! {
+            biased;
+            response = self.client.endpoint().success(request) => response?,
+            () = self.overtaken() => return Err(Error::Node(Problem::new(NO_STREAM, "it is held back", false))),
+        });
         loop {
             match updates.next().await? {
                 Update::Pending { lines } => self.accept(&lines),
@@ -216,6 +223,16 @@ impl Reader {
                 Update::Heartbeat if self.close_if_idle() => return Ok(()),
                 Update::Heartbeat => {}
                 Update::Closed { problem } => return Err(Error::Unreachable(problem.to_string())),
+            }
+        }
+    }
+
+    /// Ends well after the node has answered a later request. It answers a stream's head at once, so a proxy has kept that.
+    async fn overtaken(&self) {
+        loop {
+            tokio::time::sleep(HEAD_TIME).await;
+            if self.client.endpoint().get::<IgnoredAny>("/v1/status").await.is_ok() {
+                return tokio::time::sleep(HEAD_TIME).await;
             }
         }
     }

@@ -4,7 +4,7 @@ mod audit;
 mod watch;
 
 use std::num::NonZero;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -14,7 +14,9 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::branch::Mark;
 use crate::feed::stall_time;
-use crate::{Balances, Client, Entry, EntryBlock, EntryPage, Error, Neighbours, Period, Position, Utc};
+use crate::{
+    Balances, Client, Entry, EntryBlock, EntryPage, Error, Neighbours, Period, Position, Problem, Utc,
+};
 use audit::Audit;
 pub use audit::{Posting, Standing};
 pub use watch::Watch;
@@ -63,7 +65,7 @@ impl Client {
         let (after, to) = self.heights_of(period, &now).await?;
         let balances = async |height| match height == now.height {
             true => Ok(now.clone()),
-            false => self.balances(addresses, Some(height)).await,
+            false => self.despite_lag(|| self.balances(addresses, Some(height))).await,
         };
         let (fetched, mut pages) = mpsc::channel(PAGES_AHEAD);
         let audit = async {
@@ -133,11 +135,12 @@ impl Client {
     /// The height before a period's first block, and that of its last.
     async fn heights_of(&self, period: Period, now: &Standing) -> Result<(Height, Height), Error> {
         let before = async |time: Option<Utc>| match time {
-            Some(time) if time.0 <= now.time => self
-                .height_before(time)
-                .await?
-                .map(Some)
-                .ok_or_else(|| Error::nonsense("it denies its last block")),
+            Some(time) if time.0 <= now.time => {
+                let denied = || Error::Node(Problem::new("not_found", "it denies its last block", true));
+                self.despite_lag(|| async move { self.height_before(time).await?.ok_or_else(denied) })
+                    .await
+                    .map(Some)
+            }
             Some(_) => Ok(Some(now.height)),
             None => Ok(None),
         };
@@ -156,7 +159,7 @@ impl Client {
         let (from, mut next) = (after + 1, (after < to).then(|| Position::start_of(after + 1)));
         while let Some(cursor) = next {
             let path = format!("/v1/accounts/{address}/transfers?from={from}&to={to}&cursor={cursor}");
-            let page: EntryPage = self.persist(&path).await?;
+            let page: EntryPage = self.despite_lag(|| self.persist(&path)).await?;
             // A page that has no entry must at least be done with a block.
             let searched = if page.blocks.is_empty() { Position::end_of(cursor.height) } else { cursor };
             if page.next.is_some_and(|next| next <= searched || next.height > to) {
@@ -172,6 +175,22 @@ impl Client {
     /// Waits out a node that is busy, or limits this client's rate, since a long statement is many requests.
     async fn persist<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.heed(crate::endpoint::persist(|| self.endpoint().get(path)).await).await
+    }
+
+    /// For a question about blocks that the node has shown. Behind a load balancer, it may reach one that lacks them yet.
+    async fn despite_lag<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + stall_time(self.chain());
+        loop {
+            match ask().await {
+                Err(Error::Node(it)) if it.code == "not_found" && Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_AFTER).await
+                }
+                answer => return answer,
+            }
+        }
     }
 
     async fn check_header(&self, finality: Option<FinalityProof>) -> Result<Option<(Time, Header)>, Error> {

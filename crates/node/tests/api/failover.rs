@@ -168,6 +168,20 @@ fn b624_a_pipeline_turns_to_batches_if_a_proxy_refuses_its_stream() {
 }
 
 #[test]
+fn b1322_so_it_does_if_a_proxy_holds_its_stream_back() {
+    let stage = stage();
+    stage.run(async {
+        let signed = stage.payment(0, 0);
+        let pending = saying(&signed, serde_json::json!({ "status": "pending" }));
+        let answer = serde_json::json!({ "transfers": [pending] }).to_string();
+        // It reads each request to its end first.
+        let router = axum::Router::new().fallback(async move |_: axum::body::Bytes| answer);
+        let client = Client::new(&liars::serve(router).await, stage.client.verifier().clone()).unwrap();
+        assert!(client.pipeline().submit(signed).accepted().await);
+    });
+}
+
+#[test]
 fn b784_a_pipeline_that_is_dropped_with_its_tickets_stops_sending() {
     let stage = stage();
     stage.run(async {

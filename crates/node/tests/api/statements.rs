@@ -201,7 +201,9 @@ async fn liar(stage: &Stage, edit: impl Fn(&str, &mut Value) + Send + Sync + 'st
             .unwrap();
         let mut lines = Vec::from_iter(answer.text().await.unwrap().lines().map(json));
         lines.iter_mut().for_each(|line| edit(&uri.to_string(), line));
-        String::from_iter(lines.iter().map(|line| format!("{line}\n")))
+        let is_absent = lines.first().is_some_and(|it| it["code"] == "not_found");
+        let status = if is_absent { StatusCode::NOT_FOUND } else { StatusCode::OK };
+        (status, String::from_iter(lines.iter().map(|line| format!("{line}\n"))))
     };
     serve(axum::Router::new().fallback(relay)).await
 }
@@ -364,6 +366,25 @@ fn deny_all(_: &str, answer: &mut Value) {
     for list in ["accounts", "blocks"] {
         answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
     }
+}
+
+#[test]
+fn b1322_a_statement_is_whole_though_each_later_request_first_reaches_a_node_that_lags() {
+    let (stage, asked) = (traded(), parking_lot::Mutex::new(std::collections::HashSet::new()));
+    stage.run(async {
+        let lag = move |uri: &str, answer: &mut Value| match asked.lock().insert(uri.to_owned()) {
+            true if uri.contains("/heights") => answer["after"] = Value::Null,
+            true if uri.contains("height=") || uri.contains("to=") => {
+                *answer = serde_json::json!(Problem::new("not_found", "no final block at that height", true))
+            }
+            _ => {}
+        };
+        let since = stage.client.balances(&[address(SHOP)], Some(Height(20))).await.unwrap().time;
+        let client = Client::new(&liar(&stage, lag).await, stage.client.verifier().clone()).unwrap();
+        let statement =
+            client.statement(address(SHOP), Period { since: Some(Utc(since)), ..Period::default() });
+        assert_eq!(listed(&statement.await.unwrap()), expected(&stage, SHOP, 20, BLOCKS).await);
+    });
 }
 
 #[test]
