@@ -6,7 +6,7 @@
 import { type IncomingMessage, STATUS_CODES, request as httpRequest } from "node:http";
 import { request as httpsRequest } from "node:https";
 
-import { lookup } from "./names.js";
+import { type Calling, plainAgent, secureAgent } from "./agents.js";
 import type { Answer, Exchange } from "./primitives.js";
 import { proxyFor } from "./proxy.js";
 
@@ -14,12 +14,13 @@ import { proxyFor } from "./proxy.js";
 export const exchange: Exchange = async (url, headers, json, read, signal, isBackground) => {
   signal.throwIfAborted();
   const over = new AbortController();
-  const agent = proxyFor(url, over.signal);
-  const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, {
+  const [send, direct] = url.protocol === "https:" ? [httpsRequest, secureAgent] : [httpRequest, plainAgent];
+  const calling: Calling = { over: over.signal, isBackground };
+  const request = send(url, {
     method: json === undefined ? "GET" : "POST",
     headers,
-    lookup,
-    agent,
+    agent: proxyFor(url, over.signal) ?? direct,
+    ...calling,
   });
   if (isBackground) request.on("socket", (socket) => socket.unref());
   let abort = () => {};
@@ -37,7 +38,8 @@ export const exchange: Exchange = async (url, headers, json, read, signal, isBac
     signal.removeEventListener("abort", abort);
     // A connection whose request and answer are both whole is back in the pool by now, and stays open.
     request.destroy();
-    if (agent) over.abort();
+    // With no reason it would make an error, and its stack, for each request.
+    over.abort("the request is over");
   }
 };
 
