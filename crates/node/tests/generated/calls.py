@@ -26,7 +26,7 @@ UNREADABLE = {
 
 
 def generate(url: str, folder: str) -> None:
-    generator = Path(sys.executable).with_name("openapi-python-client")
+    generator = str(Path(sys.executable).with_name("openapi-python-client"))
     command = [generator, "generate", "--url", f"{url}/openapi.json", "--output-path", folder, "--overwrite"]
     made = subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     assert set(re.findall(r"WARNING parsing (\w+ \S+)", made.stdout)) == UNREADABLE, made.stdout
