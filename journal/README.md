@@ -48,6 +48,7 @@ So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodi
 So are these: [A test that needed its first payment within 1.8 s](changed-tests/a-first-receipt-after-a-handover.md).
 So are these: [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md).
 So are these: [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md).
+So are these: [Tests that changed when `send` stopped guessing](changed-tests/sends-without-an-id.md).
 
 ## Runs
 
@@ -291,7 +292,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [320](320-asking-the-other-nodes.md) | What does a Rust feed ask its other nodes? | For evidence and their own blocks, and an error is no answer | Yes |
 | [330](330-waiting-for-witnesses.md) | When may a validator sign again after a reboot? | Once enough validators that are sure of their disks have answered, or everyone twice | Yes |
 | [335](335-one-record-for-each-nonce.md) | Which files must a journal have, to pay no id twice? | None: each nonce has one record, and what is missing is fetched or refused | Yes |
-| [336](336-which-payment-a-send-means.md) | Which payment does a `send` with no id mean? | The one that it finds at its start, before any wait | Yes |
+| [336](336-which-payment-a-send-means.md) | Which payment does a `send` with no id mean? | The one that it finds at its start, before any wait | In part: 415 takes no earlier payment for its own |
 | [340](340-clients-and-a-second-past.md) | How does a client tell a second past from the true one? | It compares all its nodes' handovers, and follows hashes into old epochs | Yes |
 | [350](350-pruning-on-proof.md) | When may a node prune an era? | Once enough others have proved that they can read all of it | Yes |
 | [351](351-handing-old-blocks-back.md) | How does a last copy come back from a node that nobody knows? | That node asks its upstreams what they lack | Yes |
@@ -307,6 +308,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
+| [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 
@@ -634,7 +636,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B702](B702-a-first-balance-with-a-comma.md) | A first balance of `1,000` was read as 1 | Fixed |
 | [B703](B703-a-genesis-that-funds-a-public-key.md) | A real chain could fund a development wallet | In part |
 | [B704](B704-again-paid-two.md) | `send --again` paid a refused try as well | Fixed |
-| [B705](B705-an-end-that-was-learnt-elsewhere.md) | Without an id, an equal order is taken for a repeat | Open |
+| [B705](B705-an-end-that-was-learnt-elsewhere.md) | Without an id, an equal order is taken for a repeat | Fixed |
 | [B706](B706-one-transfer-from-two-machines.md) | Commands that share nothing can sign one transfer | In part |
 | [B707](B707-locks-on-nfs.md) | No payment could be made from NFS | Fixed |
 | [B708](B708-ids-after-a-fork.md) | On the chain that follows a fork, every id was paid again | Fixed |
@@ -822,7 +824,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B931](B931-a-second-restart-after-going-back.md) | A validator that has gone back can need a second restart | Fixed |
 | [B932](B932-zeros-on-the-way-to-the-eras.md) | A read that failed for a moment put zeros on the disk of eras | Fixed |
 | [B933](B933-a-disk-of-eras-that-hangs-and-is-then-gone.md) | A node runs on if its disk of eras hangs at a start and then proves unmounted | Fixed |
-| [B872](B872-a-hurry-that-is-refused.md) | One of two equal orders cannot be hurried while its command runs | Open |
+| [B872](B872-a-hurry-that-is-refused.md) | One of two equal orders cannot be hurried while its command runs | Now the rule |
 | [B887](B887-a-hung-node-and-a-stale-answer.md) | One hung node made `balance` stale, and `receipt` deny a payment | Fixed |
 | [B888](B888-a-watch-that-waited-for-a-hung-node.md) | With a hung node and an unpaid address, a watch fell ever further behind | Fixed |
 | [B889](B889-a-hung-spare-node.md) | A hung spare node delays a new client's first proof by 8 s | Fixed |
@@ -925,6 +927,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1168](B1168-an-id-that-was-saved-twice.md) | A file that was saved twice was paid again | Fixed |
 | [B1157](B1157-a-checkpoint-past-the-first-epoch.md) | A node passed over its own checkpoint if its config named one from after the first epoch | Fixed |
 | [B1158](B1158-two-fetches-of-tlc.md) | Two steps of CI fetched TLC at once, and one failed | Fixed |
+| [B1320](B1320-a-generated-client-returned-nothing.md) | A generated client returned nothing for a paid transfer | Fixed |
+| [B1321](B1321-pages-that-misled.md) | The pages called a payment unpaid, repeated an old answer, and mislabelled signers | Fixed |
+| [B1322](B1322-one-url-for-several-nodes.md) | Commands failed behind a load balancer | Fixed |
+| [B1323](B1323-a-far-node-with-two-addresses.md) | The SDK never reached a far node whose name had two addresses | Fixed |
 | [B1340](455-names-upstreams-and-stopping.md) | As process 1, a node lost a signal during its start | Fixed |
 | [B1341](455-names-upstreams-and-stopping.md) | A stop left waiting clients with no answer | Fixed |
 | [B1342](455-names-upstreams-and-stopping.md) | Only the first address of a name was tried | Fixed |

@@ -313,7 +313,8 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 [B634](B634-short-statements.md), [B661](B661-endless-proofs.md), [B662](B662-proofs-over-a-handover.md),
 [B680](B680-work-that-costs-no-points.md), [B681](B681-stalled-readers.md), [B711](B711-pending-at-a-node-that-has-left.md),
 [B742](B742-caught-up-during-a-look-up.md), [B812](B812-an-account-that-is-denied.md), [B831](B831-a-transfer-over-the-limit.md),
-[B833](B833-a-feed-that-paused.md), [B941](B941-a-slow-reader-is-reset.md), [B1010](B1010-scrapes-over-the-limit.md).
+[B833](B833-a-feed-that-paused.md), [B941](B941-a-slow-reader-is-reset.md), [B1010](B1010-scrapes-over-the-limit.md),
+[B1320](B1320-a-generated-client-returned-nothing.md), [B1321](B1321-pages-that-misled.md).
 
 ## The command line
 
@@ -325,6 +326,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [What if the journal lacks a payment?](300-the-journal-against-the-chain.md) (300)
 - [Which files must a journal have, to pay no id twice?](335-one-record-for-each-nonce.md) (335)
 - [Which payment does a `send` with no id mean?](336-which-payment-a-send-means.md) (336)
+- [What does a `send` with no id do about an equal, earlier payment?](415-a-send-that-does-not-guess.md) (415)
 - [Can ids that are alike have a simpler design?](370-one-rule-for-ids-that-are-alike.md) (370)
 - [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
 
@@ -382,7 +384,8 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 - [How a client tells a second past from the true one](340-clients-and-a-second-past.md) (340)
 - [A fork that rests on a cursor](365-a-fork-that-rests-on-a-cursor.md) (365)
 
-Bugs: [B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
+Bugs: [B1322](B1322-one-url-for-several-nodes.md), [B1323](B1323-a-far-node-with-two-addresses.md),
+[B17](B17-paid-twice-after-a-restore.md), [B25](B25-an-order-that-was-not-there.md), [B26](B26-not-paid-yet-after-paying.md),
 [B33](B33-a-dripped-answer.md), [B44](B44-a-queue-that-waits-in-silence.md), [B66](B66-one-answer-ends-the-sdk.md),
 [B91](B91-a-feed-leaves-a-checked-proof.md), [B510](B510-a-fork-that-the-cursor-forgot.md), [B511](B511-reconciling-one-by-one.md), [B512](B512-a-thread-for-each-read.md), [260](260-a-payment-companys-tasks-timed.md), [B92](B92-two-stretches-in-one-page.md), [B94](B94-a-silent-name-in-the-sdk.md),
 [B98](B98-a-feed-behind-its-clock.md), [B110](B110-equal-orders-through-two-losses.md), [B111](B111-recover-cut-short.md),
