@@ -49,6 +49,7 @@ So are these: [A test that needed its first payment within 1.8 s](changed-tests/
 So are these: [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md).
 So are these: [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md).
 So are these: [Tests that changed when `send` stopped guessing](changed-tests/sends-without-an-id.md).
+So are these: [A test that changed with the trying of a name's other addresses](changed-tests/names.md).
 
 ## Runs
 
