@@ -38,9 +38,12 @@ enum Node {
     /// Beyond the last account.
     #[default]
     Empty,
-    Leaf(Arc<Quartered<[Funds; 1 << LEAF_LEVEL]>>),
-    Fork(Arc<Quartered<[Node; 4]>>),
+    Leaf(Arc<Leaf>),
+    Fork(Arc<Fork>),
 }
+
+type Leaf = Quartered<[Funds; 1 << LEAF_LEVEL]>;
+type Fork = Quartered<[Node; 4]>;
 
 /// The content comes first, so that it shares a cache line with the count of references.
 #[derive(Clone, Default)]

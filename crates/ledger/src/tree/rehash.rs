@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tessel_protocol::{Account, Hash, merkle};
 
+use super::release::{SPARE_FORKS, SPARE_LEAVES, Spares};
 use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, hash_groups};
 use crate::Threads;
 use crate::addresses::Addresses;
@@ -79,7 +80,7 @@ fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, 
     for (&(place, which), new) in places.iter().zip(rehash(&quarters, addresses, threads)) {
         (children[place][which], hashes[place].quarters[which]) = new;
     }
-    finish(edits, &places, hashes, children.into_iter(), Node::Fork)
+    finish(edits, &places, hashes, children.into_iter(), &SPARE_FORKS, Node::Fork)
 }
 
 fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
@@ -111,7 +112,14 @@ fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
     for (&(place, which), hash) in places.iter().zip(hash_groups(&contents)) {
         hashes[place].quarters[which] = hash;
     }
-    finish(edits, &places, hashes, edits.iter().map(|edit| changed(*old(edit), edit.changes)), Node::Leaf)
+    finish(
+        edits,
+        &places,
+        hashes,
+        edits.iter().map(|edit| changed(*old(edit), edit.changes)),
+        &SPARE_LEAVES,
+        Node::Leaf,
+    )
 }
 
 fn old_hashes(edits: &[Edit]) -> Vec<Hashes> {
@@ -119,11 +127,12 @@ fn old_hashes(edits: &[Edit]) -> Vec<Hashes> {
 }
 
 /// Given each node's new quarters, hashes its halves that have changed and then the whole, and makes the node.
-fn finish<T>(
+fn finish<T: Clone>(
     edits: &[Edit],
     changed: &[(usize, usize)],
     mut hashes: Vec<Hashes>,
     contents: impl Iterator<Item = T>,
+    spares: &Spares<Quartered<T>>,
     wrap: fn(Arc<Quartered<T>>) -> Node,
 ) -> Vec<(Node, Hash)> {
     let mut stale = Vec::from_iter(changed.iter().map(|&(place, which)| (place, which / 2)));
@@ -138,6 +147,14 @@ fn finish<T>(
     let wholes = merkle::parents(edits.iter().zip(&hashes).map(|(edit, Hashes { halves, .. })| {
         (halves[0], (!edit.span.quarter(2).is_empty()).then_some(halves[1]))
     }));
-    let nodes = contents.zip(hashes).map(|(content, hashes)| wrap(Arc::new(Quartered { content, hashes })));
-    nodes.zip(wholes).collect()
+    let mut nodes = spares.take(edits.len());
+    nodes.iter().for_each(|spare| _ = black_box(Arc::strong_count(spare)));
+    // Each look at whether a node is unshared is atomic, so these too come before any write to new memory.
+    let places = Vec::from_iter(nodes.iter_mut().map(Arc::make_mut));
+    let mut new = contents.zip(hashes);
+    for (place, (content, hashes)) in places.into_iter().zip(&mut new) {
+        (place.content, place.hashes) = (content, hashes);
+    }
+    nodes.extend(new.map(|(content, hashes)| Arc::new(Quartered { content, hashes })));
+    nodes.into_iter().map(wrap).zip(wholes).collect()
 }

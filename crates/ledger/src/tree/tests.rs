@@ -45,3 +45,27 @@ proptest! {
         }
     }
 }
+
+/// Dropped versions leave their nodes to later ones.
+#[test]
+fn a_version_that_is_held_stays_whole_while_others_come_and_go() {
+    let account =
+        |number: u32| Account { address: Address(Hash::of("test", &number).0), balance: 0, nonce: 0 };
+    let mut accounts = Vec::from_iter((0..3_000).map(account));
+    let (mut tree, mut held) = (Tree::of(vec![Branch::of(&accounts)]).unwrap(), Vec::new());
+    for step in 1..200 {
+        let changes = Vec::from_iter((step % 61..3_000).step_by(50 + step as usize).map(|number| {
+            accounts[number as usize].balance += u64::from(step);
+            (number, accounts[number as usize])
+        }));
+        tree = tree.with(&changes, Threads::ONE);
+        held.extend((step % 20 == 0).then(|| (tree.clone(), accounts.clone())));
+    }
+    for (tree, accounts) in held {
+        let plain = tree_over(&accounts);
+        assert!(tree.accounts_from(0).eq(accounts));
+        assert!(
+            tree.root() == plain.root() && (0..3_000).step_by(8).all(|it| tree.path(it, 0) == plain.path(it))
+        );
+    }
+}
