@@ -120,10 +120,13 @@ impl Subject<'_> {
     }
 
     /// The last phase also has the rows that are due as the load ends.
+    fn is_due(&self, fate: &Fate, span_ms: &Range<u64>) -> bool {
+        let at_ms = u64::from(fate.row.at_ms);
+        span_ms.start <= at_ms && (at_ms < span_ms.end || span_ms.end >= self.scenario.duration_ms())
+    }
+
     fn fates_due(&self, span_ms: &Range<u64>) -> impl Iterator<Item = &Fate<'_>> {
-        let end = if span_ms.end >= self.scenario.duration_ms() { u64::MAX } else { span_ms.end };
-        let due = span_ms.start..end;
-        self.verdict.fates.iter().filter(move |fate| due.contains(&fate.row.at_ms.into()))
+        self.verdict.fates.iter().filter(|fate| self.is_due(fate, span_ms))
     }
 
     fn report(&self, journeys: &Journeys) -> Report {
