@@ -80,6 +80,10 @@ impl Desk {
         self.tip.state.find(&address).map(|(_, account)| account)
     }
 
+    pub fn awaited(&self) -> impl ExactSizeIterator<Item = &TransferId> {
+        self.waiting.keys()
+    }
+
     pub fn closed_slot(&self) -> Slot {
         self.tip.closed
     }

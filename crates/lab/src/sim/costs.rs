@@ -3,8 +3,9 @@
 
 use rand::{Rng, RngExt};
 use rand_distr::Exp1;
-use tessel_replica::{Description, Job};
+use tessel_replica::{Description, Input, Job, Lane, Message, Output};
 
+use super::clients::Desk;
 use crate::scenario::Hosts;
 
 /// On a shared host every validator checks the same certificate at the same moment.
@@ -13,7 +14,73 @@ const SHARED_CUT_BYTE_NS: u64 = 10;
 /// The mean wait of a datagram for the hosts' tunnels, and for the threads that send and receive it.
 const SHARED_LINK_US: f64 = 5_000.0;
 
+/// What one transfer takes of a core thread that has its core to itself. `journal/434-every-step-of-a-transfer.md` says
+/// which of these were measured.
+const ADMITTING_NS: usize = 6_000;
+const FORWARDING_NS: usize = 500;
+const RENEWING_NS: usize = 1_000;
+/// One of the node's own clients' transfers costs this much more than any other in a final block.
+const SETTLING_OWN_NS: usize = 2_400;
+const SETTLING_NS: usize = 150;
+
+/// How many transfers a step of the core thread dealt with, in each way.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Handled {
+    admitted: usize,
+    /// Forwarded to it.
+    pub received: usize,
+    forwarded: usize,
+    pub renewed: usize,
+    settled: usize,
+    settled_own: usize,
+}
+
+impl Handled {
+    pub fn of(input: &Input) -> Self {
+        match input {
+            Input::Submit { transfers, .. } => Self { admitted: transfers.len(), ..Self::default() },
+            Input::Message { message, .. } if let Message::Transfers { offers, .. } = &**message => {
+                Self { received: offers.0.iter().filter(|offer| !offer.is_spare).count(), ..Self::default() }
+            }
+            _ => Self::default(),
+        }
+    }
+
+    pub fn add(&mut self, output: &Output, desk: &Desk) {
+        match output {
+            Output::Send { message, .. } if let Message::Transfers { offers, .. } = message.bare() => {
+                self.forwarded += offers.0.len()
+            }
+            Output::Reported(block) => {
+                self.settled += block.proof.header.transfers as usize;
+                self.settled_own +=
+                    desk.awaited().filter(|id| block.transfers.position(id).is_some()).count();
+            }
+            _ => {}
+        }
+    }
+}
+
 impl Hosts {
+    /// Which of a node's three workers runs a job. A modest host has no core to spare for checking transfers.
+    pub(super) fn worker(self, job: &Job) -> usize {
+        match (self, job.lane()) {
+            (_, Lane::Round) => 0,
+            (Self::Shared, Lane::Transfers) => 1,
+            (_, Lane::Transfers | Lane::Background) => 2,
+        }
+    }
+
+    /// What a step's transfers take of a core to itself, besides the scenario's `transfer_ns` for each that it received.
+    pub(super) fn handling_ns(self, handled: Handled) -> u64 {
+        let Handled { admitted, forwarded, renewed, settled, settled_own, .. } = handled;
+        let own_ns = ADMITTING_NS * admitted + FORWARDING_NS * forwarded + RENEWING_NS * renewed;
+        match self {
+            Self::Modest => 0,
+            Self::Shared => (own_ns + SETTLING_OWN_NS * settled_own + SETTLING_NS * settled) as u64,
+        }
+    }
+
     /// Roughly how long a job takes.
     pub(super) fn job_us(self, job: &Job) -> u64 {
         let work_us = match (self, job.describe()) {
