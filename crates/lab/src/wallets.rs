@@ -27,14 +27,19 @@ impl Wallets {
 
     /// Derives at once the other wallets that these rows pay, for a caller that will ask for each many times.
     pub fn with_payees(mut self, rows: impl Iterator<Item = Row>) -> Self {
-        let numbers: HashSet<_> = rows.map(|row| row.to).filter(|&it| it as usize >= self.funded.len()).collect();
+        let numbers: HashSet<_> =
+            rows.map(|row| row.to).filter(|&it| it as usize >= self.funded.len()).collect();
         self.others = numbers.into_par_iter().map(|number| (number, Wallet::dev(number).address())).collect();
         self
     }
 
     /// The address of any wallet, funded or not.
     pub fn address(&self, number: u32) -> Address {
-        self.funded.get(number as usize).or_else(|| self.others.get(&number)).copied().unwrap_or_else(|| Wallet::dev(number).address())
+        self.funded
+            .get(number as usize)
+            .or_else(|| self.others.get(&number))
+            .copied()
+            .unwrap_or_else(|| Wallet::dev(number).address())
     }
 
     /// The accounts of the genesis.

@@ -45,7 +45,8 @@ pub fn run(options: Options) -> Result<bool> {
     let mut record = combine(&scenario, &mut archives, &options.out)?;
     record.notes.extend(notes);
     let devnet = Devnet::derive(archives[0].part.layout.plan(&scenario))?;
-    let wallets = Wallets::new(devnet.accounts.iter().map(|account| account.address).collect()).with_payees(scenario.rows(record.seed));
+    let wallets = Wallets::new(devnet.accounts.iter().map(|account| account.address).collect())
+        .with_payees(scenario.rows(record.seed));
     let held = report::write(&options.out, &scenario, &devnet.chain, &wallets, &record)?;
     if !record.unrecorded.is_empty() {
         println!("But the record is incomplete: see the notes.");
