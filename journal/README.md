@@ -312,6 +312,10 @@ and [the last verdict on each promise](runs/promises.md).
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
+| [430](430-a-table-from-every-drill.md) | How does a drill show where its time went, and get slow hosts? | It writes `time.md`. `slow` takes processors away by turns | Yes |
+| [431](431-records-that-come-home.md) | How do the records of 5.4 million transfers come home from 240 hosts? | In about 200 kB each. Six hosts check each block again | Yes |
+| [432](432-a-leaner-driver.md) | What does the load's driver cost? | 20 µs a transfer, most of it the real client's | Yes |
+| [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
