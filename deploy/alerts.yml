@@ -76,6 +76,34 @@ groups:
         annotations:
           summary: "At {{ $labels.instance }}, over a tenth of the blocks take more than a slot to become final."
 
+      - alert: TesselSlowDisk
+        expr: tessel_slow{cause=~"sync|store"} == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow ({{ $labels.cause }}). Give it a local SSD that nothing else keeps busy."
+
+      - alert: TesselSlowProcessor
+        expr: tessel_slow{cause=~"stolen|throttled|crowded|overloaded"} == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time ({{ $labels.cause }}). Give it fast cores of its own, with no quota."
+
+      - alert: TesselWrongClock
+        expr: tessel_slow{cause=~"clock"} == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers'. Keep it by NTP."
+
+      - alert: TesselBadLink
+        expr: tessel_slow{cause=~"loss|congestion"} == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link of {{ $labels.instance }} is bad ({{ $labels.cause }}). Have it mended, or set pace_mbit_s below its bandwidth."
+
       - alert: TesselSkippedRounds
         expr: delta(tessel_height[15m]) < 0.9 * delta(tessel_finalized_round[15m])
         for: 5m

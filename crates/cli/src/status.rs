@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_client::{CURRENT_WITHIN_SLOTS, PendingChange, READY_WITHIN_SLOTS, Release, Upgrades, Validators};
-use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
+use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem, Readings};
 use tessel_protocol::{Chain, Rules, ValidatorId};
 
 use crate::printout::Printout;
@@ -21,7 +21,7 @@ const LISTED_CHANGES: usize = 3;
 /// Show what a node says about itself, the chain, and which validators are alive.
 ///
 /// Exits 0 if all is well, 1 if the node does not answer, 3 if it is not doing its part (starting, behind,
-/// yet to see a block become final, not signing, unheard by its peers, convicted, displaced by a copy of its key, or with a damaged store), 4 if nothing
+/// yet to see a block become final, not signing, unheard by its peers, so slow that most of its votes are late, convicted, displaced by a copy of its key, or with a damaged store), 4 if nothing
 /// has been final for five slots, and 5 if it has halted on a fork.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -73,6 +73,8 @@ impl Arguments {
             ),
         ];
         lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
+        lines.extend(status.slow.as_ref().map(|slow| format!("slow       {}", slow.advice)));
+        lines.extend(readings(&status.readings));
         let voting = attendance.with(Presence::Voting).count();
         lines.push(format!("voting     {voting} of {validators} validators; {quorum} are needed"));
         for presence in [Presence::Up, Presence::Silent, Presence::Unknown] {
@@ -176,6 +178,9 @@ fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
         Phase::Running if attendance.own_votes == Some(OwnVotes::Unheard) => {
             (3, "UNHEARD by its peers, though the chain is finalizing".into())
         }
+        Phase::Running if status.slow.is_some() && is_mostly_late(status, attendance) => {
+            (3, "SLOW, though the chain is finalizing".into())
+        }
         Phase::Running => (0, "finalizing".into()),
     }
 }
@@ -215,9 +220,47 @@ fn why_not_finalizing(status: &NodeStatus) -> (u8, String) {
     }
 }
 
+/// How many of the latest certificates hold this node's vote.
+fn signed(status: &NodeStatus, attendance: &Validators) -> Option<u32> {
+    Some(attendance.validators.iter().find(|it| Some(it.validator) == status.validator)?.signed)
+}
+
+/// Among equals, each is in two thirds of the certificates.
+fn is_mostly_late(status: &NodeStatus, attendance: &Validators) -> bool {
+    signed(status, attendance).is_some_and(|signed| 2 * signed < attendance.certificates)
+}
+
+fn readings(it: &Readings) -> impl Iterator<Item = String> {
+    let line = |label, parts: &[(&str, Option<i64>, &str)]| {
+        let known = Vec::from_iter(
+            parts.iter().filter_map(|(name, value, unit)| Some(format!("{name} {}{unit}", (*value)?))),
+        );
+        (!known.is_empty()).then(|| format!("{label:<10} {}", known.join(", ")))
+    };
+    let ms = |name, value: Option<u32>| (name, value.map(i64::from), " ms");
+    let percent = |name, value: Option<u32>| (name, value.map(i64::from), "%");
+    let times = [ms("to vote", it.vote_ms), ms("to sync a vote", it.sync_ms), ms("to write", it.write_ms)];
+    let processor = [
+        percent("busy", it.busy_percent),
+        percent("waiting", it.waiting_percent),
+        percent("throttled", it.throttled_percent),
+        percent("stolen", it.stolen_percent),
+    ];
+    let link = [
+        ms("round trip", it.round_trip_ms),
+        ms("jitter", it.jitter_ms),
+        percent("loss", it.loss_percent),
+        ("clock ahead", it.clock_ahead_ms, " ms"),
+    ];
+    [line("times", &times), line("processor", &processor), line("link", &link)].into_iter().flatten()
+}
+
 fn own_votes(status: &NodeStatus, attendance: &Validators) -> Option<String> {
-    let signed = attendance.validators.iter().find(|it| Some(it.validator) == status.validator)?.signed;
+    let signed = signed(status, attendance)?;
     Some(match attendance.own_votes? {
+        OwnVotes::Counted if is_mostly_late(status, attendance) => {
+            format!("mostly late: in {signed} of the last {} certificates", attendance.certificates)
+        }
         OwnVotes::Counted => {
             format!("counted: in {signed} of the last {} certificates", attendance.certificates)
         }

@@ -35,6 +35,7 @@ use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::{Store, StoreError};
 
+use crate::checkup::{Timed, Timing};
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{ApprovalFile, Keys, Retirement, Vouching, api, files};
 
@@ -415,6 +416,15 @@ impl Config {
 
     /// The same with keys that have been read already. A password may come from a pipe, which gives it only once.
     pub fn open_signer_with(&self, keys: &Keys, chain: &Arc<Chain>) -> Result<Signer> {
+        self.open_timed_signer(keys, chain, Arc::default())
+    }
+
+    pub(crate) fn open_timed_signer(
+        &self,
+        keys: &Keys,
+        chain: &Arc<Chain>,
+        syncs: Arc<Timing>,
+    ) -> Result<Signer> {
         let medium = || {
             files::create_folder(&self.data)?;
             let medium = FileMedium::open(&self.record_path())?;
@@ -423,7 +433,7 @@ impl Config {
                     "this file system cannot tell the signing record from a copy of it: use ext4 or XFS"
                 );
             }
-            Ok(medium)
+            Ok(Timed(medium, syncs))
         };
         let mut signer = self.signer_on(keys, chain, medium, |owner| self.open_memory(owner))?;
         let settled =

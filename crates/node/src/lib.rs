@@ -8,6 +8,7 @@ pub mod api;
 mod approval;
 pub mod attendance;
 pub mod challenges;
+mod checkup;
 pub mod config;
 mod cpu;
 pub mod devnet;

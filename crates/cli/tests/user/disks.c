@@ -27,3 +27,10 @@ int fsync(int fd) {
   }
   return syscall(SYS_fsync, fd);
 }
+
+// Each sync of data takes SYNC_MS longer.
+int fdatasync(int fd) {
+  const char *ms = getenv("SYNC_MS");
+  if (ms) usleep(1000 * atoi(ms));
+  return syscall(SYS_fdatasync, fd);
+}

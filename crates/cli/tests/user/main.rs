@@ -23,6 +23,7 @@ mod seats;
 mod secrets;
 mod shares;
 mod shell;
+mod slowness;
 mod stalls;
 mod stopping;
 mod upgrades;

@@ -2,6 +2,7 @@
 
 mod feed;
 mod problem;
+mod readings;
 mod seats;
 mod statement;
 mod status;
@@ -12,6 +13,7 @@ mod validators;
 
 pub use feed::{FeedUpdate, HandoverPage, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
+pub use readings::{Readings, Slowness};
 pub use seats::Seats;
 pub use statement::{
     AccountUpdate, Balances, Entry, EntryBlock, EntryPage, MAX_ADDRESSES, MAX_PAGE_ENTRIES, Neighbours,

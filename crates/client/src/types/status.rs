@@ -6,6 +6,8 @@ use tessel_protocol::{
 };
 use utoipa::ToSchema;
 
+use super::{Readings, Slowness};
+
 /// A node whose last final block is older than this is cut off, or the chain has stalled.
 pub const READY_WITHIN_SLOTS: u32 = 5;
 /// Whatever its clock says, a node is not ready unless it has every block that was final this long ago.
@@ -119,6 +121,10 @@ pub struct NodeStatus {
     /// While it has too few witnesses to start: the validators whose answers would end that wait.
     #[serde(default)]
     pub awaited: Vec<ValidatorId>,
+    /// Null unless one of its readings is bad. Being far from the others is no cause.
+    pub slow: Option<Slowness>,
+    #[serde(default)]
+    pub readings: Readings,
 }
 
 impl NodeStatus {

@@ -15,6 +15,7 @@
 mod former;
 mod listing;
 mod note;
+mod sounding;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ use tessel_protocol::{Chain, Hash, NetworkKey, ValidatorId};
 use self::former::Trail;
 pub use self::note::{Announcement, NOTE_BYTES};
 use self::note::{Greeting, Note};
+use self::sounding::Panel;
+pub use self::sounding::Sounded;
 use crate::Release;
 
 /// How often to call [`Directory::tick`].
@@ -143,6 +146,7 @@ pub struct Directory {
     /// From an earlier run, of keys that have no number yet, as after the loss of a store.
     unplaced: Whereabouts,
     call_at: Instant,
+    panel: Panel,
     effects: Vec<Effect>,
 }
 
@@ -165,6 +169,7 @@ impl Directory {
             peers,
             unplaced: Vec::new(),
             call_at: now,
+            panel: Panel::new(),
             effects: Vec::new(),
         }
     }
@@ -267,12 +272,16 @@ impl Directory {
         }
     }
 
-    fn ask_after(&mut self, silent: ValidatorId) {
-        let answers = |id: &ValidatorId| {
+    /// The peers that have answered their last greeting.
+    fn answering(&self) -> impl Iterator<Item = ValidatorId> {
+        self.chain.validators().filter(|id| {
             let peer = &self.peers[id.index()];
             *id != self.me && peer.unanswered == 0 && peer.entry.release.is_some()
-        };
-        let asked = self.chain.validators().filter(answers).sample(&mut rand::rng(), ASKED_PEERS);
+        })
+    }
+
+    fn ask_after(&mut self, silent: ValidatorId) {
+        let asked = self.answering().sample(&mut rand::rng(), ASKED_PEERS);
         asked.iter().for_each(|&id| self.tell(id, &Note::Where(silent)));
         self.peers[silent.index()].asked = asked;
     }
@@ -312,6 +321,10 @@ impl Directory {
                     self.greet(id, announcement.address, true, None);
                 }
             }
+            Some(Note::Sounding(token)) => {
+                self.panel.respond(token, now).into_iter().for_each(|it| self.tell(from, &Note::Response(it)))
+            }
+            Some(Note::Response(response)) => self.panel.on_response(from, response, now),
             None => {}
         }
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Chain, Signature, SigningKey, ValidatorId, encode};
+use tessel_protocol::{Chain, Signature, SigningKey, Time, ValidatorId, encode};
 
 use crate::Release;
 
@@ -57,6 +57,17 @@ pub(super) enum Note {
     /// "Where is this validator? It does not answer me."
     Where(ValidatorId),
     There(ValidatorId, Announcement),
+    /// A token to be sent back at once. A release that does not know this ignores it.
+    Sounding(u64),
+    Response(Response),
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Response {
+    pub token: u64,
+    /// The sender draws it anew at each start.
+    pub run: u64,
+    pub clock: Time,
 }
 
 impl Note {
@@ -71,7 +82,7 @@ impl Note {
         let is_sound = |it: &Announcement| Announcement::can_name(it.address);
         match &note {
             Self::Greeting(it) => it.release.is_printable() && it.announcement.iter().all(is_sound),
-            Self::Where(_) => true,
+            Self::Where(_) | Self::Sounding(_) | Self::Response(_) => true,
             Self::There(_, announcement) => is_sound(announcement),
         }
         .then_some(note)

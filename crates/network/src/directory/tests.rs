@@ -396,3 +396,5 @@ fn b1342_a_peer_stays_where_it_answers_though_its_name_turns_or_a_copy_runs_at_a
     restarted.list_founder(ValidatorId(0), &[at(50), at(1)]);
     assert_eq!(restarted.peers[0].entry.address(), Some(at(1)));
 }
+
+mod sounding;

@@ -11,7 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
+use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, RoundSummary};
 use tessel_ledger::Refusal;
 use tessel_replica::{Event, keeper_count};
 use tessel_store::Heights;
@@ -20,6 +20,7 @@ use tokio::sync::Mutex;
 use super::disk::{Disk, Room};
 use super::mailbox::Answer;
 use super::{Api, Rejection, status};
+use crate::checkup::causes::CAUSES;
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
@@ -192,6 +193,7 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     registry.register("phase", "1 for the phase that the node is in", phases);
     add_attendance(&mut registry, api);
     add_history(&mut registry, api);
+    add_slowness(&mut registry, &status);
     let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
     for (name, quota) in [
         ("connections", &all.connections),
@@ -206,6 +208,42 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         registry.register(counter.name, counter.help, ConstCounter::new(counter.value));
     }
     Ok(registry)
+}
+
+/// What the node cannot measure has no series.
+fn add_slowness(registry: &mut Registry, NodeStatus { readings, slow, .. }: &NodeStatus) {
+    let (seconds, ratio) =
+        (|ms: Option<u32>| Some(f64::from(ms?) / 1e3), |it: Option<u32>| Some(f64::from(it?) / 1e2));
+    let gauges = [
+        ("vote_seconds", "From reading a proposal until its vote has left", seconds(readings.vote_ms)),
+        ("sync_seconds", "A sync of the signing record", seconds(readings.sync_ms)),
+        ("write_seconds", "A write to the store", seconds(readings.write_ms)),
+        ("round_trip_seconds", "To the median of a few validators", seconds(readings.round_trip_ms)),
+        ("jitter_seconds", "From one round trip to the next", seconds(readings.jitter_ms)),
+        (
+            "clock_ahead_seconds",
+            "Of other validators' clocks",
+            readings.clock_ahead_ms.map(|ms| ms as f64 / 1e3),
+        ),
+        ("loss_ratio", "Round trips that are lost", ratio(readings.loss_percent)),
+        ("busy_ratio", "Time for which the main thread runs", ratio(readings.busy_percent)),
+        ("waiting_ratio", "Time for which the main thread waits for a core", ratio(readings.waiting_percent)),
+        (
+            "throttled_ratio",
+            "Time for which a processor quota holds the node",
+            ratio(readings.throttled_percent),
+        ),
+        ("stolen_ratio", "Processor time that the hypervisor steals", ratio(readings.stolen_percent)),
+    ];
+    for (name, help, value) in gauges {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    let causes = Labelled::<Gauge>::default();
+    for cause in &CAUSES {
+        let is_worst = slow.as_ref().is_some_and(|it| it.cause == cause.name);
+        causes.get_or_create(&[("cause", cause.name)]).set(is_worst.into());
+    }
+    registry.register("slow", "1 for the worst cause of this node's slowness", causes);
 }
 
 fn add_history(registry: &mut Registry, api: &Api) {

@@ -55,6 +55,11 @@ pub enum Rejection {
          stalled, so try another node"
     )]
     NotFinalizing,
+    #[error(
+        "this validator answers clients, but does not yet vote, or is not yet sure of its disk; that takes about nine rounds \
+         after a start, so wait before you restart another"
+    )]
+    Rejoining,
     #[error("{0}; ask again once another block is final")]
     Undecided(&'static str),
     #[error("{0}")]
@@ -86,6 +91,7 @@ impl Rejection {
             | Self::ShareUsed(_)
             | Self::Evicted(_)
             | Self::WriteOverdue(_)
+            | Self::Rejoining
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
             Self::Refused(Refusal::HistoryUnavailable) | Self::Lacking { .. } | Self::NoStatements => {
                 StatusCode::GONE
@@ -118,6 +124,7 @@ impl Rejection {
             Self::RateLimited { .. } => ("rate_limited", true),
             Self::Busy(_) | Self::ShareUsed(_) | Self::Evicted(_) => ("busy", true),
             Self::NotFinalizing => ("not_finalizing", true),
+            Self::Rejoining => ("rejoining", true),
             Self::WriteOverdue(_) => ("write_overdue", true),
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),

@@ -9,6 +9,7 @@ use tessel_replica::Input;
 use tessel_store::{Batch, Store, StoreError};
 
 use super::CoreInbox;
+use crate::checkup::Timing;
 use crate::handle::WritingSince;
 
 pub(super) struct Disk {
@@ -19,12 +20,17 @@ pub(super) struct Disk {
 
 impl Disk {
     /// A failed write stops the node: after it, nobody knows what the disk holds.
-    pub fn start(store: Store, inbox: Arc<CoreInbox>, since: WritingSince) -> std::io::Result<Self> {
+    pub fn start(
+        store: Store,
+        inbox: Arc<CoreInbox>,
+        since: WritingSince,
+        writes: Arc<Timing>,
+    ) -> std::io::Result<Self> {
         let (batches, queue) = mpsc::channel();
         let write_all = move || {
             let write = |batch| {
                 *since.lock() = Some(Instant::now());
-                let written = store.write(batch);
+                let written = writes.of(|| store.write(batch));
                 *since.lock() = None;
                 written.map(|()| inbox.push_own(Input::Written))
             };

@@ -17,7 +17,7 @@ use tessel_network::transport::Transport;
 use tessel_network::{Versions, reachable};
 use tessel_protocol::{ValidatorId, encode};
 
-use crate::files;
+use crate::{files, handle::Handle};
 
 /// A peer can move often, and each write is synced.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -30,6 +30,7 @@ pub(super) struct Greeter {
     pub directory: Arc<Mutex<Directory>>,
     pub transport: Arc<Transport>,
     pub local: SocketAddr,
+    pub node: Handle,
     /// Holds the peers' announcements.
     pub file: PathBuf,
 }
@@ -76,6 +77,7 @@ impl Greeter {
         while !shared.stopping.load(Relaxed) {
             let now = Instant::now();
             self.directory.lock().tick(now);
+            self.directory.lock().sound(Instant::now(), self.node.clock());
             self.carry_out();
             if !self.directory.lock().entries().eq(shared.entries.load().iter().map(|(&id, it)| (id, it))) {
                 let entries = self.directory.lock().entries().map(|(id, it)| (id, it.clone())).collect();

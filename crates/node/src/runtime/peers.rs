@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tessel_client::{Upstream, Validators};
-use tessel_network::directory::{Announcement, Directory};
+use tessel_network::directory::{Announcement, Directory, Sounded};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions, bind_udp};
 use tessel_protocol::{Chain, MAX_VALIDATORS, Registry, ValidatorId, encode};
@@ -89,6 +89,12 @@ impl Berth {
         }
     }
 
+    /// Tells what the directory has measured of the link and the clock, once the link is up.
+    pub fn sounder(&self) -> impl Fn() -> Option<Sounded> + use<> {
+        let (link, node) = (Arc::clone(&self.directory), self.node.clone());
+        move || link.get()?.upgrade()?.lock().sounded(Instant::now(), node.clock())
+    }
+
     /// The number by which the validators know this key, if they do.
     pub fn number(&self, chain: &Chain) -> Option<ValidatorId> {
         chain.peers().number_of(&self.keys.vote_key().public_key())
@@ -132,8 +138,13 @@ impl Peers {
         let directory = Directory::new(Arc::clone(chain), me, release, announcement, Instant::now());
         let directory = Arc::new(Mutex::new(directory));
         _ = link.set(Arc::downgrade(&directory));
-        let greeter =
-            Greeter { directory: Arc::clone(&directory), transport: Arc::clone(&transport), local, file };
+        let greeter = Greeter {
+            directory: Arc::clone(&directory),
+            transport: Arc::clone(&transport),
+            local,
+            node: node.clone(),
+            file,
+        };
         // First, since only a peer's first address has credit for an answer.
         greeter.recall();
         let mut names = BTreeMap::<_, Vec<_>>::new();

@@ -290,6 +290,34 @@ fn a_node_that_is_behind_does_not_tell_a_follower_how_far_the_chain_is() {
     }
 }
 
+/// An orchestrator reboots the next machine as soon as this one is ready.
+#[test]
+fn b1345_a_validator_is_not_ready_until_it_votes_and_is_a_witness() {
+    use tessel_signer::Assurance::{Risked, Sure, Unsure};
+    let (stage, waiting) = (stage(), Phase::Waiting(tessel_replica::Wait::Rejoining));
+    stage.core().finalize();
+    let ready = |(phase, assurance)| {
+        stage.core().enter(phase);
+        stage.core().assure(assurance);
+        stage.run(raw(&stage, "/ready", None)).0
+    };
+    let states =
+        [(waiting, Sure), (Phase::Running, Unsure), (Phase::Running, Risked), (Phase::Running, Sure)];
+    assert_eq!(states.map(ready), [503, 503, 503, 200]);
+}
+
+#[test]
+fn the_status_and_the_metrics_name_the_worst_cause_of_slowness() {
+    let stage = stage();
+    let readings = serde_json::json!({"sync_ms": 150, "loss_percent": 6, "round_trip_ms": 900});
+    stage.handle.publish_readings(serde_json::from_value(readings).unwrap());
+    let [status, metrics] = ["/v1/status", "/metrics"].map(|path| stage.run(raw(&stage, path, None)).1);
+    assert!(json(&status)["slow"]["advice"].as_str().unwrap().contains("150 ms to sync"));
+    let named = metrics.lines().filter(|line| line.starts_with("tessel_slow{") && line.ends_with(" 1"));
+    assert_eq!(Vec::from_iter(named), [r#"tessel_slow{cause="sync"} 1"#]);
+    assert!(metrics.contains("tessel_sync_seconds 0.15\n") && !metrics.contains("tessel_vote_seconds"));
+}
+
 #[test]
 fn a_node_that_stops_finalizing_is_not_ready() {
     let stage = stage();

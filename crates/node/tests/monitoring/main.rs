@@ -21,7 +21,7 @@ const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const WATCHED: Duration = Duration::from_secs(12 * 60);
 
 /// A devnet, some of its nodes, and their alerts.
-const EXPECTED: [(&str, &[u16], &[&str]); 13] = [
+const EXPECTED: [(&str, &[u16], &[&str]); 17] = [
     ("healthy", &[0, 1, 2, 3, 4], &[]),
     ("stalled", &[0, 1], &["FewCopies", "NotFinalizing", "ValidatorsMissing"]),
     ("stalled", &[2, 3], &["Down"]),
@@ -35,6 +35,10 @@ const EXPECTED: [(&str, &[u16], &[&str]); 13] = [
     ("ailing", &[0], &["ApiFailing", "ApiOverloaded"]),
     ("filling", &[0], &["DiskFilling"]),
     ("lacking", &[0], &["HistoryLacking"]),
+    ("sync", &[0], &["SlowDisk"]),
+    ("stolen", &[0], &["SlowProcessor"]),
+    ("clock", &[0], &["WrongClock"]),
+    ("loss", &[0], &["BadLink"]),
 ];
 
 #[test]
@@ -65,9 +69,16 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
         launch("alone", 3, &|net| net),
     ];
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    // A forecast takes an hour, and a lost era a day. So these two are a healthy node's metrics, with one figure changed.
-    let altered = [("filling-0", "tessel_disk_days_left{", 13), ("lacking-0", "tessel_lacking_blocks ", 5)]
-        .map(|(name, series, value)| (name.into(), runtime.block_on(nets[0].altered(series, value))));
+    // A forecast takes an hour, a lost era a day, and slowness another machine. So these are a healthy node's metrics, with one figure changed.
+    let altered = [
+        ("filling-0", "tessel_disk_days_left{", 13),
+        ("lacking-0", "tessel_lacking_blocks ", 5),
+        ("sync-0", r#"tessel_slow{cause="sync"}"#, 1),
+        ("stolen-0", r#"tessel_slow{cause="stolen"}"#, 1),
+        ("clock-0", r#"tessel_slow{cause="clock"}"#, 1),
+        ("loss-0", r#"tessel_slow{cause="loss"}"#, 1),
+    ]
+    .map(|(name, series, value)| (name.into(), runtime.block_on(nets[0].altered(series, value))));
     let targets = Vec::from_iter(nets.iter().flat_map(Net::targets).chain(altered));
     let prometheus = Prometheus::start(folder, speed, &targets);
     runtime.block_on(async {

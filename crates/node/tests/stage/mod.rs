@@ -437,6 +437,11 @@ impl Core {
         self.publish(Vec::new());
     }
 
+    pub fn assure(&mut self, assurance: tessel_signer::Assurance) {
+        self.status.assurance = Some(assurance);
+        self.publish(Vec::new());
+    }
+
     /// Its key has no seat any more, and it has no upstream.
     pub fn strand(&mut self) {
         self.status.doubt = Some(tessel_replica::Doubt::Unseated);

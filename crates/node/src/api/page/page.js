@@ -46,6 +46,7 @@ function noticeFor(status) {
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
   if (isStalled(status)) return stallOf(status);
   if (status.culprits > 0) return `${count(status.culprits)} of the validators broke the rules, without causing a fork.`;
+  if (status.slow) return `This node is slow: ${status.slow.advice}.`;
   return "";
 }
 
