@@ -316,6 +316,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [431](431-records-that-come-home.md) | How do the records of 5.4 million transfers come home from 240 hosts? | In about 200 kB each. Six hosts check each block again | Yes |
 | [432](432-a-leaner-driver.md) | What does the load's driver cost? | 20 µs a transfer, most of it the real client's | Yes |
 | [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
+| [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
+| [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Designed, and not yet built |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -945,3 +947,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1301](B1301-no-seat-to-give-up-among-four.md) | The runbook advised unseating a dead validator, which four cannot do | Fixed |
 | [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
 | [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |
+| [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
