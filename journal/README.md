@@ -318,6 +318,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Designed, and not yet built |
+| [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

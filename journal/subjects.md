@@ -504,6 +504,7 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [Records that come home in one piece](431-records-that-come-home.md) (431)
 - [What the load's driver costs](432-a-leaner-driver.md) (432)
 - [`explore` bounds what it excuses](433-bounding-the-excuses.md) (433)
+- [The simulator charges for every step of a transfer](434-every-step-of-a-transfer.md) (434)
 
 Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-run-only-once.md),
 [B842](B842-fault-tests-that-were-weakened.md), [B843](B843-what-the-checkers-cannot-see.md), [B844](B844-runs-that-were-never-made.md).
