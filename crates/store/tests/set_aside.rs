@@ -363,9 +363,9 @@ fn b1180_a_lost_body_is_awaited_for_as_long_as_a_file_that_may_have_it_cannot_be
     assert!(store.reads_back(Height(37)).unwrap() && !store.may_yet_read(&lost));
 }
 
-/// A node waits for the body of every final header that it has.
+/// A node waits for the body of every final header that it has, until `tessel history rewind` makes it another store.
 #[test]
-fn known_b1183_the_last_resort_does_not_give_up_a_block_whose_body_is_lost() {
+fn b1183_a_store_never_gives_up_a_final_header_by_itself() {
     let node = past_a_snapshot();
     write(&node.open(), |_| ()).unwrap();
     let (file, at) = find(&node.disk, &node.block(TIP + 1).body);
@@ -374,7 +374,7 @@ fn known_b1183_the_last_resort_does_not_give_up_a_block_whose_body_is_lost() {
     node.disk.remove("data/confirmed".as_ref()).unwrap();
     let store = node.open();
     assert_eq!(store.confirmed_height(), Height(TIP));
-    assert_eq!(store.anchored().unwrap().unwrap().height, Height(TIP + 1), "B1183 seems to be mended");
+    assert_eq!(store.anchored().unwrap().unwrap().height, Height(TIP + 1));
 }
 
 #[test]

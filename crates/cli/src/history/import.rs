@@ -15,8 +15,8 @@ use super::{Stopped, describe, one, runs};
 use crate::printout::{Format, Printout};
 
 /// An import is synced after so much, or so many blocks.
-const BATCH_BYTES: usize = 16_000_000;
-const BATCH_BLOCKS: usize = 512;
+pub const BATCH_BYTES: usize = 16_000_000;
+pub const BATCH_BLOCKS: usize = 512;
 
 impl Stopped {
     pub fn import(mut self, paths: &[PathBuf], format: Format) -> Result<Printout> {

@@ -3,6 +3,7 @@
 mod export;
 mod file;
 mod import;
+mod rewind;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -81,6 +82,19 @@ pub enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Write a new store that ends at a height, to give up later blocks that no node has. The old store is not changed.
+    ///
+    /// This is the last resort in a stall, and voids those blocks' receipts. See step 7 of "A stall" in the runbook.
+    Rewind {
+        #[command(flatten)]
+        home: Home,
+        /// The last block to keep.
+        #[arg(long, value_name = "HEIGHT")]
+        to: u32,
+        /// A new folder, to be put in the place of data/store.
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -103,6 +117,7 @@ impl Command {
                 home.open(Config::open_store)?.import(&files, format)
             }
             Self::Forget { home, below, yes } => home.look()?.forget(Height(below), yes),
+            Self::Rewind { home, to, out } => home.look()?.rewind(Height(to), &out),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::history::configure;
 use crate::shell::{Background, Shell, until};
 
 /// Each name under a folder, with its inode and its time of change, which any write moves.
-fn stamps(folder: &Path) -> BTreeMap<PathBuf, (u64, i64, i64)> {
+pub fn stamps(folder: &Path) -> BTreeMap<PathBuf, (u64, i64, i64)> {
     let found = folder.symlink_metadata().unwrap();
     let inner = found.is_dir().then(|| fs::read_dir(folder).unwrap()).into_iter().flatten();
     let own = (folder.into(), (found.ino(), found.ctime(), found.ctime_nsec()));

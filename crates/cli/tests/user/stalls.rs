@@ -1,10 +1,12 @@
 //! The last resorts in a stall, beside a follower that has blocks which the validators have lost.
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use nix::sys::signal::Signal;
 use tessel_node::devnet::free_addresses;
+use tessel_protocol::{Address, Transfer};
 
+use crate::backups::stamps;
 use crate::founding::{found, found_with};
 use crate::shell::{Shell, until};
 
@@ -95,5 +97,62 @@ fn b1300_no_word_is_taken_for_a_disk_that_an_upstream_shows_to_be_old() {
         drop(follower);
         let said = shell.output(["signer", "vouch", "--home", "v1", "--accept-risk"], []);
         assert!(said.status.success() && String::from_utf8_lossy(&said.stderr).contains("was not compared"));
+    }
+}
+
+/// The only validator's body of a payment rots, in the first epoch or a later one.
+#[test]
+fn b1183_a_chain_goes_on_from_a_store_that_is_rewound_to_before_a_lost_body() {
+    for (epoch_slots, epoch) in [(10_000, 0), (10, 2)] {
+        let (shell, addresses) = (Shell::new(), free_addresses(1).unwrap());
+        found_with(&shell, &addresses, 1, &format!("--slot-ms 400 --epoch-slots {epoch_slots}"));
+        let url = format!("http://{}", addresses[0]);
+        let pay = |wallet: &str| {
+            let to = shell.ok(&format!("wallet new {wallet}.key"));
+            let line = format!("send --node {url} --genesis net/genesis.json --from treasury.key --to {to}");
+            (shell.json(&format!("{line} --amount 7 --id {wallet}"))["receipt"].take(), to)
+        };
+        let mut node = shell.start("node --home v0");
+        node.wait_until(|| shell.status(&url).0 == 0);
+        let (kept, _) = pay("first");
+        node.wait_until(|| shell.status(&url).1["epoch"].as_u64() >= Some(epoch));
+        let (lost, payee) = pay("second");
+        let height = lost["finality"]["header"]["height"].as_u64().unwrap();
+        node.wait_until(|| shell.status(&url).1["height"].as_u64() > Some(height + 1));
+        node.stop(Signal::SIGKILL);
+        spoil(&shell.path("v0/data/store"), &payee.parse::<Address>().unwrap().0);
+
+        let before = stamps(&shell.path("v0"));
+        let rewind = |to| format!("history rewind --home v0 --to {to} --out rewound");
+        shell.fails(&rewind(height), &format!("lead only to height {}", height - 1));
+        shell.ok(&rewind(height - 1));
+        assert!(stamps(&shell.path("v0")) == before);
+
+        fs::rename(shell.path("v0/data/store"), shell.path("old")).unwrap();
+        fs::rename(shell.path("rewound"), shell.path("v0/data/store")).unwrap();
+        for file in ["signing-record", "confirmed", "checkpoint.json"] {
+            _ = fs::remove_file(shell.path("v0/data").join(file));
+        }
+        let boot = tempfile::tempdir_in("/dev/shm").unwrap();
+        let memory = format!("TESSEL_MIRROR_DIR={}", boot.path().join("mirror").display());
+        shell.ok(&format!("{memory} signer init --home v0 --accept-risk"));
+        let mut node = shell.start(&format!("{memory} node --home v0"));
+        node.wait_until(|| shell.status(&url).1["height"].as_u64() > Some(height + 2));
+        let ask = format!("--node {url} --genesis net/genesis.json");
+        let id = serde_json::from_value::<Transfer>(kept["transfer"].clone()).unwrap().id();
+        shell.ok(&format!("receipt {id} {ask}"));
+        // The first payment and the opening of its account.
+        assert_eq!(shell.json(&format!("balance treasury.key {ask}"))["balance"], "482");
+    }
+}
+
+/// Flips a bit wherever a file of the store has these bytes.
+fn spoil(store: &Path, bytes: &[u8]) {
+    for path in stamps(store).into_keys().filter(|it| it.is_file()) {
+        let mut content = fs::read(&path).unwrap();
+        if let Some(at) = content.windows(bytes.len()).position(|it| it == bytes) {
+            content[at] ^= 1;
+            fs::write(path, content).unwrap();
+        }
     }
 }
