@@ -1,6 +1,6 @@
 # B1180. A node denied a paid transfer while its last copy could not be read
 
-**Fixed in part.** A lead of an independent test of the store, by a model, and then shown on a real node.
+**Fixed.** A lead of an independent test of the store, by a model, and then shown on a real node.
 
 **Seen.** A lone validator was restarted with a bad page in an old block. It said `busy` for a few seconds, and then `not_found` for a transfer in that block, until the page could be read again.
 
@@ -12,7 +12,8 @@
 
 **What failed.** At first a former folder of eras that was not there counted as unreadable. Once a failing disk had been thrown away, every unknown id got `busy` for good, as an independent test by a model showed. Such a folder is still searched again, but no look-up waits for it.
 
-**Left.** If the last copies are behind rot in the log, the store has forgotten that it held them. While `store/damaged` cannot be read either, their transfers get `not_found`.
-Waiting for those too was not tried, since one lasting bad sector there would keep any archive that lacks an era `busy` for good.
+**The rest, mended later.** If the last copies are behind rot in the log, the store has forgotten that it held them. While `store/damaged` could not be read either, their transfers still got `not_found`. One rule now covers every block that the node keeps and has not indexed, whether it is noted as lost or not.
 
-**Tests.** `known_b1180_` and `b1180_` in `crates/replica/tests/cluster/keepers.rs` and `crates/store/tests/set_aside.rs`, and a script on a real node.
+That had been put off, since one lasting bad sector there keeps an archive that lacks an era `busy` for unknown ids. But `not_found` can make a payer pay again, and `busy` cannot. The log names the cause and three ways out: mend the disk, import the blocks, or move the file away.
+
+**Tests.** `b1180_` in `crates/replica/tests/cluster/keepers.rs`, of which one was an expected failure before, and in `crates/store/tests/set_aside.rs`.

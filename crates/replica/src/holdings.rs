@@ -38,8 +38,8 @@ impl HistoryStatus {
     pub fn is_searchable(&self, store: &Store, tip: Height) -> Result<bool, StoreError> {
         let Inventory { held, lost } = store.inventory();
         let unfetched = without(&self.kept, &(&held | &lost));
-        let unindexed = store.index()?.unsearched();
-        Ok(!self.awaits_any(store, &(&unfetched | &unindexed), tip) && !store.may_yet_read(&unindexed))
+        let unindexed = within(&(&unfetched | &store.index()?.unsearched()), Height(1)..tip + 1);
+        Ok(!self.awaits_any(store, &unindexed, tip) && !store.may_yet_read(&unindexed))
     }
 
     fn awaits_any(&self, store: &Store, heights: &Heights, tip: Height) -> bool {

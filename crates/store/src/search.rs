@@ -82,6 +82,11 @@ impl Search {
             let is_done =
                 self.search_era(store, era, &heights, searcher).is_ok_and(|it| it && has_listed_all);
             if !is_done {
+                tracing::warn!(
+                    from = heights.first().map(|run| run.start.0),
+                    "a file in the eras or in store/damaged cannot be read, and may have blocks that no peer gives, so \
+                     unknown transfers get `busy`; mend the disk, import those blocks, or move that file away"
+                );
                 self.unread.extend(heights.iter().cloned());
                 store.shared.recent.write().half_searched.extend(heights.iter().cloned());
             }

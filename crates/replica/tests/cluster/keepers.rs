@@ -203,7 +203,7 @@ impl Searcher for FindsNothing {
 }
 
 #[test]
-fn known_b1180_it_is_sure_though_it_cannot_read_what_it_set_aside_if_it_has_forgotten_the_block() {
+fn b1180_nor_while_it_cannot_read_what_it_set_aside_if_it_has_forgotten_the_block() {
     let (mut cluster, height, other) = pruned();
     let (keeper, mut batch) = ((other + 1) % 4, Batch::default());
     batch.prune(height..height + 1);
@@ -216,9 +216,13 @@ fn known_b1180_it_is_sure_though_it_cannot_read_what_it_set_aside_if_it_has_forg
         false => Ok(()),
     });
     let sought = [height..height + 1].into();
-    Search::begin(store).step(store, &sought, &FindsNothing);
-    assert!(store.may_yet_read(&sought));
-    assert!(cluster.status(keeper).history.is_searchable(store, height).unwrap(), "B1180 seems to be mended");
+    let is_sure = || cluster.status(keeper).history.is_searchable(store, height).unwrap();
+    let mut search = Search::begin(store);
+    search.step(store, &sought, &FindsNothing);
+    assert!(store.may_yet_read(&sought) && !is_sure());
+    files.set_hook(|_, _| Ok(()));
+    search.step(store, &sought, &FindsNothing);
+    assert!(is_sure());
 }
 
 #[test]
