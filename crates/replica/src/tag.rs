@@ -86,7 +86,9 @@ impl Request {
     pub(crate) fn is_of_an_epoch(&self) -> bool {
         match self {
             Self::Pieces { source, .. } => matches!(source, Source::Headers { .. } | Source::Bodies),
-            Self::Challenges(_) | Self::Holding { .. } | Self::Transfers { .. } => false,
+            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } | Self::Transfers { .. } => {
+                false
+            }
             _ => true,
         }
     }

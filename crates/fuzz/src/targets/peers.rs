@@ -87,6 +87,7 @@ fn piece(piece: Piece) {
             _ = balances.with_addresses_of(state).map(|chunk| chunk.verify(&state.summary()));
         }
         Piece::Holding(holding) => _ = holding.heights(),
+        Piece::Handover { handover, .. } => _ = handover.map(|it| chain.after(&it)),
         Piece::Terms(terms) => _ = terms.hash(),
         Piece::Best(_) | Piece::Audited { .. } | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {
         }
