@@ -206,7 +206,7 @@ fn b794_the_handovers_of_a_later_fork_outlast_the_file_of_evidence() {
 
 /// Both founders have lost their stores, and have no upstream.
 #[test]
-fn known_b1155_a_halted_validator_with_no_headers_cannot_lead_a_peer_to_a_later_fork() {
+fn b1155_a_halted_validator_with_no_headers_leads_a_peer_to_a_later_fork() {
     let mut network = Network::of_founders();
     let fork = network.evidence_in(&run(network.await_epoch(0, 2)), QUORUM);
     let file = Evidence { handovers: network.handovers_to(fork.epoch_number()), ..fork };
@@ -217,14 +217,9 @@ fn known_b1155_a_halted_validator_with_no_headers_cannot_lead_a_peer_to_a_later_
         std::fs::remove_dir_all(config.store_path()).unwrap();
         network.start(founder);
     }
-    let halts = |founder| {
-        let (node, handle) =
-            (Upstream::new(&network.nodes[&founder].url()).unwrap(), network.nodes[&founder].handle());
-        run(until("it halts", async || node.hand_in(&file).await.ok().filter(|()| handle.is_halted())));
-    };
-    halts(0);
-    std::thread::sleep(5 * network.devnet.chain.slot_duration());
-    assert!(network.nodes[&1].handle().evidence().is_none(), "B1155 seems to be mended");
-    assert_ne!(network.nodes[&1].handle().status().phase, Phase::Running);
-    halts(1);
+    let [told, untold] = [0, 1].map(|founder| network.nodes[&founder].handle());
+    let node = Upstream::new(&network.nodes[&0].url()).unwrap();
+    run(until("it halts", async || node.hand_in(&file).await.ok().filter(|()| told.is_halted())));
+    let evidence = run(until("its peer halts", async || untold.evidence().filter(|_| untold.is_halted())));
+    assert_eq!(evidence.charges, file.charges);
 }

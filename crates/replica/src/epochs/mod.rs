@@ -7,13 +7,14 @@
 //! |---|---|
 //! | Earlier | Shows it the certificates that closed that one, and serves it from the store (E7). `closed` compares what it has sent |
 //! | The next | Keeps its message until the handover is synced, and polls it |
-//! | Later | Polls it |
+//! | Later | Polls it. If it shows a fork and gives no headers, `pursuit` follows its handovers |
 //! | A rival, with another origin | Polls it in the epoch before. It does the same, until they reach the last that they share |
 
 mod closed;
 mod early;
 mod inherited;
 mod lookout;
+mod pursuit;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::early::Early;
 use self::inherited::Inherited;
 pub use self::inherited::request_for_justification;
 pub use self::lookout::Lookout;
+use self::pursuit::Pursuit;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Recipients, Step};
@@ -44,6 +46,7 @@ pub struct Epochs {
     pub closed: Closed,
     early: Early,
     inherited: Inherited,
+    pursuit: Pursuit,
     /// The peers that were polled in this slot, each with the closed epoch that it was about.
     polled: BTreeSet<(ValidatorId, u32)>,
     /// Whether a peer that is ahead has brought a poll forward in this slot.
@@ -105,6 +108,12 @@ impl Epochs {
         if !is_heard(cx, from, &when, &message) && !is_of_old_bodies(&message) {
             return Ok(None);
         }
+        if let Message::Pieces(pieces) = &*message
+            && let [Piece::Handover { closed, handover }] = &pieces[..]
+        {
+            self.pursuit.on_handover(cx, from, *closed, handover.as_deref());
+            return Ok(None);
+        }
         if matches!(when, When::Present) && !self.closed.has_forked(cx) {
             if message.tag().is_some() {
                 self.closed.on_present(cx, from);
@@ -112,10 +121,16 @@ impl Epochs {
             return Ok(Some(message.into_bare()));
         }
         self.closed.warn(cx, blocks, from, message.bare());
+        if matches!(*message, Message::Ask(Request::Handover { .. })) {
+            return Ok(Some(message));
+        }
         match when {
             When::Present => {}
             When::Earlier(chain) => self.on_earlier(cx, blocks, from, &chain, message.bare())?,
             When::Later(number) => {
+                if let Message::Offence(offence) = message.bare() {
+                    self.pursuit.on_offence(cx, blocks, from, number, offence);
+                }
                 let is_news = !std::mem::replace(&mut self.has_hurried, true);
                 cx.notify(Notice::Holder { peer: from, is_news });
                 if number == cx.chain.epoch().number + 1 {
@@ -183,6 +198,7 @@ impl Epochs {
         self.has_hurried = false;
         self.early.age();
         self.closed.enter(cx, blocks);
+        self.pursuit.enter(cx, blocks);
         self.inherited.ask(cx, blocks)
     }
 
