@@ -919,13 +919,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1162](B1162-a-statement-paid-as-a-payroll.md) | A statement was paid as a payroll | Fixed |
 | [B1163](B1163-a-look-up-that-never-ended.md) | With two nodes, a payroll of many new payees never began | Fixed |
 | [B1164](B1164-the-same-day-a-year-later.md) | An id that is a date was refused a year after the same day | Fixed |
-| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | In part |
+| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | Fixed |
 | [B1181](B1181-a-restore-that-keeps-equal-files.md) | A store that was restored over itself, file by file, was not synced | Fixed |
 | [B1182](B1182-an-index-of-blocks-that-were-given-up.md) | After blocks were given up, the index hid the transfers of those that took their heights | Fixed |
-| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators cannot give up a block whose body alone is lost | Open |
+| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators could not give up a block whose body alone is lost | Fixed |
 | [B1184](B1184-advice-to-delete-the-only-copy.md) | After a move of the eras, the log's advice could delete the only copy of a block | Fixed |
 | [B1200](B1200-operate-hid-the-release.md) | `cargo xtask operate` hid from a story which release it was leaving | Fixed |
-| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers cannot lead a peer to its fork | Open |
+| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers could not lead a peer to its fork | Fixed |
 | [B1156](B1156-a-move-that-was-repeated.md) | Repeating a move set a live signing record aside | Fixed |
 | [B1165](B1165-a-tag-that-has-been-a-float.md) | A tag that had been rounded through a float was paid | In part |
 | [B1185](B1185-a-copy-that-was-judged-by-its-size.md) | The sound copy of a recent file was deleted, since the era's had the same size | Fixed |
