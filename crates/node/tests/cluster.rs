@@ -1,5 +1,6 @@
 //! Whole nodes, on real sockets and disks, in one process.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -14,6 +15,7 @@ use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Header, Height, Receipt, Round, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
 use tessel_replica::{Doubt, Era, Fault, Input, Machine, Message, Output, Phase, Status};
 use tessel_store::{Batch, Store};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -240,10 +242,23 @@ fn b1343_a_follower_leaves_a_stalled_upstream_that_still_answers() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind(name)).unwrap();
     let (target, leads_to) = tokio::sync::watch::channel(old);
+    // For each question about the upstream's status, the port that it came from.
+    let (asked, questions) = std::sync::mpsc::channel();
     runtime.spawn(async move {
-        while let Ok((mut near, _)) = listener.accept().await {
-            let far = tokio::net::TcpStream::connect(*leads_to.borrow());
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far.await?).await });
+        while let Ok((mut near, from)) = listener.accept().await {
+            let (far, asked) = (tokio::net::TcpStream::connect(*leads_to.borrow()), asked.clone());
+            tokio::spawn(async move {
+                let (mut far, mut bytes) = (far.await?, [0; 4_096]);
+                let ((mut requests, mut back), (mut answers, mut on)) = (near.split(), far.split());
+                let pass_on = async {
+                    while let length @ 1.. = requests.read(&mut bytes).await? {
+                        _ = bytes.starts_with(b"GET /v1/status").then(|| asked.send(from.port()));
+                        on.write_all(&bytes[..length]).await?;
+                    }
+                    on.shutdown().await
+                };
+                tokio::try_join!(pass_on, tokio::io::copy(&mut answers, &mut back))
+            });
         }
     });
     let follower = follow(folder.path(), own, &[name]);
@@ -258,6 +273,10 @@ fn b1343_a_follower_leaves_a_stalled_upstream_that_still_answers() {
     await_hops(Some(3));
     between.stop().unwrap();
     await_hops(None);
+    // Chance alone opens a new connection now and then, so a recovery would show little.
+    questions.try_iter().for_each(drop);
+    let ports = BTreeSet::from_iter((0..20).map(|_| questions.recv_timeout(PATIENCE).unwrap()));
+    assert!(ports.len() >= 10, "it asks twice in a slot, and should dial once in each: {ports:?}");
     target.send(config.http).unwrap();
     await_hops(Some(1));
     pay(&follower, 0);
