@@ -45,6 +45,8 @@ Both come from knowing nothing of an upstream. A follower now reads each one's s
 A lone follower's payer waits 0.2 s. The rest is most likely the way back: a follower still polls a random upstream for blocks, and mostly asks another follower.
 To give every connection a maximum age would have needed no status, but it leaves a healthy node for a stalled one as often as the reverse.
 
+The first test of the dialling passed without the fix, since a follower also opens a connection by chance. It now counts them: 3 for twenty questions without the fix, and at least 10 with it.
+
 ## Stopping (B1340, B1341)
 
 **Seen.** As process 1, a node lost a SIGTERM that came during its start. A stop also closed waiting requests and streams without a word, and waited for its disk without limit.

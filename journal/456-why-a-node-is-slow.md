@@ -44,6 +44,9 @@ Stolen and throttled time were not planted. Only the reading of the kernel's fil
 **Wrong at first.** A vote's delay was timed when its events were published. One step of the replica can hold both the header and the vote, so syncs of 151 ms showed as votes of 100 ms. It now counts from the step's start.
 And `tessel status` was to exit 3 below a third of the certificates, which the slow disk did not reach. It is now half. It does not exit 3 for a cause alone, so that scripts which wait for 0 still work on a busy machine.
 
+**The alerts.** In one run of `cargo xtask monitoring`, each of the four new ones fired on its altered metrics, and the new panels had data. The test failed all the same, and must be run again on a free machine.
+Its 25 nodes shared two cores, so `SlowProcessor` also fired at seven of them. The muted chain's alerts were not the expected ones, for no known reason, and nothing in the test sets off `WaitsForWitnesses`, as at 71f73975.
+
 ## Cost
 
 Seven idle validators, two chains of each build at once, for a minute. In milliseconds of processor time for each validator in each second:
