@@ -70,14 +70,19 @@ pub fn sign(key: &min_pk::SecretKey, domain: &'static [u8], message: &[u8]) -> [
 
 /// `key` must be in the group. It may be the identity, as a sum of keys can be, and then nothing verifies.
 pub fn verify(key: &min_pk::PublicKey, domain: &[u8], message: &[u8], signature: &Signature) -> bool {
-    // The shared loop is wrong for the identity, and under no other key is that a signature.
-    let signature = min_pk::Signature::uncompress(&signature.0).ok().filter(|it| it.validate(true).is_ok());
-    let Some(signature) = signature.filter(|_| *key != min_pk::PublicKey::default()) else { return false };
+    let Some(signature) = decode(key, signature) else { return false };
     let hashed = min_pk::AggregateSignature::from(hash(domain, message)).to_signature();
     let product =
         blst_fp12::miller_loop_n(&[hashed.into(), signature.into()], &[(*key).into(), *MINUS_GENERATOR]);
     // The library's default is 1.
     product.final_exp() == blst_fp12::default()
+}
+
+/// The signature's point, if it is in the group and neither is the identity, for which the shared loop is wrong.
+/// Under no other key is the identity a signature.
+fn decode(key: &min_pk::PublicKey, signature: &Signature) -> Option<min_pk::Signature> {
+    let point = min_pk::Signature::uncompress(&signature.0).ok()?;
+    (point.validate(true).is_ok() && *key != min_pk::PublicKey::default()).then_some(point)
 }
 
 #[cfg(test)]
@@ -98,6 +103,7 @@ mod tests {
         let mut signatures =
             Vec::from_iter([spelled(0xc0, 0)].into_iter().chain((0..6).map(|x| spelled(0x80, x))));
         assert!(signatures[1..].iter().any(|it| min_pk::Signature::uncompress(it).is_ok()));
+        assert!(signatures.iter().all(|it| decode(&keys[0], &Signature(*it)).is_none()));
         for (domain, message) in
             DOMAINS.into_iter().flat_map(|domain| [(domain, &b""[..]), (domain, b"kept")])
         {
@@ -107,6 +113,8 @@ mod tests {
             opposite[0] ^= SIGN_BIT;
             signatures.extend([wanted.compress(), opposite, secrets[1].sign(b"new", domain, &[]).compress()]);
         }
+        let sound = Signature(signatures[signatures.len() - 1]);
+        assert_eq!(keys.map(|key| decode(&key, &sound).is_some()), [true, true, false]);
         let mut passed = 0;
         for (key, domain) in keys.iter().flat_map(|key| DOMAINS.map(|domain| (key, domain))) {
             for (message, bytes) in
