@@ -200,12 +200,9 @@ impl Keys {
 impl Scheme for Keys {
     fn aggregate(&self, shares: &[&Share]) -> Option<Signature> {
         // Shares are not checked for their subgroup one by one. The sum is, when it is verified.
-        let mut points = shares.iter().map(|share| min_pk::Signature::deserialize(&share.0).ok());
-        let mut sum = min_pk::AggregateSignature::from_signature(&points.next()??);
-        for point in points {
-            sum.add_signature(&point?, false).ok()?;
-        }
-        Some(Signature(sum.to_signature().compress()))
+        let points = shares.iter().map(|share| min_pk::Signature::deserialize(&share.0).ok());
+        let points = points.collect::<Option<Vec<_>>>().filter(|points| !points.is_empty())?;
+        Some(Signature(points.add().to_signature().compress()))
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
@@ -246,5 +243,32 @@ impl Scheme for Keys {
 
     fn expect_again(&self, batch: Verified<Vec<Claim>>) {
         self.transfers.remember(&batch);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The library adds many points in pairs, with one inversion, and a Byzantine voter chooses its own.
+    #[test]
+    fn shares_that_repeat_cancel_or_are_the_identity_add_up_as_they_do_one_by_one() {
+        let point = |first: u8, last: u8| {
+            min_pk::Signature::uncompress(&std::array::from_fn::<_, 96, _>(|at| {
+                [first, 0, last][at.min(1) + at / 95]
+            }))
+        };
+        let both_signs = (0..9).flat_map(|x| [point(0x80, x), point(0xa0, x)]);
+        let choice = Vec::from_iter(both_signs.chain([point(0xc0, 0)]).flatten());
+        assert!(choice.len() > 4);
+        for count in (1..80).chain([800, 1_200]) {
+            let draw =
+                |place: usize| &choice[usize::from(Hash::of("test", &(count, place)).0[0]) % choice.len()];
+            let points = Vec::from_iter((0..count).map(draw));
+            let wanted =
+                min_pk::AggregateSignature::aggregate(&points, false).unwrap().to_signature().compress();
+            let shares = Vec::from_iter(points.iter().map(|point| Share(point.serialize())));
+            assert_eq!(Keys::of(Vec::new()).aggregate(&Vec::from_iter(&shares)), Some(Signature(wanted)));
+        }
     }
 }
