@@ -42,6 +42,7 @@ So are these: [Tests that changed with the rule for ids that count up](changed-t
 So are these: [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md).
 So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
 So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
+So are these: [Tests that changed with entries 445 to 448](changed-tests/signatures-and-trains.md).
 So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
 So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
 So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
@@ -320,6 +321,10 @@ and [the last verdict on each promise](runs/promises.md).
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Designed, and not yet built |
 | [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
+| [445](445-a-block-after-its-signatures.md) | What does a block cost once its signatures are checked? | About 2.5 µs a transfer, mostly for hashing and for copying nodes | Yes |
+| [446](446-signatures-with-lazy-scalars.md) | Can a batch of signatures be cheaper still? | Hashes in lanes, one reduction for each key, and sorted points | 1.7 µs for 2.4 |
+| [447](447-one-hash-for-a-vote-and-its-certificate.md) | What of a certificate's check can be saved? | Its hash, and a part of its pairings | 1.0 ms for 1.3 |
+| [448](448-wake-ups-and-page-faults.md) | What keeps the kernel busy? | Wake-ups, page faults and new threads, which are now fewer | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

@@ -149,6 +149,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 - [A body in parts](170-a-body-in-parts.md) (170)
 - [Where a round goes](220-where-a-round-goes.md) (220), [what a lost region costs](270-what-a-lost-region-costs.md) (270) and [small savings](271-small-savings-on-a-blocks-path.md) (271)
 - [The cost of a datagram](138-the-cost-of-a-datagram.md) (138)
+- [Wake-ups, page faults and new threads](448-wake-ups-and-page-faults.md) (448)
 - [A leaner code, and voters who relay](139-a-leaner-code.md) (139)
 - [What larger slots let a leader or a peer cost](140-what-larger-slots-let-a-peer-cost.md) (140)
 
@@ -201,6 +202,9 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [Every node did its upkeep in the same second](185-upkeep-in-lockstep.md) (185)
 - [Starting with a hundred million accounts, and joining them](186-a-hundred-million-accounts.md) (186)
 - [What a transfer costs a node](187-waiting-for-memory.md) (187)
+- [A block after its signatures](445-a-block-after-its-signatures.md) (445)
+- [Wallets' signatures, with lazy scalars](446-signatures-with-lazy-scalars.md) (446)
+- [One hash for a vote and its certificate](447-one-hash-for-a-vote-and-its-certificate.md) (447)
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
 
 Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-for-their-leader.md), [B69](B69-a-format-that-is-too-small.md).
