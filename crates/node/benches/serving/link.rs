@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::{http1, http2};
@@ -60,7 +60,10 @@ impl Link {
                 sender.send_request(request.body(body.into())?).await?
             }
         };
-        ensure!(answer.status() == 200, "{}", answer.status());
+        if answer.status() != 200 {
+            let problem: serde_json::Value = serde_json::from_slice(&answer.collect().await?.to_bytes())?;
+            bail!("{}", problem["message"]);
+        }
         Ok(answer.into_body())
     }
 

@@ -16,6 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use node::Node;
 
 const PARTS: [&str; 5] = ["reading", "watchers", "wallets", "proxied", "forgeries"];
+const CROWD: u32 = 20_000;
 /// For what is not a connection, at either end.
 const SPARE_FILES: u64 = 1_000;
 
@@ -25,25 +26,22 @@ fn main() -> Result<()> {
     let accounts = rest.iter().find_map(|word| word.parse().ok()).unwrap_or(2_000_000);
     let files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
-    let crowd = files.map_or(u64::MAX, |files| files.saturating_sub(SPARE_FILES)).min(20_000) as u32;
+    let crowd = files
+        .map_or(u64::MAX, |files| files.saturating_sub(SPARE_FILES))
+        .min((CROWD + parts::PASSING_WALLETS).into()) as u32;
 
     let is_named = |part: &&str| rest.iter().any(|word| word == part);
     for part in PARTS.into_iter().filter(|part| is_named(part) || !PARTS.iter().any(is_named)) {
-        // Wallets wait for one block in each slot, which is so long that the crowd gathers.
-        let slot_ms = match part {
-            "wallets" => Some(1_000 * crowd / parts::WALLETS_PER_SECOND - 300),
-            "proxied" => Some(1_000 * 20_000 / parts::WALLETS_PER_SECOND),
-            _ => None,
-        };
-        let node = Node::start(program, accounts, slot_ms)?;
+        let node = Node::start(program, accounts)?;
         println!("== {part}");
         tokio::runtime::Runtime::new()?.block_on(async {
             node.until_ready().await?;
             match part {
                 "reading" => parts::reading(&node).await,
-                "watchers" => parts::watchers(&node, crowd).await,
+                "watchers" => parts::watchers(&node, crowd.min(CROWD)).await,
                 "forgeries" => parts::forgeries(&node).await,
-                _ => parts::wallets(&node, part == "proxied").await,
+                "proxied" => parts::wallets(&node, CROWD, true).await,
+                _ => parts::wallets(&node, crowd.saturating_sub(parts::PASSING_WALLETS), false).await,
             }
         })?;
         println!("the node's memory was at most {} MB", node.peak_megabytes()?);

@@ -44,17 +44,13 @@ pub fn keyless(number: u32) -> Address {
 }
 
 impl Node {
-    /// Given `slot_ms`, it makes one block in each slot.
-    pub fn start(program: &str, accounts: u32, slot_ms: Option<u32>) -> Result<Self> {
+    pub fn start(program: &str, accounts: u32) -> Result<Self> {
         ensure!(accounts >= 2 * WALLETS, "give at least {} accounts", 2 * WALLETS);
         let address = |number| if number < WALLETS { Wallet::dev(number).address() } else { keyless(number) };
         let account = |number| Account { address: address(number), balance: 1_000_000_000, nonce: 0 };
-        let parameters = match slot_ms {
-            Some(ms) => Parameters::paced(ms, Some(1), Some(2_000_000)),
-            None => Parameters::paced(4_000, None, Some(40_000_000)),
-        };
-        let parameters = Parameters { rules: Rules::NEWEST, ..parameters };
-        let (start, slot_ms) = (tessel_node::now(), slot_ms.unwrap_or(4_000));
+        let (start, slot_ms) = (tessel_node::now(), 4_000);
+        let parameters =
+            Parameters { rules: Rules::NEWEST, ..Parameters::paced(slot_ms, None, Some(40_000_000)) };
         let plan = Plan { seed: 1, validators: 1, wallets: 0, start, slot_ms, parameters };
         let devnet = Devnet::with_accounts(plan, (0..accounts).into_par_iter().map(account).collect())?;
 

@@ -1,14 +1,16 @@
 //! What each kind of client does.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use serde::de::IgnoredAny;
-use tessel_client::{AccountUpdate, Outcome, TransferStatus, Verifier};
-use tessel_protocol::{Height, Transfer};
+use tessel_client::{AccountUpdate, Outcome, TransferStatus};
+use tessel_protocol::{Chain, FinalityProof, Height, Transfer, Verified};
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
@@ -16,7 +18,9 @@ use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 use crate::link::{self, Link};
 use crate::node::{Node, PATIENCE, WALLETS, keyless, stranger};
 
-pub const WALLETS_PER_SECOND: u32 = 8_000;
+const WALLETS_PER_SECOND: u32 = 8_000;
+/// Room for those that wait for one block only.
+pub const PASSING_WALLETS: u32 = 5_000;
 const PEAK: u32 = 30_000;
 const SECONDS: u32 = 10;
 
@@ -28,14 +32,27 @@ fn summary(waits: Vec<Option<Duration>>) -> String {
     format!("{} of {} served, median {median:.1?}, p99 {slow:.1?}", served.len(), waits.len())
 }
 
+/// The client's own verifier remembers too few certificates, and would take all the cores here.
+struct Verifier {
+    chain: Arc<Chain>,
+    blocks: Mutex<HashMap<Height, Verified<FinalityProof>>>,
+}
+
 fn check(verifier: &Verifier, status: TransferStatus, transfer: &Transfer) -> Result<()> {
     let Outcome::Finalized { receipt } = status.outcome else { bail!("it is not final") };
-    assert!(receipt.transfer == *transfer && verifier.receipt(&receipt).is_ok(), "a receipt is false");
+    let (proof, mut blocks) = (&receipt.finality, verifier.blocks.lock());
+    let verify = || FinalityProof::clone(proof).verify(&verifier.chain).expect("a certificate is false");
+    let block = blocks.entry(proof.header.height).or_insert_with(verify).clone();
+    drop(blocks);
+    assert!(
+        receipt.transfer == *transfer && receipt.verify_with(&verifier.chain, &block).is_ok(),
+        "a receipt is false"
+    );
     Ok(())
 }
 
 fn verifier(node: &Node) -> Arc<Verifier> {
-    Verifier::new(node.chain.clone()).noting_forks_in(None).into()
+    Verifier { chain: node.chain.clone(), blocks: Mutex::default() }.into()
 }
 
 /// After a minute at the peak: old balances, and then 500 clients that look up receipts beside one that proves its balance.
@@ -46,7 +63,7 @@ pub async fn reading(node: &Node) -> Result<()> {
     for (name, height) in [("ten blocks before the last payment", last - 10), ("a minute before", Height(1))]
     {
         let mut waits = Vec::new();
-        for seed in 0..5 {
+        for seed in 0..3 {
             let (address, began) = ([stranger(&node.chain, seed)], Instant::now());
             let proved = timeout(3 * PATIENCE, node.client.balances(&address, Some(height))).await;
             waits.push(proved.is_ok_and(|it| it.is_ok()).then(|| began.elapsed()));
@@ -70,10 +87,15 @@ pub async fn reading(node: &Node) -> Result<()> {
                     let status = link.ask(&format!("/v1/transfers/{}", transfer.id()), Vec::new()).await;
                     status.and_then(|status| check(&verifier, status, &transfer))
                 };
-                counts[usize::from(client == 0)].fetch_add(served.is_ok().into(), Relaxed);
+                match served {
+                    Ok(()) => _ = counts[usize::from(client == 0)].fetch_add(1, Relaxed),
+                    Err(_) => sleep(Duration::from_millis(10)).await,
+                }
             }
         });
     }
+    // For the certificates to be checked.
+    sleep(Duration::from_secs(2)).await;
     counts.iter().for_each(|count| count.store(0, Relaxed));
     sleep(Duration::from_secs(SECONDS.into())).await;
     let [receipts, proofs] = counts.each_ref().map(|count| count.load(Relaxed) / SECONDS);
@@ -117,32 +139,43 @@ pub async fn watchers(node: &Node, count: u32) -> Result<()> {
     Ok(())
 }
 
-/// Each has an address of its own, posts one transfer, and does not try again.
-pub async fn wallets(node: &Node, is_proxied: bool) -> Result<()> {
-    let transfers = node.sign(WALLETS_PER_SECOND * SECONDS, |number| stranger(&node.chain, number));
+/// Each has an address of its own, posts one transfer, and does not try again. First come so many that are `held` up by a
+/// missing nonce until the end, and then the rest at their rate.
+pub async fn wallets(node: &Node, held: u32, is_proxied: bool) -> Result<()> {
+    let mut transfers = node.sign(WALLETS + held, |number| stranger(&node.chain, number));
+    let later = transfers.split_off(WALLETS as usize);
+    let (missing, others) = transfers.split_at(held as usize);
     let (mut proxies, verifier, address) = (Vec::new(), verifier(node), node.address);
     while is_proxied && proxies.len() < 8 {
         proxies.push(link::proxy(address).await?);
     }
-    let (began, mut waits, mut wallets, mut most) = (Instant::now(), Vec::new(), JoinSet::new(), 0);
-    for (client, signed) in (0..).zip(transfers) {
+    let (began, mut wallets) = (Instant::now(), [JoinSet::new(), JoinSet::new()]);
+    let passing = others.iter().take((WALLETS_PER_SECOND * SECONDS) as usize);
+    for (client, &signed) in (0..).zip(later.iter().chain(passing)) {
         let due = began + Duration::from_secs(1) * client / WALLETS_PER_SECOND;
         sleep_until(due).await;
         let (proxy, verifier) = (proxies.get(client as usize % 8).cloned(), Arc::clone(&verifier));
-        let pay = async move {
+        wallets[usize::from(client >= held)].spawn(async move {
             let mut link = match proxy {
                 Some(proxy) => Link::Proxied(proxy, link::address_of(client)),
                 None => Link::open(client, address).await?,
             };
-            check(&verifier, link.ask("/v1/transfers", serde_json::to_vec(&signed)?).await?, &signed.transfer)
-        };
-        wallets.spawn(async move { timeout(PATIENCE, pay).await.ok()?.ok().map(|()| due.elapsed()) });
-        waits.extend(std::iter::from_fn(|| wallets.try_join_next()).map(|wait| wait.ok().flatten()));
-        most = most.max(wallets.len());
+            let status = link.ask("/v1/transfers", serde_json::to_vec(&signed)?).await?;
+            check(&verifier, status, &signed.transfer).map(|()| due.elapsed())
+        });
     }
-    waits.extend(wallets.join_all().await);
-    println!("{WALLETS_PER_SECOND} wallets a second: {}; up to {most} waited", summary(waits));
+    let [waiting, passing] = wallets;
+    println!("{WALLETS_PER_SECOND} wallets a second: {}", outcome(passing.join_all().await));
+    node.pay(missing, WALLETS_PER_SECOND).await;
+    println!("those that waited meanwhile: {}", outcome(waiting.join_all().await));
     Ok(())
+}
+
+fn outcome(waits: Vec<Result<Duration>>) -> String {
+    let mut failures = BTreeMap::<_, u32>::new();
+    let mut count = |error: anyhow::Error| *failures.entry(format!("{error:.60}")).or_default() += 1;
+    let waits = summary(waits.into_iter().map(|wait| wait.map_err(&mut count).ok()).collect());
+    format!("{waits}; failures: {failures:?}")
 }
 
 /// Thirty-two addresses offer 50,000 bad signatures a second, beside an honest 3,000.
