@@ -157,3 +157,36 @@ impl Drop for Watch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tessel_ledger::State;
+    use tessel_protocol::{Slot, fixture};
+
+    use super::*;
+    use crate::api::{Limits, callers::Callers};
+
+    #[test]
+    fn a_block_wakes_only_those_whom_it_concerns_and_a_gap_wakes_all() {
+        let (watches, state) = (Watches::new(Height(0)), State::new(crate::devnet::accounts(3), 0).unwrap());
+        let caller =
+            Callers::new(&Limits::default()).connect([192, 0, 2, 1].into()).caller(&Default::default());
+        let all =
+            [0, 1, 2].map(|number| watches.watch(&caller, &[state.get(number).unwrap().address]).unwrap());
+        let mut waits = all.each_ref().map(|watch| Box::pin(watch.news(Height(1), || false).fuse()));
+        let mut woken = || waits.each_mut().map(|wait| wait.now_or_never().is_some());
+        assert_eq!(woken(), [false; 3]);
+
+        // Account 0 pays account 1.
+        let (body, chain) = ([&[0, 2, 5, 1, 9][..], &[7; 64]].concat(), fixture::credulous_chain(4));
+        let transfers = Transfers::expand(&body, &[0], Slot(1), chain.id(), &state).unwrap();
+        let tip = Tip { height: Height(1), ..Tip::at(&chain, None, state.clone()) };
+        watches.finalized(&tip.into(), &transfers, || {});
+        assert_eq!(woken(), [true, true, false]);
+        assert_eq!(all[1].hits(Height(1), 9).unwrap().0, [(Height(1), vec![0])]);
+
+        watches.skip_to(Height(5));
+        assert!(woken()[2] && all[2].hits(Height(2), 9).is_none());
+    }
+}

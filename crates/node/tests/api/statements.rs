@@ -504,30 +504,6 @@ async fn feed_of(stage: &Stage, wallets: &[u32], after: u32) -> impl AsyncFnMut(
     }
 }
 
-#[test]
-fn a_block_costs_the_store_nothing_for_the_watchers_whom_it_does_not_concern() {
-    let stage = traded();
-    let look_ups = |heights| {
-        let before = stage.handle.store().look_ups();
-        stage.run(async {
-            let mut shop = feed_of(&stage, &[SHOP], stage.handle.tip().height.0).await;
-            for height in heights {
-                trade(&stage, height..=height);
-                while shop().await["balances"]["finality"]["header"]["height"] != height {}
-            }
-        });
-        stage.handle.store().look_ups() - before
-    };
-    let alone = look_ups(31..=36);
-    let others = stage
-        .run(futures_util::future::join_all((1_000..1_300).map(async |it| feed_of(&stage, &[it], 36).await)));
-    let began = std::time::Instant::now();
-    let beside = look_ups(37..=42);
-    // Each reads for its balances every 5 s.
-    let due = others.len() * 4 * (began.elapsed().as_secs() as usize).div_ceil(5).saturating_sub(1);
-    assert!(beside < alone + others.len() + due, "{beside} beside them, and {alone} alone");
-}
-
 /// One block pays it more often than a page has entries, and another begins before the watcher has read the first.
 #[test]
 fn a_watcher_gets_each_transfer_once_and_in_order_however_many_a_block_has() {
