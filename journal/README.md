@@ -16,6 +16,7 @@ Those that changed with the forwarding are in [changed-tests/forwarding.md](chan
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md), and as the bridge learned of handovers in [changed-tests/bridge-handovers.md](changed-tests/bridge-handovers.md).
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 The check of statements has [one](changed-tests/a-beats-time.md).
+[Tests that changed with the API's readers](changed-tests/readers.md) are listed apart.
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
 The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidence.md](changed-tests/keepers-and-evidence.md).
@@ -313,6 +314,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
+| [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |
+| [436](436-receipts-from-a-guide.md) | How is an old receipt found without its whole block? | By a guide of four bytes a transfer. Readers are shared by kind | Yes |
+| [437](437-crowds-at-the-api.md) | How does a node serve crowds of watchers, wallets and forgers? | It wakes only those concerned, holds 24,000 connections, and checks suspects apart | Yes |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 | [430](430-a-table-from-every-drill.md) | How does a drill show where its time went, and get slow hosts? | It writes `time.md`. `slow` takes processors away by turns | Yes |
 | [431](431-records-that-come-home.md) | How do the records of 5.4 million transfers come home from 240 hosts? | In about 200 kB each. Six hosts check each block again | Yes |
