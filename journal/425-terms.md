@@ -65,7 +65,7 @@ A leader that is far away, slow or stopping needs no rule: it resigns. Chains wh
 | Model | What holds | Largest exhaustive scopes |
 |---|---|---|
 | `Succession` | Colluders end no prompt leader's term and pass none over, so they choose no successor. All come to agree on the term. A leader that has wronged 700 goes. No term comes back while one disk is sound | 4 validators with 3 terms and 2 restarts, or with a handover. 7 and 12 with 2 terms |
-| `Takeover` | With the real `Validator.tla`: a leader that takes over in mid-round has a block final with no voter's timer running out, and loses no round that its predecessors could not reach. Nobody honest offends, and nothing forks | 2 validators, after 2 rounds or a restart. With 1 Byzantine of 4, only random walks |
+| `Takeover` | With the real `Validator.tla`: a leader that takes over in mid-round has a block final with no voter's timer running out, and loses no round that its predecessors could not reach. Nobody honest offends, and nothing forks | 1 Byzantine of 4 after one round, in 2.9 million states. 2 validators after two rounds, or a restart. Longer pasts have random walks |
 | `Dragging` | With a real clock: a lane under the protected rate waits at most 20 hops without a complaint, 14 after calm, and 30 after ten failed terms. An honest leader with a backlog stays | One validator and one lane |
 
 Accountable safety needs no new check. `Forks` and the Coq proofs let anyone sign any vote, and `Holding` and `Restarts` do not depend on who leads. T7's skip votes stay within S8.
