@@ -71,7 +71,7 @@ pub(crate) fn read_number(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
-fn read_bytes<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+pub(crate) fn read_bytes<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
 }
 

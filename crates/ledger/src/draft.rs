@@ -1,8 +1,9 @@
 //! Executing a block. Proposers and voters run the same code, so what one builds the other accepts.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{Operation, SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
@@ -182,7 +183,7 @@ impl Draft {
                         .tree
                         .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
                 }
-                let (transfer, id) = self.execute(&compact)?;
+                let (transfer, id) = self.execute(&compact, |transfer| Ok(transfer.id()))?;
                 if claims.len() == batch {
                     hand_in(std::mem::take(&mut claims));
                 }
@@ -196,7 +197,7 @@ impl Draft {
         executed.and_then(|executed| is_signed.then_some(executed).ok_or(InvalidBlock::BadSignature))
     }
 
-    fn reserve(&mut self, transfers: usize) {
+    pub(crate) fn reserve(&mut self, transfers: usize) {
         self.changes.accounts.reserve(2 * transfers);
         self.list.reserve(transfers);
         self.ids.reserve(transfers);
@@ -210,8 +211,12 @@ impl Draft {
         self.changes.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
     }
 
-    /// Moves the money, or changes nothing.
-    fn execute(&mut self, compact: &Compact) -> Result<(Transfer, TransferId), InvalidBlock> {
+    /// Moves the money, or changes nothing. `id_of` is shown the transfer as voters will read it, and may refuse that.
+    fn execute(
+        &mut self,
+        compact: &Compact,
+        id_of: impl FnOnce(&Transfer) -> Result<TransferId, InvalidBlock>,
+    ) -> Result<(Transfer, TransferId), InvalidBlock> {
         let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
         let (to, recipient) = match compact.to {
             Recipient::Known(number) => (number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?),
@@ -237,6 +242,7 @@ impl Draft {
         let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
         let balance = left.ok_or(InvalidBlock::Overdraft)?;
         let nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
+        let id = id_of(&transfer)?;
 
         // The debit comes first, so that a transfer to oneself is credited on top of it. No sum can
         // overflow: money is conserved, and every state's supply is below 2^64.
@@ -246,7 +252,6 @@ impl Draft {
         if let Recipient::New(address) = compact.to {
             self.changes.opened.insert(address, to);
         }
-        let id = transfer.id();
         self.list.push(transfer);
         self.ids.push(id);
         self.senders.push(compact.from);
@@ -262,23 +267,37 @@ impl Draft {
         body: &mut Vec<u8>,
         limit: usize,
     ) -> Option<AccountNumber> {
-        let Transfer { to, amount, fee, last_valid_slot, tag, .. } = signed.transfer;
-        let recipient = self.number_of(&to).map_or(Recipient::New(to), Recipient::Known);
-        let compact =
-            Compact { from, to: recipient, amount, fee, last_valid_slot, tag, signature: signed.signature };
-        // What voters will read must be what was signed: the right chain, sender and nonce.
-        let reads_back = compact.expand(self.chain, &self.account(from)?, to) == signed.transfer;
+        let to = self.number_of(&signed.transfer.to);
+        self.append((from, to), signed, || signed.transfer.id(), body, limit).ok()?;
+        to.or_else(|| self.number_of(&signed.transfer.to))
+    }
+
+    /// The same, given the recipient's number if it has an account.
+    pub(crate) fn append(
+        &mut self,
+        (from, to): (AccountNumber, Option<AccountNumber>),
+        signed: &SignedTransfer,
+        id: impl FnOnce() -> TransferId,
+        body: &mut Vec<u8>,
+        limit: usize,
+    ) -> Result<(), InvalidBlock> {
+        let Transfer { amount, fee, last_valid_slot, tag, .. } = signed.transfer;
+        if last_valid_slot < self.slot {
+            return Err(InvalidBlock::Malformed);
+        }
+        let to = to.map_or(Recipient::New(signed.transfer.to), Recipient::Known);
+        let compact = Compact { from, to, amount, fee, last_valid_slot, tag, signature: signed.signature };
         let start = body.len();
         compact.write(self.slot, body);
-        if !reads_back || last_valid_slot < self.slot || body.len() > limit || self.execute(&compact).is_err()
-        {
-            body.truncate(start);
-            return None;
-        }
+        // What voters will read must be what was signed: the right chain, accounts and nonce. The length is judged
+        // last, so that a transfer which could not run anyway never ends a block.
+        let executed = self.execute(&compact, |read| match (*read == signed.transfer, body.len() <= limit) {
+            (true, true) => Ok(id()),
+            (true, false) => Err(InvalidBlock::TooLong),
+            (false, _) => Err(InvalidBlock::BadSignature),
+        });
+        executed.inspect_err(|_| body.truncate(start))?;
         self.bytes += body.len() - start;
-        match recipient {
-            Recipient::Known(number) => Some(number),
-            Recipient::New(address) => self.number_of(&address),
-        }
+        Ok(())
     }
 }

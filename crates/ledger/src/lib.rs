@@ -10,6 +10,7 @@
 
 mod addresses;
 mod balances;
+mod batch;
 mod chunk;
 mod compact;
 mod directory;
@@ -23,23 +24,26 @@ mod refusal;
 mod replay;
 mod rewind;
 mod state;
+mod taking;
 mod threads;
 mod transfers;
 mod tree;
 
 pub use addresses::Addresses;
 pub use balances::Balances;
+pub use batch::{Batch, Entry, Unreadable};
 pub use chunk::{Chunk, Page, Subtree};
 pub use compact::{STAMP_BYTES, body_lengths, operations, record_length};
 pub use draft::{Draft, Executed};
 pub use excerpt::{GROUP_TRANSFERS, Guide, positions_naming};
 pub use loading::BATCH_ACCOUNTS;
 pub use offers::{Offer, Offers};
-pub use pool::{Filled, Forward, Origin, Pool, PoolLimits, Turn};
+pub use pool::{Filled, Forward, Origin, Pool, PoolLimits, Released, Ticket, Turn};
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::{RANGE_ACCOUNTS, Ranges, Sums, take_back};
 pub use state::{State, StateError};
+pub use taking::Taken;
 pub use threads::Threads;
 pub use transfers::Transfers;
 pub use tree::free_states_aside;

@@ -238,6 +238,7 @@ impl Pool {
 
     fn begin_forwarding(&mut self, key: Key) {
         if let Some(entry) = self.entries.get(&key) {
+            self.release.iter_mut().for_each(|release| release.queue(key, entry, false));
             self.outbox.push(key, entry, self.backing(key, entry.rank, entry.runnable));
             self.allowance.admitted(std::mem::take(&mut self.rooms.newly_due));
         }

@@ -8,8 +8,7 @@
 //! Credit in nonces can be bought at the least fee, and then used for any claim. So forwarding also goes by the fees that a
 //! wallet has paid, which give each transfer its [`Backing`].
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use tessel_protocol::{AccountNumber, Transfer};
 
 use super::rank::Rank;

@@ -14,7 +14,7 @@ use super::{Entries, Key, Origin, Pool};
 use crate::compact;
 
 /// Among equal fees, one sender's transfers keep their places as long as they take no more than this part of the blocks.
-const SENDERS_PART: usize = 4;
+pub(super) const SENDERS_PART: usize = 4;
 /// By so much of a slot it may be ahead of that rate. And it is put back by so many slots at most, unless its
 /// earlier nonces that still wait need longer at that rate.
 const BURST_PART: u64 = 8;
@@ -221,6 +221,7 @@ impl Pool {
             if let Some(entry) = self.entries.get_mut(&key) {
                 entry.begin_to_run(self.slot);
                 self.rooms.refile(key, entry, rank, true, sender.has_earned(key.nonce));
+                self.release.iter_mut().for_each(|release| release.wake(key, entry));
             }
         }
     }

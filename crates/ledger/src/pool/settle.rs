@@ -28,6 +28,11 @@ impl Pool {
         self.credits.paid(&block.transfers);
         let recipients = block.transfers.list().iter().filter_map(|it| self.numbers.get(&it.to));
         let mut touched = Vec::from_iter(block.transfers.senders.iter().chain(recipients).copied());
+        // Among many nodes, each holds the transfers of very few of a block's senders.
+        if self.senders.len() < touched.len() / 16 {
+            let held = foldhash::HashSet::from_iter(self.senders.keys().copied());
+            touched.retain(|number| held.contains(number));
+        }
         touched.sort_unstable();
         touched.dedup();
         self.move_to(block.state.clone(), is_new_slot, &touched, Refusal::NonceUsed)

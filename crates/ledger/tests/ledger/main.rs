@@ -1,11 +1,13 @@
 //! The ledger from outside: its commitments against plain models, and the pool against its abusers.
 
 mod backlog;
+mod batches;
 mod blocks;
 mod crowding;
 mod fees;
 mod fixture;
 mod forwarding;
 mod pool;
+mod release;
 mod state;
 mod weak_keys;

@@ -1,0 +1,279 @@
+//! P2: when a client's transfer goes to the lanes, and when it goes again.
+//!
+//! Each goes once, best first. While the lanes are crowded, a node has only as many on their way as it lately had packed
+//! in half a second, so the rest wait here, where a higher fee can pass them. A transfer then also waits until the nonce before it
+//! is paid or on its way, since it would only take room from those that can run.
+//!
+//! A transfer that was packed goes again only if blocks have left it out although it could run, or if its batch has
+//! expired and its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use foldhash::HashMap;
+use tessel_protocol::{AccountNumber, SignedTransfer, Time, ValidatorId};
+
+use super::rank::{Means, Rank, SENDERS_PART};
+use super::{Entry, Key, Origin, Pool};
+
+/// How many may be on their way at any fee. It is also no more than the chain pays in [`PACE_MS`], since lanes that
+/// are further apart than that pack a wallet's nonces out of order.
+const MOST_CARRIED: usize = 16_384;
+const LEAST_CARRIED: usize = 16;
+const PACE_MS: u64 = 500;
+/// For so long after the lanes were crowded, the pace may only double. All that waits would otherwise go at once, be
+/// packed out of order, and fill the lanes with nonces that cannot run.
+const WARY_MS: u64 = 4_000;
+/// So many blocks may have been cut before a batch reached their leaders.
+const UNAWARE_BLOCKS: u32 = 3;
+
+/// Stands for a transfer until the lanes say that it is packed.
+#[derive(Debug, Clone, Copy)]
+pub struct Ticket {
+    key: Key,
+    bid: Option<u64>,
+}
+
+impl Ticket {
+    /// The fee that the pool believes. `None` if it does not expect the transfer to run.
+    pub fn bid(&self) -> Option<u64> {
+        self.bid
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Released {
+    pub ticket: Ticket,
+    pub signed: SignedTransfer,
+    /// It has been in a batch before.
+    pub is_again: bool,
+}
+
+struct Packed {
+    key: Key,
+    packer: ValidatorId,
+    /// The final chain when it was packed, and its sender's nonce there.
+    blocks: u32,
+    time: Time,
+    nonce: u64,
+    could_run: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Release {
+    /// Each with whether it has been in a batch.
+    due: BinaryHeap<Reverse<(Rank, Key, bool)>>,
+    doubtful: VecDeque<(Key, bool)>,
+    /// How many are on their way, by [`class`].
+    carried: BTreeMap<Option<u64>, usize>,
+    /// Each sender's first nonce that is neither paid nor on its way, unless that is its account's.
+    fronts: HashMap<AccountNumber, u64>,
+    /// When tickets lately came back, and how many.
+    pace: VecDeque<(Time, usize)>,
+    is_crowded: bool,
+    crowded_at: Option<Time>,
+    /// Those that are not overdue yet, and then those whose batches have yet to expire. The oldest are first.
+    packed: VecDeque<Packed>,
+    expiring: VecDeque<Packed>,
+    /// Those that wait for their senders' accounts to change from these.
+    parked: BTreeMap<Key, bool>,
+    parked_at: BTreeMap<AccountNumber, Means>,
+    /// How many blocks have become final, and the time of the last.
+    blocks: u32,
+    time: Time,
+}
+
+impl Release {
+    pub fn queue(&mut self, key: Key, entry: &Entry, is_again: bool) {
+        if is_again && let Some(front) = self.fronts.get_mut(&{ key.sender }) {
+            *front = key.nonce.min(*front);
+        }
+        match entry.is_due() {
+            true => self.due.push(Reverse((entry.rank, key, is_again))),
+            false => self.doubtful.push_back((key, is_again)),
+        }
+    }
+
+    /// The nonce before this one has come, or has gone to the lanes.
+    pub fn wake(&mut self, key: Key, entry: &Entry) {
+        self.parked.remove(&key).into_iter().for_each(|is_again| self.queue(key, entry, is_again));
+    }
+
+    /// Those on their way hold back no higher bid.
+    fn has_room(&self, bid: Option<u64>, most: usize) -> bool {
+        self.carried.range(class(bid)..).map(|(_, count)| count).sum::<usize>() < most
+    }
+
+    fn park(&mut self, key: Key, is_again: bool, account: Means) {
+        self.parked.insert(key, is_again);
+        self.parked_at.entry(key.sender).or_insert(account);
+    }
+}
+
+/// A bid's four leading bits, so that there are few classes to add up.
+fn class(bid: Option<u64>) -> Option<u64> {
+    let dropped = bid?.checked_ilog2().unwrap_or(0).saturating_sub(3);
+    Some(bid? >> dropped << dropped)
+}
+
+fn bid_of(rank: Rank) -> Option<u64> {
+    if let Rank::Due(bid) = rank { Some(bid.fee.0) } else { None }
+}
+
+impl Pool {
+    /// Says whether clients' transfers go to lanes. `time` is that of the last final block.
+    pub fn use_lanes(&mut self, is_on: bool, time: Time) {
+        if is_on != self.release.is_some() {
+            self.release = is_on.then(|| {
+                let mut release = Release { time, ..Release::default() };
+                let of_clients = self.entries.iter().filter(|(_, entry)| entry.origin == Origin::Client);
+                of_clients.for_each(|(&key, entry)| release.queue(key, entry, false));
+                release
+            });
+        }
+    }
+
+    /// The transfers to hand to the lanes now.
+    pub fn release(&mut self, now: Time) -> Vec<Released> {
+        let Some(release) = &mut self.release else { return Vec::new() };
+        while release.pace.pop_front_if(|(at, _)| now.distance_to(*at).as_millis() > PACE_MS.into()).is_some()
+        {
+        }
+        let lately = || release.pace.iter().map(|(_, count)| count).sum::<usize>();
+        let is_wary = release.is_crowded
+            || release.crowded_at.is_some_and(|at| now.distance_to(at).as_millis() < WARY_MS.into());
+        let paid = SENDERS_PART * 1_000 * PACE_MS as usize / self.spacing_us.max(1) as usize;
+        let most = match (release.is_crowded, is_wary) {
+            (true, _) => lately(),
+            (false, true) => 2 * lately(),
+            (false, false) => paid,
+        };
+        let most = most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED);
+        let mut released = Vec::new();
+        loop {
+            let best = release.due.peek().map(|Reverse((rank, ..))| bid_of(*rank));
+            let next = match best {
+                Some(bid) if !release.has_room(bid, most) => None,
+                Some(_) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
+                None if is_wary || !release.has_room(None, most) => None,
+                None => release.doubtful.pop_front(),
+            };
+            let Some((key, is_again)) = next else { break };
+            let Some((entry, sender)) = self.entries.get(&key).zip(self.senders.get(&{ key.sender })) else {
+                continue;
+            };
+            let front = release.fronts.entry(key.sender).or_default();
+            if key.nonce <= sender.account.nonce.max(*front) {
+                let next = key.nonce.saturating_add(1);
+                *front = next.max(*front);
+                let successors = release.parked.range(Key::rivals(key.sender, next));
+                for key in Vec::from_iter(successors.map(|(&key, _)| key)) {
+                    self.entries.get(&key).into_iter().for_each(|entry| release.wake(key, entry));
+                }
+            } else if is_wary {
+                release.park(key, is_again, sender.account);
+                continue;
+            }
+            let ticket = Ticket { key, bid: bid_of(entry.rank) };
+            *release.carried.entry(class(ticket.bid)).or_default() += 1;
+            released.push(Released { ticket, signed: *entry.signed, is_again });
+        }
+        released
+    }
+
+    /// The lanes are done with these: each is in a batch of that packer, or can no longer be paid.
+    pub fn on_packed(&mut self, now: Time, tickets: &[(Ticket, ValidatorId)], is_crowded: bool) {
+        let Some(release) = &mut self.release else { return };
+        release.crowded_at = (release.is_crowded || is_crowded).then_some(now).or(release.crowded_at);
+        release.is_crowded = is_crowded;
+        release.pace.extend((!tickets.is_empty()).then_some((now, tickets.len())));
+        for &(Ticket { key, bid }, packer) in tickets {
+            if let Some(count) = release.carried.remove(&class(bid)).filter(|&count| count > 1) {
+                release.carried.insert(class(bid), count - 1);
+            }
+            if let Some((entry, sender)) = self.entries.get(&key).zip(self.senders.get(&{ key.sender })) {
+                let (blocks, time, nonce) = (release.blocks, release.time, sender.account.nonce);
+                release.packed.push_back(Packed {
+                    key,
+                    packer,
+                    blocks,
+                    time,
+                    nonce,
+                    could_run: entry.runnable,
+                });
+            }
+        }
+    }
+
+    /// Call this after settling a block of this time. Batches last for `lifetime` blocks. Returns the packers that seem
+    /// to have lost a transfer.
+    pub fn review_packed(&mut self, time: Time, lifetime: u32) -> Vec<ValidatorId> {
+        let Some(release) = &mut self.release else { return Vec::new() };
+        let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
+        let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
+        (release.blocks, release.time) = (release.blocks + 1, time);
+        let (blocks, patience_ms) = (release.blocks, self.slot_ms / 2);
+
+        let is_overdue =
+            |it: &mut Packed| it.blocks + UNAWARE_BLOCKS < blocks && it.time + patience_ms <= time;
+        while let Some(packed) = release.packed.pop_front_if(is_overdue) {
+            match find(packed.key) {
+                Some((entry, account)) if entry.runnable && !release.is_crowded => {
+                    blamed.extend(
+                        (packed.could_run && packed.key.nonce == account.nonce).then_some(packed.packer),
+                    );
+                    release.queue(packed.key, entry, true);
+                }
+                Some(_) => release.expiring.push_back(packed),
+                None => {}
+            }
+        }
+        while let Some(Packed { key, nonce, .. }) =
+            release.expiring.pop_front_if(|it| it.blocks + lifetime <= blocks)
+        {
+            match find(key) {
+                Some((entry, account)) if entry.runnable || account.nonce > nonce => {
+                    release.queue(key, entry, true)
+                }
+                Some((_, account)) => release.park(key, true, account),
+                None => {}
+            }
+        }
+        // Those that the lanes have had no room for. They may be due by the time that their account has changed.
+        for (key, is_again) in std::mem::take(&mut release.doubtful) {
+            match find(key) {
+                Some((entry, account)) if release.is_crowded && !entry.is_due() => {
+                    release.park(key, is_again, account)
+                }
+                Some((entry, _)) => release.queue(key, entry, is_again),
+                None => {}
+            }
+        }
+        for (number, then) in std::mem::take(&mut release.parked_at) {
+            let account = senders.get(&number).map(|sender| sender.account);
+            if account == Some(then) {
+                release.parked_at.insert(number, then);
+                continue;
+            }
+            for (key, is_again) in Vec::from_iter(release.parked.extract_if(Key::all_of(number), |_, _| true))
+            {
+                match find(key) {
+                    Some((entry, account)) if entry.runnable || account.nonce > then.nonce => {
+                        release.queue(key, entry, is_again)
+                    }
+                    Some((_, account)) => release.park(key, is_again, account),
+                    None => {}
+                }
+            }
+        }
+        if release.fronts.len() > 2 * senders.len() {
+            release.fronts.retain(|sender, _| senders.contains_key(sender));
+        }
+        if release.due.len() > 2 * entries.len() {
+            release.due.retain(|Reverse((_, key, _))| entries.contains_key(key));
+        }
+        blamed.sort_unstable();
+        blamed.dedup();
+        blamed
+    }
+}

@@ -1,0 +1,86 @@
+//! C2: making a block of batches. The leader and its voters all run this, and so come to the same body.
+//!
+//! Entries run in the order given, and whatever cannot run is left out. One whose nonce is ahead waits for its
+//! predecessor in the same block. An entry that is left out changes nothing for any other. So a leader, which tries all
+//! the batches that it holds, need cite only those from which it took something.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
+
+use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Transfer};
+
+use crate::compact::MIN_BYTES;
+use crate::{Batch, Draft, Entry, InvalidBlock};
+
+/// An entry, and the place of its batch.
+type Placed<'a> = (&'a Entry, usize);
+
+/// Those that wait, by sender and nonce. Of rivals the higher fee is tried first, and then the earlier.
+#[derive(Default)]
+struct Ahead<'a> {
+    entries: BTreeMap<(AccountNumber, u64, Reverse<u64>, usize), Placed<'a>>,
+    arrivals: usize,
+}
+
+impl<'a> Ahead<'a> {
+    fn push(&mut self, sender: AccountNumber, placed: Placed<'a>) {
+        let Transfer { nonce, fee, .. } = placed.0.signed().transfer;
+        self.entries.insert((sender, nonce, Reverse(fee), self.arrivals), placed);
+        self.arrivals += 1;
+    }
+
+    fn pop(&mut self, sender: AccountNumber, nonce: u64) -> Option<Placed<'a>> {
+        self.entries.first_key_value()?;
+        let rivals = (sender, nonce, Reverse(u64::MAX), 0)..=(sender, nonce, Reverse(0), usize::MAX);
+        self.entries.extract_if(rivals, |_, _| true).next().map(|(_, placed)| placed)
+    }
+}
+
+/// What a block has made of one batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Taken {
+    pub is_used: bool,
+    /// So many of its entries may yet run in a later block.
+    pub left: usize,
+}
+
+impl Draft {
+    /// Executes what it can of these batches and writes that to `body`, until the next would make it longer than
+    /// `limit`.
+    pub fn take(&mut self, batches: &[&Batch], body: &mut Vec<u8>, limit: usize) -> Vec<Taken> {
+        let untouched = |batch: &&Batch| Taken { is_used: false, left: batch.entries().len() };
+        let (mut taken, mut ahead) = (Vec::from_iter(batches.iter().map(untouched)), Ahead::default());
+        let limit = limit.min(MAX_BODY_BYTES);
+        let most = batches.iter().map(|batch| batch.entries().len()).sum::<usize>().min(limit / MIN_BYTES);
+        self.reserve(most);
+        for (place, batch) in batches.iter().enumerate() {
+            self.state.tree.prefetch(batch.entries().iter().flat_map(Entry::numbers).flatten());
+            for entry in batch.entries() {
+                let transfer = &entry.signed().transfer;
+                let Some(sender) = entry.numbers()[0].or_else(|| self.number_of(&transfer.from)) else {
+                    continue;
+                };
+                let Some(mut nonce) = self.account(sender).map(|account| account.nonce) else { continue };
+                let mut next = None;
+                match transfer.nonce.cmp(&nonce) {
+                    Ordering::Less => taken[place].left -= 1,
+                    Ordering::Equal => next = Some((entry, place)),
+                    Ordering::Greater => ahead.push(sender, (entry, place)),
+                }
+                while let Some((entry, place)) = next {
+                    let to = entry.numbers()[1].or_else(|| self.number_of(&entry.signed().transfer.to));
+                    match self.append((sender, to), entry.signed(), || entry.id(), body, limit) {
+                        Ok(()) => {
+                            (taken[place], nonce) =
+                                (Taken { is_used: true, left: taken[place].left - 1 }, nonce + 1)
+                        }
+                        Err(InvalidBlock::TooLong) => return taken,
+                        Err(_) => {}
+                    }
+                    next = ahead.pop(sender, nonce);
+                }
+            }
+        }
+        taken
+    }
+}
