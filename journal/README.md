@@ -23,6 +23,7 @@ The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidenc
 The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 [Tests that changed with the journal of payments](changed-tests/paying-once.md) are listed apart.
+[Tests that changed with lanes](changed-tests/lanes.md) are listed apart.
 [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
@@ -310,6 +311,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [390](390-searching-what-was-set-aside.md) | Where does a node look for a body that no peer gives? | In every file that it has set aside, and it changes none | Yes |
 | [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
+| [401](401-lanes.md) | How do transfers leave the rounds? | In 16 lanes of signed batches, relayed by region. A leader cites them, and the header still names a body | Yes |
+| [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | See its tables | Yes |
+| [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
@@ -959,3 +963,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
 | [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |
 | [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
+| [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Open |
+| [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |

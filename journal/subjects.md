@@ -136,6 +136,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 
 ## Spreading blocks, and the transport
 
+- [Lanes](401-lanes.md) (401)
 - [Long messages instead of a second transport](09-long-messages.md) (9)
 - [Sealing datagrams with no handshake](10-sealed-datagrams.md) (10)
 - [How a part is cut into shards, and who relays them](11-shard-layout.md) (11)
@@ -469,7 +470,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [What limits 10,000 a second among 1,200](130-what-limits-ten-thousand-a-second.md) (130)
 - [The figures among 1,200](131-the-figures-among-1200.md) (131)
 - [What did the fixes since bf61214a cost a transfer?](326-what-the-fixes-cost-a-transfer.md) (326)
-- [Where the time goes among 1,200, before lanes](400-where-the-time-goes.md) (400)
+- [Where the time goes among 1,200, before lanes](400-where-the-time-goes.md) (400), and [with them](402-lanes-among-1200.md) (402)
 
 ## The specification
 
@@ -519,6 +520,7 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 
 ## The shape of the code and the manual
 
+- [What the builds up to 71f73975 brought](403-what-earlier-builds-brought.md) (403)
 - [One core for the node and the simulator](03-one-core-for-node-and-simulator.md) (3)
 - [A replica made of parts](45-a-replica-of-parts.md) (45)
 - [A short manual](205-a-short-manual.md) (205)

@@ -23,7 +23,13 @@ fn story(validators: usize, duration_s: f64, faults: Value) -> Value {
 /// The same under the rules that a new chain gets.
 fn newest(validators: usize, duration_s: f64, faults: Value) -> Value {
     let mut story = story(validators, duration_s, faults);
-    story["rules"] = json!(Rules::NEWEST);
+    story["rules"] = json!(Rules::V7);
+    story
+}
+
+fn with_lanes(validators: usize, duration_s: f64, faults: Value) -> Value {
+    let mut story = story(validators, duration_s, faults);
+    story["rules"] = json!(Rules::V8);
     story
 }
 
@@ -45,9 +51,9 @@ fn upgrade(validators: usize, duration_s: f64, faults: Value) -> Value {
 type Story = fn(usize, f64, Value) -> Value;
 
 fn each_story(seeds: std::ops::Range<u64>, test: impl Fn(Story, u64) + Sync) {
-    seeds
-        .into_par_iter()
-        .for_each(|seed| [story, newest, upgrade].into_par_iter().for_each(|story| test(story, seed)));
+    seeds.into_par_iter().for_each(|seed| {
+        [story, newest, with_lanes, upgrade].into_par_iter().for_each(|story| test(story, seed))
+    });
 }
 
 /// Every promise must hold, and each of these branches be reached.

@@ -7,7 +7,7 @@
 
 mod binding;
 pub mod directory;
-mod erasure;
+pub mod erasure;
 mod keys;
 pub mod shards;
 pub mod transport;

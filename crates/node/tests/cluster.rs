@@ -13,6 +13,7 @@ use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Header, Height, Receipt, Round, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
+use tessel_protocol::{Parameters, Rules};
 use tessel_replica::{Doubt, Era, Fault, Input, Machine, Message, Output, Phase, Status};
 use tessel_store::{Batch, Store};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,6 +22,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn found(folder: &Path, validators: u16) -> Vec<Config> {
+    found_with(folder, validators, fixture::PARAMETERS)
+}
+
+fn found_with(folder: &Path, validators: u16, parameters: Parameters) -> Vec<Config> {
     let plan = Plan {
         // With equal keys, chains that are founded in one millisecond are one, and share their mirrors.
         seed: rand::random(),
@@ -28,7 +33,7 @@ fn found(folder: &Path, validators: u16) -> Vec<Config> {
         wallets: 10,
         start: tessel_node::now(),
         slot_ms: 600,
-        parameters: tessel_protocol::fixture::PARAMETERS,
+        parameters,
     };
     Devnet::derive(plan).unwrap().write_local(folder).unwrap()
 }
@@ -70,6 +75,21 @@ fn pay(node: &Node, nonce: u64) -> Receipt {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     })
+}
+
+#[test]
+fn a_chain_with_lanes_pays_through_each_node_and_through_one_that_has_started_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = found_with(folder.path(), 4, Parameters { rules: Rules::V8, ..fixture::PARAMETERS });
+    let mut nodes = Vec::from_iter(configs.iter().map(start));
+    let heights =
+        Vec::from_iter(nodes.iter().zip(0..).map(|(node, nonce)| pay(node, nonce).finality.header.height));
+    assert!(heights.is_sorted_by(|one, next| one < next));
+    nodes.pop().unwrap().stop().unwrap();
+    let missed = pay(&nodes[0], 4).finality.header.height;
+    nodes.push(start(&configs[3]));
+    pay(&nodes[3], 5);
+    assert!(nodes[3].handle().store().finality_proof(missed).unwrap().is_some());
 }
 
 /// B7. It is the only validator, so nobody tells it that the chain is further.

@@ -19,8 +19,14 @@ impl Rules {
     /// A deposit stays frozen for its count of epochs, however their length changes. A newcomer takes over a leaver's turns,
     /// and no order is refused for a network key that a waiting candidate has named.
     pub const V7: Self = Self(7);
+    /// Transfers travel in lanes, and a leader only cites their batches. Nothing that is signed or stored changes.
+    pub const V8: Self = Self(8);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
+
+    pub fn has_lanes(self) -> bool {
+        self >= Self::V8
+    }
 
     /// The version of the formats that these rules use.
     pub fn format(self) -> u32 {

@@ -112,7 +112,11 @@ impl Wallet {
 
     /// Signs the transfer's id, which covers all of its content.
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        SignedTransfer { signature: WalletSignature(self.0.sign(&transfer.id().0).to_bytes()), transfer }
+        SignedTransfer { signature: self.sign_hash(&transfer.id().0), transfer }
+    }
+
+    pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> WalletSignature {
+        WalletSignature(self.0.sign(hash).to_bytes())
     }
 
     /// The same, but each salt gives another signature. The signature's nonce still depends on the secret key and on the
@@ -125,6 +129,6 @@ impl Wallet {
     }
 
     pub fn sign_order(&self, order: SeatOrder) -> SeatRequest {
-        SeatRequest::Order { signature: WalletSignature(self.0.sign(&order.id().0).to_bytes()), order }
+        SeatRequest::Order { signature: self.sign_hash(&order.id().0), order }
     }
 }

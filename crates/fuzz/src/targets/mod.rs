@@ -2,6 +2,7 @@
 
 pub mod clients;
 pub mod disks;
+pub mod lanes;
 pub mod peers;
 
 use std::fmt::Debug;

@@ -3,12 +3,13 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
+use tessel_lanes::BatchId;
 use tessel_ledger::{Draft, Page, State, Transfers};
 use tessel_network::shards::{Assembler, Gathered};
 use tessel_network::transport::{Intake, Seals, cut};
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
 use tessel_protocol::{Hash, Height, Round, SignedTransfer, Time, ValidatorId, encode};
-use tessel_replica::{Input, Leg, Message, Piece, Request, Source, Trail, serve};
+use tessel_replica::{Input, Leg, Message, Outline, Piece, Request, Source, Trail, serve};
 
 use super::{binary, sequence};
 use crate::host::Host;
@@ -59,6 +60,7 @@ pub fn message(input: &[u8]) -> bool {
         }
         Message::Pieces(pieces) => pieces.into_iter().for_each(piece),
         Message::Signal { best: Some(best), .. } => drop(best.skipped.clone().map(|it| it.verify(chain))),
+        Message::Outline(outline) => _ = outline.batches.ids().count(),
         Message::Trail(trail) => _ = trail.stamp(),
         Message::Offence(offence) => drop(offence.verify(chain)),
         _ => {}
@@ -121,9 +123,16 @@ fn catching_up() -> impl Iterator<Item = Message> {
     requests().map(answer).into_iter().chain(requests().map(Message::Ask)).chain(challenges)
 }
 
+fn outline() -> Message {
+    let header = &SAMPLE.block().proof.header;
+    let (round, parent, beat, bytes) = (header.round, header.parent, header.beat, header.body.bytes);
+    let batches = [3, 4, 300].map(|number| BatchId { packer: PEER, run: 1, number }).into_iter().collect();
+    Message::Outline(Outline { round, parent, beat, bytes, preamble: Default::default(), batches }.into())
+}
+
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let healthy = SAMPLE.mail.iter().map(|(.., message)| encode(message));
-    healthy.chain(catching_up().map(|message| encode(&message))).collect()
+    healthy.chain(catching_up().chain([outline()]).map(|message| encode(&message))).collect()
 }
 
 /// A body, and the nonces that the store keeps beside it.

@@ -19,6 +19,13 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
     scenario
 }
 
+/// Its rules have epochs, though it may never leave the first.
+pub fn with_lanes(mut scenario: Scenario) -> Scenario {
+    scenario.rules = Rules::V8;
+    allow_handovers(&mut scenario);
+    scenario
+}
+
 /// Leaves out what knows of one epoch only.
 pub(super) fn allow_handovers(scenario: &mut Scenario) {
     scenario.byzantine.retain(|group| group.behaviour != Behaviour::PrivateBranch);

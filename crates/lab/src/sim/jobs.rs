@@ -13,6 +13,9 @@ const REMEMBERED_JOBS: usize = 64;
 pub fn cost_us(job: &Job) -> u64 {
     let work_us = match job.describe() {
         Description::Cut { bytes } => bytes / 40,
+        Description::Outline { bytes } => bytes / 200,
+        Description::Assemble { bytes, .. } => bytes / 25,
+        Description::Lanes { transfers } => 6 * transfers,
         Description::Rebuild { body, .. } => body.size() / 100,
         Description::Build { is_named: true, .. } => 0,
         Description::Build { bytes, .. } | Description::Join { bytes, .. } => bytes / 200,
@@ -74,6 +77,7 @@ impl SharedJobs {
             Description::Rebuild { round, body } => Subject::Body { round, body },
             Description::Execute { inputs, block, .. } => Subject::Block { inputs, block },
             Description::Join { inputs, .. } | Description::Begin { inputs, .. } => Subject::Parts(inputs),
+            Description::Assemble { inputs, .. } => Subject::Parts(inputs),
             Description::Serve { cuts: Some(body), .. } => return self.serve(job, body),
             _ => return job.run(),
         };

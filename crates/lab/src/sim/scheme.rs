@@ -11,8 +11,8 @@ use curve25519_dalek::MontgomeryPoint;
 use tessel_protocol::{
     Address, Chain, Genesis, NetworkKey, Parameters, Scheme, Share, Signature, Signers, SigningKey,
 };
+use tessel_protocol::{Hash, Terms, ValidatorId, Wallet, WalletSignature, bls};
 use tessel_protocol::{SignedTransfer, StateSummary, Time, Transfer, TransferId, ValidatorEntry};
-use tessel_protocol::{Terms, ValidatorId, WalletSignature, bls};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::scenario::seats::name_of;
@@ -126,6 +126,10 @@ impl Scheme for Keys {
 
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {
         batch.iter().all(|(from, id, signature)| *signature == wallet_signature(from, id))
+    }
+
+    fn sign_batch(&self, key: &Wallet, hash: Hash) -> WalletSignature {
+        wallet_signature(&key.address(), &TransferId(hash.0))
     }
 }
 

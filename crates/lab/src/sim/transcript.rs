@@ -54,6 +54,7 @@ impl Transcript {
             Output::Linked(number) => format!("linked {number:?}"),
             Output::Farewell(message) => format!("farewell {}", Hash::of("tessel/lab/sent", message)),
             Output::Work(job) => format!("work {} {}", job.is_urgent(), jobs::cost_us(job)),
+            Output::Lanes(_) => "lanes".into(),
             Output::Write(batch) => format!("{batch:?}"),
             Output::Admitted { ticket, results, .. } => format!("admitted {ticket} {results:?}"),
             Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),

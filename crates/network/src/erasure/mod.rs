@@ -1,4 +1,4 @@
-//! Reed-Solomon coding, for the shards of a block.
+//! Reed-Solomon coding, for the shards of a block or a batch.
 
 #[cfg(target_arch = "x86_64")]
 mod affine;
@@ -13,7 +13,7 @@ use self::engine::SmallCodes;
 
 /// A way to cut `bytes` bytes into `total` pieces, of which any `needed` restore them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Code {
+pub struct Code {
     pub bytes: usize,
     pub needed: usize,
     pub total: usize,

@@ -40,7 +40,7 @@ pub use outbox::{Departure, Outbox, Parcel, Purpose};
 pub use quota::{Quota, Rate};
 pub use seal::{Opened, Seals};
 pub use socket::UdpWire;
-pub use threads::{Setup, Transport};
+pub use threads::{Sender, Setup, Transport};
 
 /// What fits a 1,500-byte packet under IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1_452;

@@ -129,11 +129,11 @@ impl Transport {
 
     /// Queues a message for these peers in turn, or drops it if it is too long, too much is waiting, or its asker has had its ration.
     pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
-        let frames = cut(priority, &message);
-        let queued = !frames.is_empty()
-            && self.shared.outbox.lock().push(to, priority, purpose, frames, Instant::now());
-        self.shared.counters.unsent_messages.add((!queued).into());
-        self.shared.queued.notify_one();
+        self.shared.send(to, priority, purpose, message);
+    }
+
+    pub fn sender(&self) -> Sender {
+        Sender(Arc::clone(&self.shared))
     }
 
     /// Sends one of the directory's notes, to an address that need not be the peer's.
@@ -181,7 +181,24 @@ impl Drop for Transport {
     }
 }
 
+/// Sends like its [`Transport`], and does not keep that running. So the transport's own threads may hold one.
+pub struct Sender(Arc<Shared>);
+
+impl Sender {
+    pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
+        self.0.send(to, priority, purpose, message);
+    }
+}
+
 impl Shared {
+    fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
+        let frames = cut(priority, &message);
+        let queued =
+            !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, Instant::now());
+        self.counters.unsent_messages.add((!queued).into());
+        self.queued.notify_one();
+    }
+
     fn send_all(&self, mut wire: Box<dyn Wire>) {
         while !self.stopping.load(Relaxed) {
             let seal = |(to, address, frame): (_, _, Bytes)| {

@@ -24,6 +24,8 @@ pub struct Hooks {
     pub clock: Clock,
     /// Wraps the replica, and may read its store.
     pub machine: WrapMachine,
+    /// Otherwise the lanes run inside the replica, where that wrapper sees their messages.
+    pub are_lanes_apart: bool,
     /// Wraps the socket that sealed datagrams leave by. It is called on the sending thread.
     pub wire: WrapWire,
     /// The addresses of a peer's name. Their ports are ignored.
@@ -53,6 +55,7 @@ impl Default for Hooks {
         Self {
             clock: Arc::new(now),
             machine: Box::new(|machine, _, _| machine),
+            are_lanes_apart: true,
             wire: Box::new(|wire| wire),
             look_up: Arc::new(|host| (host, 0).to_socket_addrs().into_iter().flatten().collect()),
             job: Box::new(|job| Box::new(|| job.run())),

@@ -20,6 +20,7 @@ use super::CoreInbox;
 use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
 use super::inbox::{Letter, Senders};
+use super::lanes::Lanes;
 use super::names::resolve;
 use super::porter::Porter;
 use crate::Keys;
@@ -41,6 +42,8 @@ pub(super) struct Berth {
     counters: Arc<Counters>,
     wrap: WrapWire,
     look_up: LookUp,
+    /// If they run apart from the replica.
+    lanes: Option<Arc<Lanes>>,
     /// Once the link is up.
     directory: Arc<OnceLock<Weak<Mutex<Directory>>>>,
 }
@@ -53,6 +56,7 @@ impl Berth {
         counters: Arc<Counters>,
         wrap: WrapWire,
         look_up: LookUp,
+        lanes: Option<Arc<Lanes>>,
     ) -> Result<Self> {
         let (keys, listed) =
             (Keys::read(&config.key)?, founding::read_peers(&config.peers, node.chain().at_genesis())?);
@@ -67,6 +71,7 @@ impl Berth {
             counters,
             wrap,
             look_up,
+            lanes,
             directory: Arc::default(),
         })
     }
@@ -117,19 +122,39 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn start(berth: Berth, chain: &Arc<Chain>, me: ValidatorId, inbox: Arc<CoreInbox>) -> Result<Self> {
-        let Berth { config, keys, listed, socket, file, node, counters, wrap, look_up, directory: link } =
-            berth;
+        let Berth {
+            config,
+            keys,
+            listed,
+            socket,
+            file,
+            node,
+            counters,
+            wrap,
+            look_up,
+            lanes,
+            directory: link,
+        } = berth;
         let (secret, local) = (&keys.network_secret(), socket.local_addr()?);
         let tallies = Arc::clone(&counters);
         let porters = Arc::new(CoreInbox::new(MAX_VALIDATORS));
         let for_porter = Arc::clone(&porters);
-        let deliver = Box::new(move |batch: Vec<_>| {
-            let inbox = if inbox.ignores(Senders::Validators) { &for_porter } else { &inbox };
-            tallies.unread_messages.add(inbox.post(Senders::Validators, batch.into_iter().map(mail)))
+        let for_lanes = lanes.clone();
+        let deliver = Box::new(move |mut batch: Vec<Delivery>| {
+            let is_for_lanes =
+                |it: &mut Delivery| for_lanes.is_some() && Message::for_lanes(&it.message).is_some();
+            let of_lanes = Vec::from_iter(batch.extract_if(.., is_for_lanes));
+            // The votes go first, and the core is not woken for nothing.
+            if !batch.is_empty() {
+                let inbox = if inbox.ignores(Senders::Validators) { &for_porter } else { &inbox };
+                tallies.unread_messages.add(inbox.post(Senders::Validators, batch.into_iter().map(mail)));
+            }
+            for_lanes.iter().for_each(|lanes| tallies.unread_messages.add(lanes.receive(&of_lanes)));
         });
         let (wire, mbit_s) = (wrap(Box::new(UdpWire::new(Arc::clone(&socket)))), config.pace_mbit_s);
         let transport =
             Arc::new(Transport::start(Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver })?);
+        lanes.iter().for_each(|lanes| lanes.send_by(transport.sender()));
 
         let sign =
             |address| Announcement::sign(chain, &keys.vote_key(), address).context("cannot sign the address");

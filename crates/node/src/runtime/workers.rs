@@ -13,17 +13,21 @@ use tessel_replica::Lane;
 use crate::cpu::give_way;
 
 /// When cores are short, votes and datagrams go ahead of jobs, and jobs ahead of the API.
-const NICE: u8 = 5;
+const NICE: u8 = 2;
 /// A node that is behind has no votes to put first, and its jobs would only give way to other programs.
 const BEHIND_NICE: u8 = 0;
 /// A coming leader has one round to check all that it is sent, and its block lacks the rest.
 const SIGNATURES_NICE: u8 = 1;
+/// Batches are checked all the time, and a block that waits for its worker holds the round up.
+const CHECKER_NICE: u8 = 4;
 
 type Task = Box<dyn FnOnce() + Send>;
+pub(super) type Spawn = Box<dyn Fn(Task) + Send + Sync>;
 
 /// Dropping them abandons the jobs that have not begun.
 pub(super) struct Workers {
     transfers: Crew,
+    checkers: Crew,
     level: Crews,
     /// A thread cannot take its priority back, so these are others.
     behind: Crews,
@@ -56,6 +60,7 @@ impl Workers {
     pub fn start(count: usize) -> std::io::Result<Self> {
         Ok(Self {
             transfers: Crew::start("signatures", 1, SIGNATURES_NICE)?,
+            checkers: Crew::start("checker", count, CHECKER_NICE)?,
             level: Crews::start(count, NICE)?,
             behind: Crews::start(count, BEHIND_NICE)?,
         })
@@ -66,6 +71,12 @@ impl Workers {
         Threads::new(self.level.round.threads.len())
     }
 
+    /// For the jobs of the lanes' machine.
+    pub fn checkers(&self) -> Spawn {
+        let shared = Arc::clone(&self.checkers.shared);
+        Box::new(move |task| shared.push(task))
+    }
+
     pub fn push(&self, lane: Lane, is_behind: bool, task: impl FnOnce() + Send + 'static) {
         let crews = if is_behind { &self.behind } else { &self.level };
         let crew = match lane {
@@ -73,8 +84,7 @@ impl Workers {
             Lane::Transfers => &self.transfers,
             Lane::Background => &crews.background,
         };
-        crew.shared.queue.lock().tasks.push_back(Box::new(task));
-        crew.shared.queued.notify_one();
+        crew.shared.push(Box::new(task));
     }
 }
 
@@ -102,6 +112,11 @@ impl Crew {
 }
 
 impl Shared {
+    fn push(&self, task: Task) {
+        self.queue.lock().tasks.push_back(task);
+        self.queued.notify_one();
+    }
+
     fn work(&self) {
         let mut queue = self.queue.lock();
         while !queue.closed {
@@ -133,7 +148,7 @@ mod tests {
         let nice = || rustix::process::getpriority_process(None).unwrap();
         let (workers, (report, reports)) = (Workers::start(2).unwrap(), mpsc::channel());
         for lane in [Lane::Round, Lane::Background] {
-            for (is_behind, expected) in [(true, nice()), (false, (nice() + 5).min(19))] {
+            for (is_behind, expected) in [(true, nice()), (false, (nice() + 2).min(19))] {
                 let report = report.clone();
                 workers.push(lane, is_behind, move || report.send(nice()).unwrap());
                 assert_eq!(reports.recv().unwrap(), expected);

@@ -13,7 +13,7 @@ use super::gathering::most_relayed_bytes;
 use super::repairing::HEADER_INTERVAL;
 use super::{Dissemination, NEAR_ROUNDS, Outlook};
 use crate::context::Context;
-use crate::message::{Ahead, Message, Outline, Recipients};
+use crate::message::{Ahead, Message, PartList, Recipients};
 use crate::notice::Notice;
 use crate::work::{Prefix, Task};
 
@@ -36,8 +36,8 @@ enum Word {
     Unasked,
     /// Nobody yet, and these peers were asked.
     Asked(Vec<ValidatorId>),
-    Peers(Outline),
-    Leaders(Option<Outline>),
+    Peers(PartList),
+    Leaders(Option<PartList>),
 }
 
 enum Stage {
@@ -67,12 +67,12 @@ impl Parted {
         Self::new(proposer, Ahead { round, parent, beat, parts })
     }
 
-    pub fn own(header: &Header, outline: Outline) -> Self {
+    pub fn own(header: &Header, outline: PartList) -> Self {
         Self { stage: Stage::Over, word: Word::Leaders(Some(outline)), ..Self::of(header, Vec::new()) }
     }
 
     /// As it came from the leader.
-    pub fn outline(&self) -> Option<Outline> {
+    pub fn outline(&self) -> Option<PartList> {
         if let Word::Leaders(outline) = &self.word { outline.clone() } else { None }
     }
 
@@ -87,7 +87,7 @@ impl Parted {
     }
 
     /// Notes what the leader or a `peer` says, and returns whether it counts and is news.
-    fn hear(&mut self, peer: Option<ValidatorId>, outline: Option<&Outline>) -> bool {
+    fn hear(&mut self, peer: Option<ValidatorId>, outline: Option<&PartList>) -> bool {
         let word = match (&self.word, peer, outline) {
             (Word::Leaders(_), ..) => return false,
             (_, None, _) => Word::Leaders(outline.cloned()),
@@ -216,7 +216,7 @@ impl Dissemination {
         outlook: Outlook,
         from: ValidatorId,
         header: &Header,
-        outline: Option<&Outline>,
+        outline: Option<&PartList>,
     ) {
         let Header { round, proposer, body, .. } = *header;
         if from == proposer {
@@ -227,9 +227,9 @@ impl Dissemination {
             return;
         }
         let adds_up =
-            |it: &&Outline| size_of(&it.parts).map(|size| it.front.len() + size) == Some(body.size());
+            |it: &&PartList| size_of(&it.parts).map(|size| it.front.len() + size) == Some(body.size());
         let (stage, parts) = match outline.filter(adds_up).filter(|_| self.assembler.is_wanted(round, body)) {
-            Some(Outline { front, parts }) => {
+            Some(PartList { front, parts }) => {
                 self.mending.forget(round, body);
                 (Stage::Cut { front: front.clone() }, parts.clone())
             }

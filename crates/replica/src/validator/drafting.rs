@@ -70,7 +70,10 @@ impl Validator {
             self.drafting.draft.take().filter(|it| (it.ahead.round, it.ahead.parent) == (round, parent));
         // A justified block that has yet to be executed will be the parent.
         let is_highest = parent.round >= blocks.certificates().justified_round();
-        let is_of_use = is_next && is_highest && (self.may_spread() || !pool.is_crowded());
+        let is_of_use = !cx.chain.rules().has_lanes()
+            && is_next
+            && is_highest
+            && (self.may_spread() || !pool.is_crowded());
         let Some(header) = blocks.header(parent).filter(|_| is_of_use) else { return };
         let beat = cx.chain.beat_at(cx.now).max(cx.chain.beat_of(Some(header)) + 1);
         // L3 dates a block no earlier than by the slot before.

@@ -19,7 +19,10 @@ pub fn accounts(state: &State) -> impl Fn(&Address) -> Option<Account> {
 impl Operating {
     /// Those of a peer's body. `None` if the block may not hold them.
     pub fn verify(&mut self, body: &[u8]) -> Option<()> {
-        let operations = tessel_ledger::operations(body).ok()?;
+        self.verify_all(&tessel_ledger::operations(body).ok()?)
+    }
+
+    pub fn verify_all(&mut self, operations: &[Operation]) -> Option<()> {
         operations.iter().try_for_each(|it| self.enactment.verify(it, accounts(&self.parent))).ok()
     }
 

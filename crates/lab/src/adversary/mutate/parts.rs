@@ -1,7 +1,7 @@
 //! Sending a body in parts ahead of its header: true ones, and ones that are cut wrongly, misnamed or given up.
 
 use tessel_protocol::{Beat, Header};
-use tessel_replica::{Ahead, Carriage, Message, Outline};
+use tessel_replica::{Ahead, Carriage, Message, PartList};
 
 use super::invent::Inventor;
 
@@ -33,7 +33,7 @@ impl Inventor<'_> {
         match self.dice.below(6) {
             0 => None,
             1 => Some(Carriage::Inline(body.clone())),
-            _ => Some(Carriage::Parts(Outline { front, parts: ahead.parts })),
+            _ => Some(Carriage::Parts(PartList { front, parts: ahead.parts })),
         }
     }
 }

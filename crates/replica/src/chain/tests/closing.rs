@@ -70,7 +70,7 @@ fn a_closing_block_is_not_final_until_a_peer_shows_the_very_terms_that_it_names(
     bench.sync();
     assert_eq!(bench.blocks.anchor().checkpoint, closing.parent);
     bench.blocks.on_terms(ValidatorId(2), terms(&bench, Rules::V5));
-    bench.blocks.on_terms(ValidatorId(1), terms(&bench, Rules(8)));
+    bench.blocks.on_terms(ValidatorId(1), terms(&bench, Rules::NEWEST + 1));
     bench.advance();
     bench.sync();
     assert_eq!(bench.blocks.next_epoch(bench.cx.now).unwrap().unwrap().rules(), Rules::V5);

@@ -1,5 +1,5 @@
 use super::*;
-use crate::message::{Ahead, Carriage, Outline};
+use crate::message::{Ahead, Carriage, PartList};
 use crate::testing::body_of;
 
 fn names(parts: &[Body]) -> Vec<BodyRef> {
@@ -23,7 +23,8 @@ impl Rig {
 
     /// Has a header come with an outline, whose front is the first piece.
     fn outline(&mut self, from: ValidatorId, header: &Header, pieces: &[Body]) {
-        let parts = Carriage::Parts(Outline { front: pieces[0].bytes().clone(), parts: names(&pieces[1..]) });
+        let parts =
+            Carriage::Parts(PartList { front: pieces[0].bytes().clone(), parts: names(&pieces[1..]) });
         self.propose(header);
         let effects = self.call(|it, cx, outlook| it.on_carriage(cx, outlook, from, header, Some(&parts)));
         self.work(effects);

@@ -1,5 +1,7 @@
 use tessel_ledger::Origin;
-use tessel_protocol::{Approval, Extension, Parameters, Role, Slot, Terms, Time, Transfer, Wallet, fixture};
+use tessel_protocol::{
+    Approval, Extension, Hash, Operation, Parameters, Role, Slot, Terms, Time, Wallet, fixture,
+};
 
 use super::*;
 use crate::testing::Ledger;

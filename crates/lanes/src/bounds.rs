@@ -1,0 +1,107 @@
+//! P5: what a lane may carry, which follows from the chain's parameters.
+
+use std::time::Duration;
+
+use tessel_protocol::{Chain, Time};
+
+use crate::packers::MOST_LANES;
+
+/// Up to so many validators, a packer sends its shards to each of them itself.
+const MOST_UNRELAYED: usize = 24;
+/// How many relays a shard has on a worldwide network.
+const USUAL_RELAYS: usize = 8;
+/// What a packer may send. It is 150 Mbit/s, less what coding and framing add.
+const UPLINK_BYTES_S: usize = 13_000_000;
+/// A lane may take so many times its even share, since load is uneven.
+const SHARES: usize = 2;
+const LEAST_LANE_BYTES_S: usize = 20_000;
+/// From a batch's sealing until it is final, besides the wait for a beat.
+const FLIGHT: Duration = Duration::from_secs(1);
+/// A batch lasts for so many blocks, and those of half a slot.
+const LEAST_LIFETIME: u32 = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Bounds {
+    pub lanes: usize,
+    pub is_relayed: bool,
+    /// A lane's quota.
+    pub lane_bytes_s: usize,
+    /// What a lane may have unpaid while the lanes are not crowded, and what all may together.
+    pub lane_window: usize,
+    pub window: usize,
+    /// A batch may be cited by the blocks of so many heights above its own.
+    pub lifetime: u32,
+    /// The least time between two batches that are not full.
+    pub tick: Duration,
+    /// How often a validator greets each packer.
+    pub period: Duration,
+}
+
+impl Bounds {
+    pub fn of(chain: &Chain) -> Self {
+        let (lanes, is_relayed) = (chain.size().min(MOST_LANES), chain.size() > MOST_UNRELAYED);
+        let copies = if is_relayed { USUAL_RELAYS } else { chain.size().max(2) - 1 };
+        let bytes_s = chain.slot_body_bytes() * 1_000 / chain.slot_ms() as usize;
+        let lane_bytes_s = (SHARES * bytes_s / lanes).min(UPLINK_BYTES_S / copies).max(LEAST_LANE_BYTES_S);
+        let in_flight =
+            |bytes_s: usize| bytes_s * (FLIGHT + chain.beat_duration()).as_millis() as usize / 1_000;
+        Self {
+            lanes,
+            is_relayed,
+            lane_bytes_s,
+            lane_window: in_flight(lane_bytes_s),
+            window: in_flight(bytes_s.max(LEAST_LANE_BYTES_S)),
+            lifetime: LEAST_LIFETIME + chain.beats_per_slot() / 2,
+            // Among many, each batch costs everyone two datagrams and a signature check, however little it holds.
+            tick: Duration::from_millis((2 * chain.size() as u64).clamp(15, 40)),
+            period: chain.slot_duration() / 2,
+        }
+    }
+
+    /// With so much unpaid in all lanes, each keeps to its even share.
+    pub(crate) fn is_crowded(&self, unpaid_bytes: usize) -> bool {
+        4 * unpaid_bytes >= 3 * self.window
+    }
+
+    /// What a batch takes of its lane's quota. Even an empty one is work, so a lane has at most 400 in a second.
+    pub(crate) fn charge(&self, bytes: usize) -> usize {
+        bytes.max(self.lane_bytes_s / 400)
+    }
+
+    /// How long a lane takes to carry so much.
+    pub(crate) fn time_us(&self, bytes: usize) -> u64 {
+        bytes as u64 * 1_000_000 / self.lane_bytes_s as u64
+    }
+}
+
+/// An allowance that comes back as time passes. It begins whole, and may be overdrawn.
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct Allowance {
+    whole_at_us: u64,
+}
+
+/// How fast an [`Allowance`] comes back, and how much it holds.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Pace {
+    pub per_second: usize,
+    pub burst: usize,
+}
+
+impl Allowance {
+    pub fn left(&self, pace: Pace, now: Time) -> usize {
+        let owed_us = self.whole_at_us.saturating_sub(1_000 * now.0);
+        pace.burst.saturating_sub((owed_us * pace.per_second as u64 / 1_000_000) as usize)
+    }
+
+    pub fn spend(&mut self, amount: usize, pace: Pace, now: Time) {
+        self.whole_at_us =
+            self.whole_at_us.max(1_000 * now.0) + amount as u64 * 1_000_000 / pace.per_second as u64;
+    }
+
+    /// Spends the amount if anything is left, and says whether it was.
+    pub fn try_spend(&mut self, amount: usize, pace: Pace, now: Time) -> bool {
+        let is_left = self.left(pace, now) > 0;
+        self.spend(if is_left { amount } else { 0 }, pace, now);
+        is_left
+    }
+}

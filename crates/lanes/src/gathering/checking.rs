@@ -1,0 +1,80 @@
+//! Having whole batches checked. Signatures cost less the more are checked together, so they wait for each other,
+//! unless a block waits for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessel_ledger::{Batch, Unreadable};
+use tessel_protocol::Time;
+
+use super::{Gathering, Stage};
+use crate::context::Context;
+use crate::shard::BatchId;
+use crate::work::Task;
+
+/// A job begins with so much, which is 600 transfers, or once its first batch has waited so long.
+const ENOUGH_BYTES: usize = 48_000;
+const PATIENCE: Duration = Duration::from_millis(100);
+const MOST_BYTES: usize = 2 * ENOUGH_BYTES;
+const MOST_JOBS: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Checks {
+    waiting: VecDeque<(BatchId, usize, Time)>,
+    bytes: usize,
+    jobs: usize,
+    /// A leader has cited one that waits.
+    pub is_awaited: bool,
+}
+
+impl Checks {
+    pub fn push(&mut self, id: BatchId, bytes: usize, now: Time) {
+        self.waiting.push_back((id, bytes, now));
+        self.bytes += bytes;
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.waiting.front().filter(|_| self.jobs < MOST_JOBS).map(|&(.., since)| since + PATIENCE)
+    }
+
+    fn is_due(&self, cx: &Context) -> bool {
+        let is_urgent = self.is_awaited || (cx.view.is_leading && self.jobs == 0);
+        self.deadline().is_some_and(|due| due <= cx.now || is_urgent || self.bytes >= ENOUGH_BYTES)
+    }
+}
+
+impl Gathering {
+    pub(super) fn check(&mut self, cx: &mut Context) {
+        while self.checks.is_due(cx) {
+            let (mut batches, left) = (Vec::new(), self.checks.bytes.saturating_sub(MOST_BYTES));
+            while self.checks.bytes > left
+                && let Some((id, bytes, _)) = self.checks.waiting.pop_front()
+            {
+                self.checks.bytes -= bytes;
+                let place = self.places.get(&id).filter(|place| matches!(place.stage, Stage::Whole));
+                batches.extend(place.map(|place| place.shards.clone()));
+            }
+            self.checks.jobs += 1;
+            cx.work(Task::Check { batches, addresses: cx.view.state.as_ref().clone() });
+        }
+        self.checks.is_awaited &= !self.checks.waiting.is_empty();
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Context, verdicts: Vec<(BatchId, Result<Batch, Unreadable>)>) {
+        self.checks.jobs -= 1;
+        for (id, verdict) in verdicts {
+            let Some(place) = self.places.get_mut(&id).filter(|it| matches!(it.stage, Stage::Whole)) else {
+                continue;
+            };
+            match verdict {
+                Ok(batch) => self.hold(cx, id, batch),
+                Err(Unreadable::Unnumbered(number)) => place.stage = Stage::Unnumbered(number),
+                Err(Unreadable::Malformed) => {
+                    place.stage = Stage::Over;
+                    let run = self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run));
+                    run.into_iter().for_each(|run| run.is_closed = true);
+                }
+            }
+        }
+    }
+}

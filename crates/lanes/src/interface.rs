@@ -1,0 +1,82 @@
+//! What passes between the lanes and their host.
+
+use std::sync::Arc;
+
+use tessel_ledger::{Batch, Released, State, Ticket};
+use tessel_protocol::{Chain, Height, Signers, Slot, ValidatorId};
+
+use crate::message::Message;
+use crate::shard::BatchId;
+use crate::work::{Done, Job};
+
+pub enum Input {
+    Tick,
+    /// Its sender is authenticated.
+    Message {
+        from: ValidatorId,
+        message: Message,
+    },
+    /// From the replica, like the next four. With `None` this node takes no part, and forgets everything.
+    View(Option<View>),
+    /// Each comes back in a [`Report`].
+    Carry(Vec<Released>),
+    /// A final block has left nothing of these, which saves looking each transfer up.
+    Emptied(Arc<[BatchId]>),
+    /// These packers took transfers that no block has paid.
+    Blame(Vec<ValidatorId>),
+    /// A block waits for these.
+    Want {
+        batches: Vec<BatchId>,
+        leader: ValidatorId,
+    },
+    Done(Done),
+}
+
+/// What the lanes need to know of the chain.
+#[derive(Clone)]
+pub struct View {
+    pub chain: Arc<Chain>,
+    pub me: ValidatorId,
+    /// After the last final block that has been executed, with that block's height and the slot that it closes.
+    pub state: State,
+    pub height: Height,
+    pub closed: Slot,
+    pub head: Height,
+    /// Who signed the last certificate, and so are up and level.
+    pub voters: Option<Signers>,
+    /// This validator is about to cut a block, which can hold only what has been checked.
+    pub is_leading: bool,
+    /// Its head is well behind the chain's, so it neither packs nor relays.
+    pub is_behind: bool,
+}
+
+pub enum Output {
+    Send {
+        to: Vec<ValidatorId>,
+        message: Message,
+    },
+    /// It may run on any thread, and comes back as [`Input::Done`].
+    Work(Job),
+    /// For the replica, which must get these in order.
+    Report(Report),
+}
+
+/// A batch that may be cited.
+#[derive(Debug, Clone)]
+pub struct Held {
+    pub id: BatchId,
+    pub height: Height,
+    pub bytes: usize,
+    pub batch: Arc<Batch>,
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    pub held: Vec<Held>,
+    /// No block after the last final one can take anything from these.
+    pub gone: Vec<BatchId>,
+    /// Transfers that were to be carried, each with the packer that took it.
+    pub packed: Vec<(Ticket, ValidatorId)>,
+    /// More waits in the lanes than the coming blocks will take.
+    pub is_crowded: bool,
+}

@@ -1,0 +1,237 @@
+//! The router: it hands each input to the part that it concerns, and then lets each do what is due.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::rngs::{SmallRng, StdRng};
+use rand::{RngExt, SeedableRng};
+use tessel_protocol::{Time, ValidatorId, Wallet};
+
+use crate::bounds::Bounds;
+use crate::context::Context;
+use crate::courier::Courier;
+use crate::gathering::Gathering;
+use crate::interface::{Input, Output, Report, View};
+use crate::message::Message;
+use crate::packer::Packer;
+use crate::packers::Packers;
+use crate::survey::Survey;
+use crate::work::{Done, Outcome};
+
+/// The lanes' clock counts no longer step of the host's, which may have been set.
+const LONGEST_STEP_MS: u64 = 60_000;
+
+pub struct Lanes {
+    /// The lanes' keys come from it.
+    secrets: StdRng,
+    /// The host's clock at the last input, and the lanes' own then.
+    clock: Option<Time>,
+    now: Time,
+    /// While this node is a validator on a chain with lanes.
+    seated: Option<Box<Seated>>,
+}
+
+struct Seated {
+    cx: Context,
+    survey: Survey,
+    courier: Courier,
+    gathering: Gathering,
+    packer: Option<Packer>,
+    was_crowded: bool,
+}
+
+impl Lanes {
+    /// `seed` must be secret, and fresh for each start.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { secrets: StdRng::from_seed(seed), clock: None, now: Time(LONGEST_STEP_MS), seated: None }
+    }
+
+    pub fn handle(&mut self, clock: Time, input: Input, out: &mut Vec<Output>) {
+        self.now =
+            self.now + self.clock.replace(clock).map_or(0, |last| clock.since(last).min(LONGEST_STEP_MS));
+        if let Input::View(view) = &input {
+            let seat = view.as_ref().map(|view| view.me);
+            self.seated.take_if(|seated| Some(seated.cx.view.me) != seat);
+            if let Some(view) = view.as_ref().filter(|_| self.seated.is_none()) {
+                self.seated = Some(Seated::new(view.clone(), self.now, &mut self.secrets).into());
+            }
+        }
+        if let Some(seated) = &mut self.seated {
+            seated.step(self.now, input, &mut self.secrets);
+            out.append(&mut seated.cx.outputs);
+        }
+    }
+
+    /// When to send [`Input::Tick`], by the host's clock, if nothing else comes first.
+    pub fn deadline(&self) -> Option<Time> {
+        Some(self.clock? + Duration::from_millis(self.seated.as_ref()?.deadline().since(self.now)))
+    }
+}
+
+impl Seated {
+    fn new(view: View, now: Time, secrets: &mut StdRng) -> Self {
+        let cx = Context {
+            bounds: Bounds::of(&view.chain),
+            packers: Packers::at(&view.chain, view.closed),
+            rng: SmallRng::from_rng(secrets),
+            life: secrets.random(),
+            report: Report::default(),
+            outputs: Vec::new(),
+            to_self: VecDeque::new(),
+            view,
+            now,
+        };
+        let mut courier = Courier::starting_at(secrets.random::<u32>() / 2);
+        courier.on_final(&cx);
+        let (survey, gathering) = Default::default();
+        Self { cx, survey, courier, gathering, packer: None, was_crowded: false }
+    }
+
+    fn deadline(&self) -> Time {
+        let packing = self.packer.as_ref().map(|packer| packer.deadline(&self.cx));
+        [packing, self.courier.deadline(), self.gathering.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.survey.next, Time::min)
+    }
+
+    fn step(&mut self, now: Time, input: Input, secrets: &mut StdRng) {
+        let due = self.deadline().max(self.cx.now);
+        self.cx.now = now;
+        if now > due + 1 {
+            self.survey.on_lateness(now.since(due), now);
+        }
+        match input {
+            Input::Tick | Input::View(None) => {}
+            Input::Message { from, message } if self.cx.view.chain.members().contains(from) => {
+                self.on_message(from, message)
+            }
+            Input::Message { .. } => {}
+            Input::View(Some(view)) => self.on_view(view, secrets),
+            Input::Carry(released) => self.courier.carry(&self.cx, &released),
+            Input::Emptied(batches) => self.gathering.on_emptied(&mut self.cx, &batches),
+            Input::Blame(packers) => Courier::blame(&self.cx, &mut self.survey, &packers),
+            Input::Want { batches, leader } => {
+                if !self.gathering.want(&self.cx, &batches, leader) {
+                    self.survey.hasten(&self.cx);
+                }
+            }
+            Input::Done(done) => self.on_done(done),
+        }
+        self.review();
+        while !self.cx.to_self.is_empty() {
+            while let Some(message) = self.cx.to_self.pop_front() {
+                self.on_message(self.cx.view.me, message);
+            }
+            self.review();
+        }
+        self.report();
+    }
+
+    fn on_view(&mut self, view: View, secrets: &mut StdRng) {
+        let cx = &mut self.cx;
+        let before = std::mem::replace(&mut cx.view, view);
+        if (before.closed, before.chain.epoch().number) != (cx.view.closed, cx.view.chain.epoch().number) {
+            let packers = std::mem::replace(&mut cx.packers, Packers::at(&cx.view.chain, cx.view.closed));
+            cx.bounds = Bounds::of(&cx.view.chain);
+            if !cx.packers.present.is_subset(&packers.near) {
+                self.survey.hasten(cx);
+            }
+        }
+        match (cx.packers.near.contains(&cx.view.me), &self.packer) {
+            (true, None) => {
+                self.packer = Some(Packer::new(cx, Wallet::from_seed(&secrets.random()), secrets.random()))
+            }
+            (false, Some(packer)) if packer.is_idle() => self.packer = None,
+            _ => {}
+        }
+        if before.height != cx.view.height {
+            self.gathering.on_final(cx);
+            self.courier.on_final(cx);
+            self.packer.iter_mut().for_each(|packer| packer.on_final(cx));
+        }
+    }
+
+    fn on_message(&mut self, from: ValidatorId, message: Message) {
+        let Self { cx, survey, courier, gathering, packer, .. } = self;
+        let is_packer = cx.packers.near.contains(&from);
+        let is_known = match message {
+            Message::Hello(hello) => {
+                packer
+                    .iter_mut()
+                    .for_each(|packer| packer.on_hello(cx, from, hello.clone(), survey.lag_ms(cx)));
+                true
+            }
+            Message::Parcel(parcel) => {
+                packer.iter_mut().for_each(|packer| packer.on_parcel(cx, from, parcel.clone()));
+                true
+            }
+            Message::Welcome(welcome) if is_packer => {
+                survey.on_welcome(cx, from, &welcome);
+                let is_unasked = welcome.hello.is_none();
+                !(gathering.on_welcome(cx, from, *welcome) && is_unasked)
+            }
+            Message::Welcome(_) => true,
+            Message::Taken { packed, queued, backlog_ms } => {
+                if let Some(link) = survey.links.get_mut(&from) {
+                    link.hear_of_backlog(backlog_ms, cx.now);
+                    link.answered.add(packed.len() as f32, cx.now);
+                }
+                courier.on_taken(cx, from, &packed, &queued);
+                true
+            }
+            Message::Deal(shard) => {
+                gathering.relay(cx, from, &shard);
+                gathering.on_shard(cx, from, shard, false)
+            }
+            Message::Shard(shard) => gathering.on_shard(cx, from, shard, false),
+            Message::Repair(shard) => gathering.on_shard(cx, from, shard, true),
+            Message::Want { id, held } => {
+                gathering.answer(cx, from, id, held);
+                true
+            }
+        };
+        if !is_known {
+            survey.hasten(cx);
+        }
+    }
+
+    fn on_done(&mut self, Done { life, outcome }: Done) {
+        let cx = &mut self.cx;
+        match (outcome, &mut self.packer) {
+            _ if life != cx.life => {}
+            (Outcome::Checked(verdicts), _) => self.gathering.on_checked(cx, verdicts),
+            (Outcome::Packed { are_signed, batches }, Some(packer)) => {
+                packer.on_packed(cx, &are_signed, &batches);
+                batches.into_iter().for_each(|(batch, shards)| self.gathering.add_own(cx, batch, shards));
+            }
+            (Outcome::Packed { .. }, None) => {}
+        }
+        if let Some(packer) = &mut self.packer {
+            cx.report.held.iter().for_each(|held| packer.on_held(cx.view.me, held));
+        }
+    }
+
+    fn review(&mut self) {
+        let Self { cx, survey, courier, gathering, packer, .. } = self;
+        let (me, now) = (cx.view.me, cx.now);
+        gathering.review(cx);
+        survey.greet(cx, |packer| gathering.loss(packer, now));
+        courier.send_due(cx, survey, |packer| gathering.load(packer, now));
+        packer
+            .iter_mut()
+            .for_each(|packer| packer.review(cx, || gathering.unpaid(me), |cx| survey.lag_ms(cx)));
+    }
+
+    fn report(&mut self) {
+        let Report { held, gone, packed, .. } = &self.cx.report;
+        if held.len() + gone.len() + packed.len() > 0 || self.was_crowded {
+            let is_crowded = self.cx.bounds.is_crowded(self.gathering.unpaid(self.cx.view.me).all);
+            let has_changed = std::mem::replace(&mut self.was_crowded, is_crowded) != is_crowded;
+            if held.len() + gone.len() + packed.len() > 0 || has_changed {
+                let report = Report { is_crowded, ..std::mem::take(&mut self.cx.report) };
+                self.cx.outputs.push(Output::Report(report));
+            }
+        }
+    }
+}

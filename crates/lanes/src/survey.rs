@@ -1,0 +1,134 @@
+//! Greeting the packers, and so learning how long each lane would take with a parcel.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::RngExt;
+use tessel_protocol::{Time, ValidatorId};
+
+use crate::context::Context;
+use crate::message::{Hello, Message, Welcome};
+
+const SAMPLES: usize = 8;
+const RECENT_SAMPLES: usize = 3;
+/// A packer counts as down once so many greetings in a row have had no answer.
+const MOST_UNANSWERED: u32 = 3;
+/// The first greetings, and those to a packer that is not known, come so many times as often.
+const HASTE: u32 = 4;
+/// A validator's lag is its mean over about this long.
+const LAG_MS: f32 = 8_000.0;
+/// About what a parcel loses when it has no answer.
+const MISS_MS: f32 = 150.0;
+/// The slowest hundredth of parcels wait far longer than the mean.
+const LAG_WEIGHT: u64 = 4;
+
+/// A quantity that halves in a fixed time.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Fading<const HALF_LIFE_MS: u32> {
+    value: f32,
+    at: Time,
+}
+
+impl<const HALF_LIFE_MS: u32> Fading<HALF_LIFE_MS> {
+    pub fn get(&self, now: Time) -> f32 {
+        self.value * (-(now.since(self.at) as f32) / HALF_LIFE_MS as f32).exp2()
+    }
+
+    pub fn add(&mut self, amount: f32, now: Time) {
+        *self = Self { value: self.get(now) + amount, at: now };
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    /// The newest last.
+    round_trips_ms: VecDeque<u16>,
+    unanswered: u32,
+    is_open: bool,
+    lag_ms: u16,
+    /// When it will have packed all that it is known to have.
+    pub free_at_us: u64,
+    /// The parcels that it lately did and did not answer in time.
+    pub answered: Fading<500>,
+    pub missed: Fading<500>,
+    /// What it is held to cost for having lost what it took.
+    pub blamed_ms: Fading<60_000>,
+}
+
+impl Link {
+    fn recent(&self) -> impl Iterator<Item = u64> {
+        self.round_trips_ms.iter().rev().take(RECENT_SAMPLES).map(|&ms| ms.into())
+    }
+
+    /// How long an answer may take, but for the packing.
+    pub fn patience_ms(&self) -> u64 {
+        self.recent().max().unwrap_or(0) * 5 / 4 + LAG_WEIGHT * u64::from(self.lag_ms)
+    }
+
+    /// How long a parcel takes to get there, with all that is held against the lane. `None` if it takes none.
+    pub fn cost_ms(&self, now: Time) -> Option<u64> {
+        let misses = self.missed.get(now) / (self.answered.get(now) + 2.0);
+        let held_ms = (MISS_MS * misses + self.blamed_ms.get(now)) as u64;
+        let way_ms = self.recent().min().filter(|_| self.is_open && self.unanswered <= MOST_UNANSWERED)? / 2;
+        Some(way_ms + LAG_WEIGHT * u64::from(self.lag_ms) + held_ms)
+    }
+
+    pub fn hear_of_backlog(&mut self, backlog_ms: u16, now: Time) {
+        self.free_at_us = 1_000 * (now + u64::from(backlog_ms)).0;
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    pub links: BTreeMap<ValidatorId, Link>,
+    pub next: Time,
+    greeted: Option<Time>,
+    rounds: u32,
+    lag_ms: Fading<{ (LAG_MS * std::f32::consts::LN_2) as u32 }>,
+}
+
+impl Survey {
+    /// A timer has come so late. Whatever arrived meanwhile waited for half of that.
+    pub fn on_lateness(&mut self, late_ms: u64, now: Time) {
+        self.lag_ms.add((late_ms as f32).min(LAG_MS).powi(2) / 2.0 / LAG_MS, now);
+    }
+
+    pub fn lag_ms(&self, cx: &Context) -> u16 {
+        if cx.view.is_behind { u16::MAX } else { self.lag_ms.get(cx.now) as u16 }
+    }
+
+    /// Greets sooner, since some packer does not know this validator, or is not known to it.
+    pub fn hasten(&mut self, cx: &Context) {
+        self.next = self.next.min(self.greeted.map_or(cx.now, |last| last + cx.bounds.period / HASTE));
+    }
+
+    /// Greets every packer if that is due. `loss` is that of its lane.
+    pub fn greet(&mut self, cx: &mut Context, loss: impl Fn(ValidatorId) -> u8) {
+        if cx.now < self.next {
+            return;
+        }
+        self.links.retain(|packer, _| cx.packers.near.contains(packer));
+        let least = |(&packer, link): (_, &Link)| Some((packer, *link.round_trips_ms.iter().min()?));
+        let (round_trips, lag_ms) = (Vec::from_iter(self.links.iter().filter_map(least)), self.lag_ms(cx));
+        for packer in cx.packers.near.clone() {
+            self.links.entry(packer).or_default().unanswered += 1;
+            let hello = Hello { sent: cx.now, round_trips: round_trips.clone(), lag_ms, loss: loss(packer) };
+            cx.send(packer, Message::Hello(hello));
+        }
+        // Validators that started together should not stay in step.
+        let period = if self.rounds < 2 { cx.bounds.period / HASTE } else { cx.bounds.period };
+        self.next = cx.now + period.mul_f32(cx.rng.random_range(0.7..1.0));
+        (self.greeted, self.rounds) = (Some(cx.now), self.rounds.saturating_add(1));
+    }
+
+    pub fn on_welcome(&mut self, cx: &Context, from: ValidatorId, welcome: &Welcome) {
+        let link = self.links.entry(from).or_default();
+        (link.is_open, link.lag_ms, link.unanswered) = (welcome.backlog_ms.is_some(), welcome.lag_ms, 0);
+        link.hear_of_backlog(welcome.backlog_ms.unwrap_or(0), cx.now);
+        if let Some(sent) = welcome.hello.filter(|&sent| sent <= cx.now) {
+            link.round_trips_ms.drain(..link.round_trips_ms.len().saturating_sub(SAMPLES - 1));
+            link.round_trips_ms.push_back(cx.now.since(sent).try_into().unwrap_or(u16::MAX));
+        } else if link.round_trips_ms.is_empty() {
+            self.hasten(cx);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Checking signatures, which is most of the lanes' work. Each job is a function of what it holds.
+
+use std::sync::Arc;
+
+use tessel_ledger::{Addresses, Batch, Entry, Unreadable};
+use tessel_protocol::{Chain, Wallet};
+
+use crate::packer::spare_shards;
+use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard, needed};
+
+pub struct Job {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) life: u32,
+    pub(crate) task: Task,
+}
+
+pub struct Done {
+    pub(crate) life: u32,
+    pub(crate) outcome: Outcome,
+}
+
+pub(crate) enum Task {
+    /// Each is enough shards of one batch.
+    Check { batches: Vec<Vec<Shard>>, addresses: Addresses },
+    /// The batches are numbered from `first` on, and have shards to spare for this `loss`.
+    Pack { parcels: Vec<Vec<Entry>>, first: Label, loss: f32, key: Arc<Wallet> },
+}
+
+pub(crate) enum Outcome {
+    Checked(Vec<(BatchId, Result<Batch, Unreadable>)>),
+    Packed { are_signed: Vec<bool>, batches: Vec<(Batch, Vec<Shard>)> },
+}
+
+impl Job {
+    /// About how many signatures it checks.
+    pub fn transfers(&self) -> usize {
+        const ENTRY_BYTES: usize = 78;
+        match &self.task {
+            Task::Check { batches, .. } => {
+                batches.iter().map(|shards| usize::from(shards[0].label.bytes).div_ceil(ENTRY_BYTES)).sum()
+            }
+            Task::Pack { parcels, .. } => parcels.iter().map(Vec::len).sum(),
+        }
+    }
+
+    pub fn is_packing(&self) -> bool {
+        matches!(self.task, Task::Pack { .. })
+    }
+
+    pub fn run(self) -> Done {
+        let outcome = match self.task {
+            Task::Check { batches, addresses } => Outcome::Checked(check(&self.chain, &batches, &addresses)),
+            Task::Pack { parcels, first, loss, key } => pack(&self.chain, parcels, first, loss, &key),
+        };
+        Done { life: self.life, outcome }
+    }
+}
+
+fn check(
+    chain: &Chain,
+    batches: &[Vec<Shard>],
+    addresses: &Addresses,
+) -> Vec<(BatchId, Result<Batch, Unreadable>)> {
+    let (mut verdicts, mut ids, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    for shards in batches {
+        let label = shards[0].label;
+        let row = label.join(shards).ok_or(Unreadable::Malformed);
+        match row.and_then(|row| Entry::read_row(&row, chain.id(), addresses)) {
+            Ok(row) => (ids.push(label.id), rows.push(row)).0,
+            Err(unreadable) => verdicts.push((label.id, Err(unreadable))),
+        }
+    }
+    let checked = Batch::check_all(rows, chain).into_iter().map(|batch| batch.ok_or(Unreadable::Malformed));
+    verdicts.extend(ids.into_iter().zip(checked));
+    verdicts
+}
+
+fn pack(chain: &Chain, parcels: Vec<Vec<Entry>>, first: Label, loss: f32, key: &Wallet) -> Outcome {
+    let checked = Batch::check_all(parcels, chain);
+    let are_signed = checked.iter().map(Option::is_some).collect();
+    let cut = |(number, (row, batch)): (u32, (Vec<u8>, Batch))| {
+        let shards = needed(row.len()) + spare_shards(needed(row.len()), loss);
+        let label = Label {
+            id: BatchId { number, ..first.id },
+            bytes: row.len() as u16,
+            shards: shards as u8,
+            ..first
+        };
+        (batch, label.cut(&row, chain, key))
+    };
+    let rows = Batch::repack(checked.into_iter().flatten().collect(), MOST_BATCH_BYTES);
+    Outcome::Packed { are_signed, batches: (first.id.number..).zip(rows).map(cut).collect() }
+}

@@ -1,0 +1,104 @@
+//! Nodes, relays and packers that lie.
+
+use tessel_lanes::{BatchId, Bounds, Label, Message, Shard, Welcome};
+use tessel_protocol::{Height, SignedTransfer, Signers, ValidatorId, Wallet};
+
+use crate::net::Net;
+
+const LIAR: ValidatorId = ValidatorId(3);
+const VICTIM: ValidatorId = ValidatorId(0);
+
+fn forged(mut signed: SignedTransfer) -> SignedTransfer {
+    signed.transfer.amount += 1;
+    signed
+}
+
+/// Four validators, of which one has told another of a lane whose key the test holds.
+fn with_a_lying_packer() -> Net {
+    let mut net = Net::new(4);
+    let (key, group) = (Wallet::dev(9).address(), Signers::none(0));
+    let welcome = Welcome { hello: None, run: 7, key, group, backlog_ms: None, lag_ms: 0 };
+    net.post(LIAR, VICTIM, Message::Welcome(welcome.into()));
+    net
+}
+
+fn shards(net: &Net, number: u32, transfers: &[SignedTransfer]) -> Vec<Shard> {
+    let row = net.rows(transfers, 14_000).remove(0);
+    let (id, shards) = (BatchId { packer: LIAR, run: 7, number }, row.len().div_ceil(1_024) as u8 + 1);
+    Label { id, height: Height(0), bytes: row.len() as u16, shards }.cut(&row, &net.chain, &Wallet::dev(9))
+}
+
+fn spread(net: &mut Net, number: u32, transfers: &[SignedTransfer]) {
+    shards(net, number, transfers).into_iter().for_each(|it| net.post(LIAR, VICTIM, Message::Shard(it)));
+}
+
+#[test]
+fn a_parcel_with_a_false_signature_harms_no_other_nodes_parcel() {
+    let mut net = Net::new(4);
+    let transfers = net.transfers(0..3);
+    net.offer(LIAR, &[transfers[1], forged(transfers[2])]);
+    net.offer(ValidatorId(2), &transfers[..1]);
+    net.run(400, |_| true);
+    net.expect_all_to_hold(&transfers[..1]);
+}
+
+#[test]
+fn shards_that_relays_alter_spoil_no_batch() {
+    let mut net = Net::new(30);
+    let (packer, transfers, mut altered) = (net.packer(), net.transfers(0..300), 0);
+    net.offer(packer, &transfers);
+    net.run(2_000, |letter| {
+        if let Message::Shard(shard) | Message::Repair(shard) = &mut letter.message
+            && letter.from != packer
+            && letter.from.0 % 3 == 0
+        {
+            altered += 1;
+            match altered % 4 {
+                0 => shard.piece = shard.piece.iter().map(|byte| !byte).collect(),
+                1 => shard.label.height = Height(1),
+                2 => shard.signature.0[0] ^= 1,
+                _ => shard.index ^= 1,
+            }
+        }
+        true
+    });
+    net.expect_all_to_hold(&transfers);
+    assert!(altered > 100);
+}
+
+#[test]
+fn a_batch_with_a_false_signature_is_not_held_and_closes_its_lane() {
+    let mut net = with_a_lying_packer();
+    let transfers = net.transfers(0..4);
+    for (number, batch) in
+        (0..).zip([&transfers[..1], &[transfers[1], forged(transfers[2])], &transfers[3..]])
+    {
+        spread(&mut net, number, batch);
+        net.run(200, |_| true);
+    }
+    assert_eq!(net.holdings(VICTIM), transfers[..1]);
+}
+
+#[test]
+fn of_two_versions_of_a_batch_only_the_first_is_held() {
+    let mut net = with_a_lying_packer();
+    let transfers = net.transfers(0..100);
+    let [one, other] = [&transfers[..50], &transfers[50..]].map(|half| shards(&net, 0, half));
+    for shard in one.into_iter().zip(other).flat_map(<[_; 2]>::from) {
+        net.post(LIAR, VICTIM, Message::Shard(shard));
+    }
+    net.run(200, |_| true);
+    assert_eq!(net.holdings(VICTIM), transfers[..50]);
+}
+
+#[test]
+fn a_packer_that_floods_has_only_three_windows_kept() {
+    let mut net = with_a_lying_packer();
+    let (window, transfers) = (Bounds::of(&net.chain).lane_window, net.transfers(0..180));
+    for number in 0..(5 * window / 13_000) as u32 {
+        spread(&mut net, number, &transfers);
+        net.run(10, |_| true);
+    }
+    let kept: usize = net.held[VICTIM.index()].iter().map(|held| held.bytes).sum();
+    assert!((2 * window..3 * window + 14_000).contains(&kept), "{kept} bytes of a window of {window}");
+}

@@ -1,0 +1,79 @@
+//! Honest lanes, on links that may lose messages.
+
+use std::collections::BTreeSet;
+
+use tessel_lanes::{Message, packers};
+use tessel_protocol::{Slot, ValidatorId, fixture};
+
+use crate::net::Net;
+
+#[test]
+fn everyone_holds_each_transfer_once_however_often_it_is_offered() {
+    for validators in [1, 4, 30] {
+        let mut net = Net::new(validators);
+        let transfers = net.transfers(0..300);
+        for _ in 0..2 {
+            net.offer(ValidatorId(validators - 1), &transfers);
+            net.run(400, |_| true);
+        }
+        net.expect_all_to_hold(&transfers);
+    }
+}
+
+#[test]
+fn among_many_a_packer_sends_each_shard_once_and_nobody_needs_a_repair() {
+    let mut net = Net::new(30);
+    let (packer, transfers) = (net.packer(), net.transfers(0..150));
+    let (mut dealt, mut most_shards) = (Vec::new(), 0);
+    net.offer(packer, &transfers);
+    net.run(400, |letter| {
+        match &letter.message {
+            Message::Deal(shard) => {
+                dealt.push((shard.label.id, shard.index));
+                most_shards = most_shards.max(shard.label.shards);
+            }
+            Message::Shard(_) => assert_ne!(letter.from, packer),
+            message => assert!(!matches!(message, Message::Want { .. })),
+        }
+        true
+    });
+    net.expect_all_to_hold(&transfers);
+    assert_eq!(BTreeSet::from_iter(&dealt).len(), dealt.len());
+    let needed = net.held[0].iter().map(|held| held.bytes.div_ceil(1_024)).max().unwrap();
+    assert!(needed >= 10 && usize::from(most_shards) <= needed + 2, "{most_shards} shards for {needed}");
+}
+
+#[test]
+fn what_a_third_of_the_relays_keep_to_themselves_is_repaired() {
+    let mut net = Net::new(30);
+    let (packer, transfers) = (net.packer(), net.transfers(0..300));
+    net.offer(packer, &transfers);
+    let mut repairs = 0;
+    net.run(2_000, |letter| {
+        repairs += usize::from(matches!(letter.message, Message::Repair(_)));
+        let is_shard = matches!(letter.message, Message::Shard(_) | Message::Repair(_));
+        !(is_shard && letter.from != packer && letter.from.0 % 3 == 1)
+    });
+    net.expect_all_to_hold(&transfers);
+    assert!(repairs > 0);
+}
+
+#[test]
+fn a_batch_that_is_lost_whole_is_missed_when_the_next_comes() {
+    let mut net = Net::new(4);
+    let transfers = net.transfers(0..3);
+    for (transfer, is_lost) in transfers.iter().zip([false, true, false]) {
+        net.offer(net.packer(), &[*transfer]);
+        net.run(400, |letter| !(is_lost && matches!(letter.message, Message::Shard(_))));
+    }
+    net.expect_all_to_hold(&transfers);
+}
+
+#[test]
+fn lanes_change_hands_one_at_a_time_and_everyone_gets_a_turn() {
+    let chain = fixture::credulous_chain(60);
+    let each = Vec::from_iter((0..4_000).map(|slot| packers(&chain, Slot(slot))));
+    assert!(each.iter().all(|packers| (9..=16).contains(&packers.len())));
+    assert!(each.windows(2).all(|pair| pair[1].difference(&pair[0]).count() <= 1));
+    assert_eq!(BTreeSet::from_iter(each.iter().flatten()).len(), 60);
+}

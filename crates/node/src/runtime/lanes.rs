@@ -1,0 +1,176 @@
+//! Runs the lanes' machine, apart from the thread that votes.
+//!
+//! Thousands of shards come in a second, and waking a thread for each would cost more than reading it. So the receiving
+//! thread and the checkers run the machine themselves, on their own inputs and on any that wait. Whoever finds it busy
+//! leaves its input and goes on, so no thread waits for another. The `lanes` thread serves the timers and the core.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tessel_lanes::{Input, Output};
+use tessel_network::transport::{Delivery, Sender};
+use tessel_protocol::{Time, encode};
+use tessel_replica::Message;
+
+use super::CoreInbox;
+use super::workers::Spawn;
+
+/// So many messages may wait for a machine whose thread has lost its processor. That is 20 MB at most.
+const MOST_WAITING: usize = 16_384;
+
+/// Dropping it stops the thread.
+pub(super) struct LaneThread {
+    pub lanes: Arc<Lanes>,
+    thread: Option<JoinHandle<()>>,
+}
+
+pub(super) struct Lanes {
+    machine: Mutex<tessel_lanes::Lanes>,
+    waiting: Mutex<Waiting>,
+    woken: Condvar,
+    transport: OnceLock<Sender>,
+    core: Arc<CoreInbox>,
+    spawn: Spawn,
+    began: Instant,
+}
+
+#[derive(Default)]
+struct Waiting {
+    inputs: VecDeque<Input>,
+    /// The machine's deadline, and until when the thread sleeps.
+    due: Option<Time>,
+    alarm: Option<Time>,
+    is_called: bool,
+    is_closed: bool,
+}
+
+impl LaneThread {
+    pub fn start(core: Arc<CoreInbox>, spawn: Spawn) -> std::io::Result<Self> {
+        let lanes = Arc::new(Lanes {
+            machine: Mutex::new(tessel_lanes::Lanes::new(rand::random())),
+            waiting: Mutex::default(),
+            woken: Condvar::new(),
+            transport: OnceLock::new(),
+            began: Instant::now(),
+            core,
+            spawn,
+        });
+        let served = Arc::clone(&lanes);
+        let thread = thread::Builder::new().name("lanes".into()).spawn(move || served.serve())?;
+        Ok(Self { lanes, thread: Some(thread) })
+    }
+}
+
+impl Drop for LaneThread {
+    fn drop(&mut self) {
+        self.lanes.waiting.lock().is_closed = true;
+        self.lanes.woken.notify_one();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Lanes {
+    pub fn send_by(&self, transport: Sender) {
+        _ = self.transport.set(transport);
+    }
+
+    /// For the core, which must not be drawn into this work.
+    pub fn post(&self, input: Input) {
+        let mut waiting = self.waiting.lock();
+        waiting.inputs.push_back(input);
+        waiting.is_called = true;
+        self.woken.notify_one();
+    }
+
+    /// Handles what is for the lanes among these, and says how many found no room.
+    pub fn receive(self: &Arc<Self>, deliveries: &[Delivery]) -> usize {
+        let open = |Delivery { from, message, .. }: &Delivery| {
+            Some(Input::Message {
+                from: *from,
+                message: borsh::from_slice(Message::for_lanes(message)?).ok()?,
+            })
+        };
+        let inputs = Vec::from_iter(deliveries.iter().filter_map(open));
+        let unread = {
+            let waiting = &mut self.waiting.lock().inputs;
+            let (room, count) = (MOST_WAITING.saturating_sub(waiting.len()), inputs.len());
+            waiting.extend(inputs.into_iter().take(room));
+            count.saturating_sub(room)
+        };
+        self.drive();
+        unread
+    }
+
+    fn now(&self) -> Time {
+        Time(self.began.elapsed().as_millis() as u64)
+    }
+
+    fn serve(self: &Arc<Self>) {
+        loop {
+            let mut waiting = self.waiting.lock();
+            while !std::mem::take(&mut waiting.is_called) {
+                waiting.alarm = waiting.due;
+                match waiting.due {
+                    _ if waiting.is_closed => return,
+                    Some(due) if due <= self.now() => {
+                        (waiting.due, waiting.is_called) = (None, true);
+                        waiting.inputs.push_back(Input::Tick);
+                    }
+                    Some(due) => {
+                        _ = self.woken.wait_until(&mut waiting, self.began + Duration::from_millis(due.0))
+                    }
+                    None => self.woken.wait(&mut waiting),
+                }
+            }
+            drop(waiting);
+            self.drive();
+        }
+    }
+
+    /// Whoever holds the machine looks at the inputs again after letting go of it, so none is left waiting.
+    fn drive(self: &Arc<Self>) {
+        while !self.waiting.lock().inputs.is_empty()
+            && let Some(mut machine) = self.machine.try_lock()
+        {
+            let (inputs, mut outputs) = (std::mem::take(&mut self.waiting.lock().inputs), Vec::new());
+            let now = self.now();
+            inputs.into_iter().for_each(|input| machine.handle(now, input, &mut outputs));
+            outputs.into_iter().for_each(|output| self.carry_out(output));
+            let mut waiting = self.waiting.lock();
+            waiting.due = machine.deadline();
+            if waiting.due.is_some_and(|due| waiting.alarm.is_none_or(|alarm| due < alarm)) {
+                waiting.alarm = waiting.due;
+                self.woken.notify_one();
+            }
+        }
+    }
+
+    fn carry_out(self: &Arc<Self>, output: Output) {
+        match output {
+            Output::Send { to, message } => {
+                if let Some(transport) = self.transport.get() {
+                    transport.send(
+                        to,
+                        message.priority(),
+                        message.purpose(),
+                        encode(&Message::Lane(message)).into(),
+                    );
+                }
+            }
+            Output::Work(job) => {
+                let lanes = Arc::downgrade(self);
+                (self.spawn)(Box::new(move || {
+                    let done = job.run();
+                    if let Some(lanes) = lanes.upgrade() {
+                        lanes.waiting.lock().inputs.push_back(Input::Done(done));
+                        lanes.drive();
+                    }
+                }));
+            }
+            Output::Report(report) => self.core.push_own(tessel_replica::Input::Lanes(report)),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! C3: making the block that a leader has outlined, from the batches that are here.
+//!
+//! One block is made at a time, and at most two for a round: by its leader's outline, and by one that a peer has passed on.
+//! The result counts only if it matches the header. Otherwise, or if batches stay missing, the body is fetched and checked whole.
+
+use std::collections::BTreeMap;
+
+use tessel_consensus::LONGEST_RUN;
+use tessel_lanes::Input;
+use tessel_protocol::{Interval, Round, Time, ValidatorId};
+
+use crate::chain::{Block, Blocks, Place, Stage};
+use crate::context::Context;
+use crate::notice::Notice;
+use crate::outline::Outline;
+use crate::work::{Finished, Task};
+
+/// A validator that has paused finds so many rounds' outlines, and their batches, waiting.
+const KEPT_ROUNDS: u32 = 64;
+/// The body is fetched once batches have been missing for so long.
+const PATIENCE: Interval = Interval::from_millis(800);
+
+#[derive(Default)]
+pub struct Assembling {
+    rounds: BTreeMap<Round, Outlined>,
+    /// The round that a worker has, and since when.
+    running: Option<(Round, Time)>,
+}
+
+struct Outlined {
+    outline: Outline,
+    is_leaders: bool,
+    patient_until: Time,
+    progress: Progress,
+}
+
+enum Progress {
+    Waiting,
+    Running,
+    /// It waits for its header.
+    Made(Box<Finished>),
+    Over,
+}
+
+fn is_wanted(block: &Block) -> bool {
+    matches!(block.stage, Stage::Waiting) && block.place > Place::Loose
+}
+
+impl Assembling {
+    /// `leader` is that of the outline's round. Anyone else is believed only about a header that is here.
+    pub fn on_outline(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        leader: ValidatorId,
+        outline: &Outline,
+    ) {
+        let (round, present, is_leaders) = (outline.round, blocks.round(), from == leader);
+        let is_near = (present - KEPT_ROUNDS..=present + LONGEST_RUN).contains(&round);
+        let is_news = match self.rounds.get(&round) {
+            Some(known) => is_leaders && !known.is_leaders && known.outline != *outline,
+            None => is_leaders || blocks.of_round(round).any(|block| outline.suits(&block.header)),
+        };
+        if is_near && is_news && round > blocks.root().checkpoint.round {
+            let batches = Vec::from_iter(cx.shelf.lacks(&outline.batches));
+            if !batches.is_empty() {
+                cx.notify(Notice::ForLanes(Input::Want { batches, leader }));
+            }
+            let (outline, patient_until) = (outline.clone(), cx.now + cx.chain.duration_of(PATIENCE));
+            self.rounds
+                .insert(round, Outlined { outline, is_leaders, patient_until, progress: Progress::Waiting });
+            cx.notify(Notice::Changed);
+        }
+    }
+
+    /// Returns how long the worker took.
+    pub fn on_made(&mut self, cx: &Context, made: Option<Finished>) -> Option<u64> {
+        let (round, since) = self.running.take()?;
+        let outlined = self.rounds.get_mut(&round).filter(|it| matches!(it.progress, Progress::Running))?;
+        outlined.progress = made.map_or(Progress::Over, |made| Progress::Made(made.into()));
+        Some(cx.now.since(since))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn awaits_batches(&self) -> bool {
+        self.rounds.values().any(|outlined| matches!(outlined.progress, Progress::Waiting))
+    }
+
+    /// The rounds whose bodies need not be fetched, since they are about to be made here.
+    pub fn expected(&self, cx: &Context, blocks: &Blocks) -> Vec<Round> {
+        let is_expected = |Outlined { outline, patient_until, progress, .. }: &&Outlined| {
+            let is_coming = match progress {
+                Progress::Waiting => {
+                    cx.now < *patient_until || cx.shelf.lacks(&outline.batches).next().is_none()
+                }
+                Progress::Running | Progress::Made(_) => true,
+                Progress::Over => false,
+            };
+            is_coming && blocks.of_round(outline.round).all(|block| outline.suits(&block.header))
+        };
+        self.rounds.values().filter(is_expected).map(|outlined| outlined.outline.round).collect()
+    }
+
+    /// When a body may next have to be fetched after all.
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        let waiting = self.rounds.values().filter(|outlined| matches!(outlined.progress, Progress::Waiting));
+        waiting.map(|outlined| outlined.patient_until).filter(|&until| until > now).min()
+    }
+
+    /// Compares what is made with its header, and has the next block made.
+    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks) {
+        let (present, root) = (blocks.round(), blocks.root().checkpoint.round);
+        self.rounds.retain(|&round, _| round > root && round + KEPT_ROUNDS >= present);
+        for (&round, Outlined { outline, progress, .. }) in &mut self.rounds {
+            let of_round = || blocks.of_round(round).filter(|block| outline.suits(&block.header));
+            let block = of_round().max_by_key(|block| blocks.is_certified(block));
+            match (&*progress, block) {
+                (_, Some(block)) if !matches!(block.stage, Stage::Waiting) => *progress = Progress::Over,
+                _ if !blocks.may_execute() => {}
+                (Progress::Made(_), Some(block)) if is_wanted(block) => {
+                    if let Progress::Made(made) = std::mem::replace(progress, Progress::Over) {
+                        made.validate(&block.header)
+                            .into_iter()
+                            .for_each(|it| cx.notify(Notice::Assembled(it.into())));
+                    }
+                }
+                (Progress::Waiting, _) if self.running.is_none() => {
+                    // An outline may overtake the certificate that starts its round.
+                    let is_due = (present..=present + 1).contains(&round)
+                        || block.is_some_and(|it| blocks.is_certified(it));
+                    if is_due
+                        && blocks.state_at(outline.parent).is_some()
+                        && let Some(batches) = cx.shelf.find(&outline.batches)
+                        && let Some(execution) = blocks.start_child(&cx.chain, outline.parent, outline.beat)
+                    {
+                        (*progress, self.running) = (Progress::Running, Some((round, cx.now)));
+                        cx.work(Task::Assemble { execution, outline: outline.clone().into(), batches });
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The checked batches that a block may be made of. The lanes say which come and go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tessel_lanes::{BatchId, Bounds, Held};
+use tessel_protocol::{Chain, Checkpoint, Height};
+
+use crate::outline::{Citations, MOST_PAGES, page_of};
+
+#[derive(Default)]
+pub struct Shelf {
+    batches: BTreeMap<BatchId, Held>,
+    bytes: usize,
+    /// The batches that each block has emptied, until it is final or abandoned.
+    emptied: BTreeMap<Checkpoint, Arc<[BatchId]>>,
+}
+
+/// C2: a block runs its batches by their heights, so the oldest go first. Any part of them keeps that order.
+fn sorted(mut batches: Vec<Held>) -> Vec<Held> {
+    batches.sort_unstable_by_key(|held| (held.height, held.id));
+    batches.dedup_by_key(|held| held.id);
+    batches
+}
+
+impl Shelf {
+    /// Some of them may be in blocks that are not final yet.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn update(&mut self, held: Vec<Held>, gone: &[BatchId]) {
+        for held in held {
+            self.bytes += held.bytes;
+            self.bytes -= self.batches.insert(held.id, held).map_or(0, |before| before.bytes);
+        }
+        self.bytes -= gone.iter().filter_map(|id| self.batches.remove(id)).map(|it| it.bytes).sum::<usize>();
+    }
+
+    pub fn on_valid(&mut self, block: Checkpoint, emptied: &Arc<[BatchId]>) {
+        self.emptied.extend((!emptied.is_empty()).then(|| (block, Arc::clone(emptied))));
+    }
+
+    /// Returns the batches that this block has emptied.
+    pub fn on_final(&mut self, block: Checkpoint) -> Option<Arc<[BatchId]>> {
+        let emptied = self.emptied.remove(&block);
+        self.emptied.retain(|other, _| other.round > block.round);
+        emptied
+    }
+
+    /// Those that a block of this height may cite after these `ancestors`, as far as an outline has room. Every lane has an equal part of that.
+    pub fn offer(
+        &self,
+        chain: &Chain,
+        height: Height,
+        ancestors: impl Iterator<Item = Checkpoint>,
+    ) -> Vec<Held> {
+        let bounds = Bounds::of(chain);
+        let mut pages = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut count = 0;
+        let mut has_room = |held: &Held| {
+            let of_lane = pages.entry(held.id.packer).or_default();
+            let may_add = count < MOST_PAGES && of_lane.len() < (MOST_PAGES / bounds.lanes).max(4) - 1;
+            count += usize::from(may_add && of_lane.insert(page_of(held.id)));
+            of_lane.contains(&page_of(held.id))
+        };
+        let emptied = ancestors.take(bounds.lifetime as usize).filter_map(|block| self.emptied.get(&block));
+        let emptied = BTreeSet::from_iter(emptied.flat_map(|ids| ids.iter()));
+        let is_live = |held: &&Held| height <= held.height + bounds.lifetime && !emptied.contains(&held.id);
+        let live = self.batches.values().filter(is_live);
+        sorted(live.cloned().collect()).into_iter().filter(|held| has_room(held)).collect()
+    }
+
+    pub fn lacks(&self, cited: &Citations) -> impl Iterator<Item = BatchId> {
+        cited.ids().filter(|id| !self.batches.contains_key(id))
+    }
+
+    /// `None` unless they are all here.
+    pub fn find(&self, cited: &Citations) -> Option<Vec<Held>> {
+        cited.ids().map(|id| self.batches.get(&id).cloned()).collect::<Option<_>>().map(sorted)
+    }
+}
