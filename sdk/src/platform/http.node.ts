@@ -10,6 +10,8 @@ import { type Calling, plainAgent, secureAgent } from "./agents.js";
 import type { Answer, Exchange } from "./primitives.js";
 import { proxyFor } from "./proxy.js";
 
+const STALE: (string | undefined)[] = ["ECONNRESET", "EPIPE"];
+
 /** It undoes no compression. */
 export const exchange: Exchange = async (url, headers, json, read, signal, isBackground) => {
   signal.throwIfAborted();
@@ -24,17 +26,25 @@ export const exchange: Exchange = async (url, headers, json, read, signal, isBac
   });
   if (isBackground) request.on("socket", (socket) => socket.unref());
   let abort = () => {};
+  let isAwaited = true;
   try {
     return await new Promise((resolve, reject) => {
       signal.addEventListener("abort", (abort = () => reject(signal.reason)));
       request
-        .on("error", reject)
-        .on("response", (response) =>
-          read(response).then((text) => resolve(answerOf(response, text)), reject),
-        );
+        .on("error", (error: NodeJS.ErrnoException) => {
+          // The node closed an idle connection just as it was used again. Each try uses one up, so this ends.
+          const isStale = request.reusedSocket && isAwaited && STALE.includes(error.code);
+          if (isStale) resolve(exchange(url, headers, json, read, signal, isBackground));
+          else reject(error);
+        })
+        .on("response", (response) => {
+          isAwaited = false;
+          read(response).then((text) => resolve(answerOf(response, text)), reject);
+        });
       request.end(json);
     });
   } finally {
+    isAwaited = false;
     signal.removeEventListener("abort", abort);
     // A connection whose request and answer are both whole is back in the pool by now, and stays open.
     request.destroy();
