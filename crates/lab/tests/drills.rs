@@ -175,35 +175,44 @@ fn twins_fork_the_chain_and_are_convicted() {
     assert!(drill.path("out/evidence/0.json").exists() && drill.path("out/evidence/1.json").exists());
 }
 
+/// The command lines of a drill's validators that are stopped.
+fn stopped(validators: &[PathBuf]) -> Vec<String> {
+    let is_stopped = |it: &&PathBuf| fs::read_to_string(it.join("stat")).unwrap().contains(") T ");
+    validators.iter().filter(is_stopped).map(|it| fs::read_to_string(it.join("cmdline")).unwrap()).collect()
+}
+
 #[test]
-fn a_slow_validator_is_stopped_and_continued_by_turns_until_that_ends() {
+fn a_slow_validator_is_stopped_and_continued_by_turns() {
+    let drill = Drill::new(json!({"validators": 4, "duration_s": 600,
+        "faults": [{"at_s": 0, "do": "slow", "validators": [2], "factor": 2}]}));
+    let mut process = drill.command("drill", "out").stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
+    assert!(said.any(|line| line.unwrap().ends_with("slow")));
+    let validators = validators_in(drill.folder.path());
+    for _ in 0..3 {
+        let is_alone = || matches!(&stopped(&validators)[..], [it] if it.contains("site.json\x002\0"));
+        wait_until("it alone is stopped", is_alone);
+        wait_until("it runs", || stopped(&validators).is_empty());
+    }
+    process.kill().unwrap();
+    process.wait().unwrap();
+    wait_until("the validators are gone", || processes_in(drill.folder.path()) == 0);
+}
+
+#[test]
+fn a_validator_that_is_no_longer_slow_is_never_stopped() {
     let drill =
         Drill::new(json!({"validators": 4, "duration_s": 12, "load": {"per_second": 20, "wallets": 100},
         "faults": [{"at_s": 0, "do": "slow", "validators": [2], "factor": 2},
             {"at_s": 6, "do": "slow", "validators": [2], "factor": 1}]}));
     let mut process = drill.command("drill", "out").stderr(Stdio::piped()).spawn().unwrap();
     let mut said = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
-    let mut await_fault = || assert!(said.any(|line| line.unwrap().ends_with("slow")));
-    await_fault();
+    (0..2).for_each(|_| assert!(said.any(|line| line.unwrap().ends_with("slow"))));
     let validators = validators_in(drill.folder.path());
-    let stopped = || {
-        let is_stopped = |it: &&PathBuf| fs::read_to_string(it.join("stat")).unwrap().contains(") T ");
-        Vec::from_iter(
-            validators.iter().filter(is_stopped).map(|it| fs::read_to_string(it.join("cmdline")).unwrap()),
-        )
-    };
-    for _ in 0..3 {
-        wait_until(
-            "it alone is stopped",
-            || matches!(&stopped()[..], [it] if it.contains("site.json\x002\0")),
-        );
-        wait_until("it runs", || stopped().is_empty());
-    }
-    await_fault();
-    wait_until("it runs", || stopped().is_empty());
+    wait_until("it runs", || stopped(&validators).is_empty());
     for _ in 0..40 {
         std::thread::sleep(Duration::from_millis(7));
-        assert!(stopped().is_empty());
+        assert!(stopped(&validators).is_empty());
     }
     assert!(process.wait().unwrap().success());
 }

@@ -1,6 +1,6 @@
 //! What makes old blocks and states quick to prove.
 //!
-//! A *span* is a file about a run of blocks. Its [sections](super::sections) are, in order: each block's guide; the crown
+//! A *span* is a file about a run of blocks. Its [sections] are, in order: each block's guide; the crown
 //! before the first block, and after each; and for each range of accounts, the sums of what the blocks did to it.
 //! At the end of some spans every balance and nonce is *saved*, in a file with a section for each range.
 
