@@ -23,7 +23,6 @@ const NEAR_MS: u64 = 10;
 const EASY_BYTES_S: f32 = 250_000.0;
 /// For checking, coding and the answer, besides two ticks.
 const PACKING_MS: u64 = 60;
-const BLAME_MS: f32 = 400.0;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
@@ -101,8 +100,12 @@ impl Courier {
         if due.is_empty() {
             return;
         }
-        for packer in due.iter().filter(|it| !it.is_queued).filter_map(|it| it.packer) {
-            survey.links.get_mut(&packer).into_iter().for_each(|link| link.missed.add(1.0, cx.now));
+        for flight in &due {
+            match flight.packer.and_then(|packer| survey.links.get_mut(&packer)) {
+                Some(link) if !flight.is_queued => link.missed.add(1.0, cx.now),
+                Some(link) if flight.parcel.bid.is_some() => link.blame(cx.now),
+                _ => {}
+            }
         }
         let costs = costs_us(cx, survey, load);
         for mut flight in due {
@@ -126,14 +129,16 @@ impl Courier {
                 flight.due =
                     cx.now + (patience_ms << flight.tries.saturating_sub(PROMPT_TRIES).min(MOST_DOUBLINGS));
                 cx.send(packer, Message::Parcel(flight.parcel.clone()));
+                // A silent packer may show it to the next one, and to nobody else.
+                flight.parcel.is_again = true;
             }
             flight.tries += 1;
             self.file(flight);
         }
     }
 
-    /// Only the word of the packer that has a parcel counts.
-    pub fn on_taken(&mut self, cx: &mut Context, from: ValidatorId, packed: &[u32], queued: &[u32]) {
+    /// Only the word of the packer that has a parcel counts. Returns how many it has packed.
+    pub fn on_taken(&mut self, cx: &mut Context, from: ValidatorId, packed: &[u32], queued: &[u32]) -> usize {
         let is_with =
             |this: &Self, serial| this.flights.get(serial).is_some_and(|it| it.packer == Some(from));
         for serial in queued {
@@ -143,16 +148,18 @@ impl Courier {
                 self.take(*serial).map(waits).into_iter().for_each(|flight| self.file(flight));
             }
         }
+        let flying = self.flights.len();
         for serial in packed {
             if is_with(self, serial) {
                 self.take(*serial).into_iter().for_each(|flight| report(cx, flight, from));
             }
         }
+        flying - self.flights.len()
     }
 
     pub fn blame(cx: &Context, survey: &mut Survey, packers: &[ValidatorId]) {
         for (_, link) in survey.links.iter_mut().filter(|(packer, _)| packers.contains(packer)) {
-            link.blamed_ms.add((BLAME_MS - link.blamed_ms.get(cx.now) / 2.0).max(0.0), cx.now);
+            link.blame(cx.now);
         }
     }
 }

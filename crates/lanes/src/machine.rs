@@ -13,7 +13,7 @@ use crate::courier::Courier;
 use crate::gathering::Gathering;
 use crate::interface::{Input, Output, Report, View};
 use crate::message::Message;
-use crate::packer::Packer;
+use crate::packer::{LARGEST_GROUP, Packer};
 use crate::packers::Packers;
 use crate::survey::Survey;
 use crate::work::{Done, Outcome};
@@ -166,18 +166,18 @@ impl Seated {
                 packer.iter_mut().for_each(|packer| packer.on_parcel(cx, from, parcel.clone()));
                 true
             }
-            Message::Welcome(welcome) if is_packer => {
+            Message::Welcome(welcome) if is_packer && welcome.group.count() <= LARGEST_GROUP => {
                 survey.on_welcome(cx, from, &welcome);
                 let is_unasked = welcome.hello.is_none();
                 !(gathering.on_welcome(cx, from, *welcome) && is_unasked)
             }
             Message::Welcome(_) => true,
             Message::Taken { packed, queued, backlog_ms } => {
+                let answered = courier.on_taken(cx, from, &packed, &queued);
                 if let Some(link) = survey.links.get_mut(&from) {
                     link.hear_of_backlog(backlog_ms, cx.now);
-                    link.answered.add(packed.len() as f32, cx.now);
+                    link.answered.add(answered as f32, cx.now);
                 }
-                courier.on_taken(cx, from, &packed, &queued);
                 true
             }
             Message::Deal(shard) => {
@@ -218,15 +218,17 @@ impl Seated {
         gathering.review(cx);
         survey.greet(cx, |packer| gathering.loss(packer, now));
         courier.send_due(cx, survey, |packer| gathering.load(packer, now));
+        let bounds = cx.bounds;
         packer
             .iter_mut()
-            .for_each(|packer| packer.review(cx, || gathering.unpaid(me), |cx| survey.lag_ms(cx)));
+            .for_each(|packer| packer.review(cx, || gathering.unpaid(me, &bounds), |cx| survey.lag_ms(cx)));
     }
 
     fn report(&mut self) {
         let Report { held, gone, packed, .. } = &self.cx.report;
         if held.len() + gone.len() + packed.len() > 0 || self.was_crowded {
-            let is_crowded = self.cx.bounds.is_crowded(self.gathering.unpaid(self.cx.view.me).all);
+            let is_crowded =
+                self.cx.bounds.is_crowded(self.gathering.unpaid(self.cx.view.me, &self.cx.bounds).all);
             let has_changed = std::mem::replace(&mut self.was_crowded, is_crowded) != is_crowded;
             if held.len() + gone.len() + packed.len() > 0 || has_changed {
                 let report = Report { is_crowded, ..std::mem::take(&mut self.cx.report) };

@@ -18,8 +18,11 @@ const HASTE: u32 = 4;
 const LAG_MS: f32 = 8_000.0;
 /// About what a parcel loses when it has no answer.
 const MISS_MS: f32 = 150.0;
+const BLAME_MS: f32 = 400.0;
 /// The slowest hundredth of parcels wait far longer than the mean.
 const LAG_WEIGHT: u64 = 4;
+/// A round trip counts for no more than twice the least, and this.
+const SPREAD_MS: u64 = 200;
 
 /// A quantity that halves in a fixed time.
 #[derive(Default, Clone, Copy)]
@@ -42,6 +45,8 @@ impl<const HALF_LIFE_MS: u32> Fading<HALF_LIFE_MS> {
 pub(crate) struct Link {
     /// The newest last.
     round_trips_ms: VecDeque<u16>,
+    /// When the greetings left that it has not answered.
+    greetings: VecDeque<Time>,
     unanswered: u32,
     is_open: bool,
     lag_ms: u16,
@@ -51,7 +56,7 @@ pub(crate) struct Link {
     pub answered: Fading<500>,
     pub missed: Fading<500>,
     /// What it is held to cost for having lost what it took.
-    pub blamed_ms: Fading<60_000>,
+    blamed_ms: Fading<60_000>,
 }
 
 impl Link {
@@ -61,7 +66,9 @@ impl Link {
 
     /// How long an answer may take, but for the packing.
     pub fn patience_ms(&self) -> u64 {
-        self.recent().max().unwrap_or(0) * 5 / 4 + LAG_WEIGHT * u64::from(self.lag_ms)
+        // Its cost goes by the least, so a packer must not gain time by one late answer.
+        let most = self.recent().min().map_or(0, |least| 2 * least + SPREAD_MS);
+        self.recent().max().unwrap_or(0).min(most) * 5 / 4 + LAG_WEIGHT * u64::from(self.lag_ms)
     }
 
     /// How long a parcel takes to get there, with all that is held against the lane. `None` if it takes none.
@@ -70,6 +77,18 @@ impl Link {
         let held_ms = (MISS_MS * misses + self.blamed_ms.get(now)) as u64;
         let way_ms = self.recent().min().filter(|_| self.is_open && self.unanswered <= MOST_UNANSWERED)? / 2;
         Some(way_ms + LAG_WEIGHT * u64::from(self.lag_ms) + held_ms)
+    }
+
+    /// Each greeting has one answer, and a wrong guess spoils them all. So no packer can seem nearer than it is.
+    fn was_greeted_at(&mut self, sent: Time) -> bool {
+        let place = self.greetings.iter().position(|&it| it == sent);
+        self.greetings.drain(..place.map_or(self.greetings.len(), |place| place + 1));
+        place.is_some()
+    }
+
+    /// It has lost what it took.
+    pub fn blame(&mut self, now: Time) {
+        self.blamed_ms.add((BLAME_MS - self.blamed_ms.get(now) / 2.0).max(0.0), now);
     }
 
     pub fn hear_of_backlog(&mut self, backlog_ms: u16, now: Time) {
@@ -110,7 +129,10 @@ impl Survey {
         let least = |(&packer, link): (_, &Link)| Some((packer, *link.round_trips_ms.iter().min()?));
         let (round_trips, lag_ms) = (Vec::from_iter(self.links.iter().filter_map(least)), self.lag_ms(cx));
         for packer in cx.packers.near.clone() {
-            self.links.entry(packer).or_default().unanswered += 1;
+            let link = self.links.entry(packer).or_default();
+            link.unanswered += 1;
+            link.greetings.drain(..link.greetings.len().saturating_sub(SAMPLES - 1));
+            link.greetings.push_back(cx.now);
             let hello = Hello { sent: cx.now, round_trips: round_trips.clone(), lag_ms, loss: loss(packer) };
             cx.send(packer, Message::Hello(hello));
         }
@@ -124,7 +146,7 @@ impl Survey {
         let link = self.links.entry(from).or_default();
         (link.is_open, link.lag_ms, link.unanswered) = (welcome.backlog_ms.is_some(), welcome.lag_ms, 0);
         link.hear_of_backlog(welcome.backlog_ms.unwrap_or(0), cx.now);
-        if let Some(sent) = welcome.hello.filter(|&sent| sent <= cx.now) {
+        if let Some(sent) = welcome.hello.filter(|&sent| link.was_greeted_at(sent)) {
             link.round_trips_ms.drain(..link.round_trips_ms.len().saturating_sub(SAMPLES - 1));
             link.round_trips_ms.push_back(cx.now.since(sent).try_into().unwrap_or(u16::MAX));
         } else if link.round_trips_ms.is_empty() {

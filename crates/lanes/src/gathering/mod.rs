@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tessel_ledger::Batch;
 use tessel_protocol::{AccountNumber, Address, Height, Signers, Time, ValidatorId};
 
-use crate::bounds::Allowance;
+use crate::bounds::{Allowance, Bounds};
 use crate::context::Context;
 use crate::interface::Held;
 use crate::message::Welcome;
@@ -123,9 +123,10 @@ impl Gathering {
         self.repair(cx);
     }
 
-    pub fn unpaid(&self, me: ValidatorId) -> Unpaid {
+    /// No lane counts for more than its window, so a few cannot make all seem crowded.
+    pub fn unpaid(&self, me: ValidatorId, bounds: &Bounds) -> Unpaid {
         let own = self.lanes.get(&me).map_or(0, |lane| lane.unpaid);
-        Unpaid { own, all: self.lanes.values().map(|lane| lane.unpaid).sum() }
+        Unpaid { own, all: self.lanes.values().map(|lane| lane.unpaid.min(bounds.lane_window)).sum() }
     }
 
     /// A lane's bytes in a second.

@@ -56,6 +56,7 @@ impl Gathering {
         let pace = Pace { per_second, burst: per_second.max(LEAST_RELAYED_BURST) };
         if let Some(lane) = self.lanes.get_mut(&from).filter(|_| shard.label.id.packer == from)
             && let Some(group) = lane.group.as_ref().filter(|_| cx.packers.near.contains(&from))
+            && shard.root().is_some()
             && lane.relayed.try_spend(group.count() * (shard.piece.len() + FRAMING_BYTES), pace, cx.now)
         {
             let chain = cx.view.chain.clone();
@@ -115,7 +116,7 @@ impl Gathering {
             }
         } else if run.is_closed && !is_cited {
             return true;
-        } else if from != id.packer && !shard.is_signed(root, run.key, &cx.view.chain) {
+        } else if !shard.is_signed(root, run.key, &cx.view.chain) {
             run.forgers.insert(from);
             return true;
         } else {
@@ -129,7 +130,9 @@ impl Gathering {
                     Place::new(height, Stage::Gathering(Wait::begin(cx, &mut self.repairs, id)))
                 });
             }
-            lane.quota.spend(usize::from(label.bytes).saturating_sub(cx.bounds.charge(0)), pace, cx.now);
+            // A leader could otherwise use up a lane's quota, by citing its old batches.
+            let rest = usize::from(label.bytes).saturating_sub(cx.bounds.charge(0));
+            lane.quota.spend(if is_cited { 0 } else { rest }, pace, cx.now);
             lane.load.add(label.bytes.into(), cx.now);
             self.uncounted.extend((!is_repair).then_some((cx.now, id)));
             if let Some(place) = self.places.get_mut(&id) {

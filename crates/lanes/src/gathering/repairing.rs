@@ -30,6 +30,8 @@ const SOURCES_ASKERS: usize = 24;
 /// What a peer may be sent again: the first, and an even share of the second.
 const ANSWERED_BYTES_S: usize = 32_000;
 const SHARED_BYTES_S: usize = 16_000_000;
+/// What all of them together may, which leaves most of an uplink to the lanes themselves.
+const ALL_ANSWERS: Pace = Pace { per_second: 4_000_000, burst: 2_000_000 };
 
 pub(super) struct Wait {
     due: Time,
@@ -53,6 +55,7 @@ impl Wait {
 pub(super) struct Repairs {
     dues: BTreeSet<(Time, BatchId)>,
     answered: BTreeMap<ValidatorId, Allowance>,
+    all_answered: Allowance,
 }
 
 fn answering(cx: &Context) -> Pace {
@@ -90,7 +93,7 @@ impl Gathering {
     pub fn want(&mut self, cx: &Context, batches: &[BatchId], leader: ValidatorId) -> bool {
         self.checks.is_awaited = true;
         let mut are_known = true;
-        for &id in batches.iter().take(MOST_CITED) {
+        for &id in batches.iter().filter(|id| cx.packers.near.contains(&id.packer)).take(MOST_CITED) {
             if self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run)).is_none() {
                 are_known = false;
                 continue;
@@ -139,7 +142,9 @@ impl Gathering {
         let short = shards[0].label.needed().saturating_sub(held.count_ones() as usize);
         for shard in shards.iter().filter(|shard| held >> shard.index & 1 == 0).take(short) {
             let cost = shard.piece.len().max(256);
-            if self.repairs.answered.entry(to).or_default().try_spend(cost, answering(cx), cx.now) {
+            if self.repairs.answered.entry(to).or_default().try_spend(cost, answering(cx), cx.now)
+                && self.repairs.all_answered.try_spend(cost, ALL_ANSWERS, cx.now)
+            {
                 cx.send(to, Message::Repair(shard.clone()));
             }
         }

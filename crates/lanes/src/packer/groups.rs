@@ -21,6 +21,8 @@ const LEAST_MEMBERS: usize = 4;
 const LEAST_PART: usize = 40;
 /// A relay takes 12 ms to serve so many, at 200 Mbit/s.
 const MOST_MEMBERS: usize = 250;
+/// Groups are split by number, so some are larger. No relay serves more than this.
+pub(crate) const LARGEST_GROUP: usize = 2 * MOST_MEMBERS;
 /// A validator is served for so many periods after its last greeting, and relays for one.
 const SERVED_PERIODS: u32 = 4;
 /// It relays unless its lag is over the first of these, and so many times its group's median.
@@ -178,9 +180,7 @@ impl Groups {
             let part =
                 |part| Vec::from_iter(region.iter().copied().filter(|peer| peer.index() % parts == part));
             let parts = Vec::from_iter((0..parts).map(part));
-            parts
-                .into_iter()
-                .flat_map(|part| Vec::from_iter(part.chunks(2 * MOST_MEMBERS).map(<[_]>::to_vec)))
+            parts.into_iter().flat_map(|part| Vec::from_iter(part.chunks(LARGEST_GROUP).map(<[_]>::to_vec)))
         };
         regions.iter().flat_map(split).collect()
     }

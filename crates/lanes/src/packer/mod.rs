@@ -15,7 +15,7 @@ use tessel_ledger::{Batch, Entry, Unreadable};
 use tessel_protocol::{Height, Signers, Time, TransferId, ValidatorId, Wallet};
 
 use self::groups::Groups;
-pub(crate) use self::groups::spare_shards;
+pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
 use self::queue::{Name, Queue};
 use crate::bounds::{Allowance, Pace};
 use crate::context::Context;

@@ -113,3 +113,13 @@ fn an_entry_is_spent_once_its_nonce_is_used_or_its_last_slot_is_closed() {
     batch.keep_unspent(&mut places, &node.state, node.slot);
     assert_eq!(places, [1]);
 }
+
+/// A voter's limit is the length of the leader's body, so it has less room for a transfer that neither of them takes.
+#[test]
+fn a_long_transfer_that_cannot_run_does_not_end_a_voters_body_early() {
+    let node = poor();
+    let batch = batch(&node, &[node.transfer(1, 0, 1_000_000, 0), node.transfer(2, 0, 1, 0)]);
+    let (body, _, paid) = take(&node, &[&batch], MAX_BODY_BYTES);
+    assert_eq!(paid.len(), 1);
+    assert_eq!(take(&node, &[&batch], body.len()).0, body);
+}

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tessel_lanes::{Input, Output};
+use tessel_lanes::{Input, MOST_MESSAGE_BYTES, Output};
 use tessel_network::transport::{Delivery, Sender};
 use tessel_protocol::{Time, encode};
 use tessel_replica::Message;
@@ -93,7 +93,8 @@ impl Lanes {
                 message: borsh::from_slice(Message::for_lanes(message)?).ok()?,
             })
         };
-        let inputs = Vec::from_iter(deliveries.iter().filter_map(open));
+        let fits = |delivery: &&Delivery| delivery.message.len() <= MOST_MESSAGE_BYTES;
+        let inputs = Vec::from_iter(deliveries.iter().filter(fits).filter_map(open));
         let unread = {
             let waiting = &mut self.waiting.lock().inputs;
             let (room, count) = (MOST_WAITING.saturating_sub(waiting.len()), inputs.len());
