@@ -12,6 +12,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,9 +83,13 @@ impl Journal {
         Ok(self.spent_files()?.into_iter().map(|(nonces, _)| nonces).collect())
     }
 
-    /// The nonce after the last that is known to be paid.
-    pub fn least_unpaid_nonce(&self) -> Result<u64> {
-        Ok(self.unless_optional(self.accounted())?.last().map_or(0, |nonces| nonces.end))
+    /// The nonce after the last that is known to be paid, and a time by which that was known.
+    pub fn least_unpaid_nonce(&self) -> Result<Option<(u64, SystemTime)>> {
+        let last = self.unless_optional(self.spent_files())?.into_iter().max_by_key(|(nonces, _)| nonces.end);
+        // Another command may have joined the file to a new one meanwhile.
+        let written =
+            |path: PathBuf| path.metadata().and_then(|it| it.modified()).unwrap_or(SystemTime::now());
+        Ok(last.map(|(nonces, path)| (nonces.end, written(path))))
     }
 
     /// What a final transfer was for, given the owner of the try that this journal has of it.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessel_node::files;
-use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, Wallet};
+use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
 
 use super::ids::{receipt_name, terms_name};
 use super::{Journal, Places, Terms, claim, names_in, places, read, unless_missing};
@@ -41,6 +41,10 @@ pub enum Owner {
 pub struct Try {
     pub signed: SignedTransfer,
     pub owner: Owner,
+    /// The first of the equal tries whose nonce this one took. Only earlier builds read it. If one of those shares the
+    /// journal, it would otherwise pay again when that try wins the nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first: Option<Box<TransferId>>,
     /// Whether the payment was ordered with `--again`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub again: bool,
@@ -48,7 +52,7 @@ pub struct Try {
 
 impl Try {
     pub fn of_id(id: Hash, signed: SignedTransfer) -> Self {
-        Self { signed, owner: Owner::Id(id), again: false }
+        Self { signed, owner: Owner::Id(id), first: None, again: false }
     }
 
     /// Only an id says that two commands' tries are for one payment.
@@ -187,7 +191,18 @@ impl Journal {
     ///
     /// A node that lags or lies can give two equal commands one nonce. If their slots agreed too, the transfers would be
     /// [twins](super::twins).
-    pub fn sign(&self, payer: &Wallet, transfer: Transfer, owner: &Owner, again: bool) -> Result<Try> {
+    pub fn sign(
+        &self,
+        payer: &Wallet,
+        transfer: Transfer,
+        owner: &Owner,
+        rival: Option<&Transfer>,
+        again: bool,
+    ) -> Result<Try> {
+        let first = match rival {
+            Some(rival) => self.try_of(rival)?.and_then(|it| it.first).or(Some(rival.id().into())),
+            None => None,
+        };
         let wanted = transfer.last_valid_slot.0;
         for slot in (wanted..=u32::MAX).chain((0..wanted).rev()) {
             let transfer = Transfer { last_valid_slot: Slot(slot), ..transfer };
@@ -198,6 +213,7 @@ impl Journal {
                 signed: payer
                     .sign_with_salt(transfer, if let Owner::Id(id) = owner { id.0 } else { rand::random() }),
                 owner: owner.clone(),
+                first: first.clone(),
                 again,
             };
             if self.note(&new)? {

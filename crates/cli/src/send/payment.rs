@@ -3,7 +3,7 @@
 //! Every try is in the journal before it is sent. While any of a payment's tries could still be paid, a new one gets
 //! the same nonce, so that the chain pays one at most.
 
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_client::Nodes;
@@ -17,6 +17,8 @@ use crate::printout::{Format, Printout};
 use crate::{explain, fees};
 
 pub const AGAIN: &str = "to pay once more, give --again";
+/// A block that is this much later than the journal's note of a payment must have that payment behind it.
+const SURELY_LATER: Duration = Duration::from_secs(60);
 
 pub struct Payment<'a> {
     pub arguments: &'a Arguments,
@@ -170,7 +172,17 @@ impl Payment<'_> {
     /// URL leads to several nodes.
     async fn next_nonce(&self) -> Result<(u64, Option<Slot>)> {
         let (proved, slot) = self.nodes.next_nonce(self.payer.address(), self.deadline).await?;
-        Ok((proved.max(self.journal.least_unpaid_nonce()?), slot))
+        let Some((unpaid, noted)) = self.journal.least_unpaid_nonce()?.filter(|it| it.0 > proved) else {
+            return Ok((proved, slot));
+        };
+        let block_time = slot.map(|it| UNIX_EPOCH + Duration::from_millis(self.nodes.chain().start_of(it).0));
+        // A transfer behind the missing nonces would wait, and be paid whenever someone filled them.
+        ensure!(
+            block_time.is_none_or(|it| it.min(SystemTime::now()) < noted + SURELY_LATER),
+            "nothing new was sent: the journal has {unpaid} payments of this wallet, and the chain only {proved}, as \
+             when it has given up blocks. Compare `tessel history` with your books, and pay with a new --journal"
+        );
+        Ok((unpaid, slot))
     }
 
     pub async fn standing(&self, tries: &[Try]) -> Result<Standing> {
@@ -298,7 +310,7 @@ impl Payment<'_> {
 
     fn sign(&self, transfer: Transfer) -> Result<Try> {
         self.journal
-            .sign(&self.payer, transfer, &self.owner, self.arguments.again)
+            .sign(&self.payer, transfer, &self.owner, self.rivals.first(), self.arguments.again)
             .context("nothing was sent")
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -456,6 +457,43 @@ fn b1322_no_nonce_is_signed_that_the_journal_knows_to_be_paid() {
     }
     let signed = ["open", "settled"].map(|it| scene.place(HOME).join(it).read_dir().unwrap().count());
     assert_eq!((signed, scene.payments()), ([0, 4], 5));
+}
+
+/// The note of a payment is moved to the next nonce, as if the chain had given up the block that paid that one.
+#[test]
+fn no_nonce_is_skipped_for_a_payment_that_the_chain_has_given_up() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    let send = |options| scene.send(&format!("--journal books --timeout 20 {options}"));
+    shell.ok(&send(""));
+    let spent = scene.place("books").join("spent");
+    let note = spent.read_dir().unwrap().next().unwrap().unwrap();
+    let moved = spent.join(note.file_name().to_str().unwrap().replacen("0-1-", "1-2-", 1));
+    fs::rename(note.path(), &moved).unwrap();
+    fs::File::open(moved).unwrap().set_modified(SystemTime::now() - Duration::from_secs(3_600)).unwrap();
+    let posts = scene.posts();
+    for options in ["", "--id a"] {
+        shell.fails(&send(options), "the journal has 2 payments of this wallet, and the chain only 1");
+    }
+    assert_eq!(scene.posts(), posts);
+    shell.ok(&scene.send("--journal new"));
+    assert_eq!(scene.payments(), 2);
+}
+
+/// 71f73975 takes tries with no id for one payment only by this link, and pays again if an unlinked one wins the nonce.
+#[test]
+fn tries_that_share_a_nonce_name_the_first_of_them() {
+    let scene @ Scene { shell, .. } = &Scene::with_payer();
+    for options in ["", "", "--fee 9"] {
+        scene.interrupt(Transfers::Lost, &scene.send(options));
+    }
+    let notes = scene.place(HOME).join("open").read_dir().unwrap().map(|it| it.unwrap());
+    let first_of = |note: fs::DirEntry| match shell.read_json(note.path().to_str().unwrap())["first"].as_str()
+    {
+        Some(first) => format!("0-{first}"),
+        None => note.file_name().into_string().unwrap(),
+    };
+    let firsts = Vec::from_iter(notes.map(first_of));
+    assert_eq!(firsts, [firsts[0].as_str(); 3]);
 }
 
 #[test]
