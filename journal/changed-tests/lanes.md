@@ -2,7 +2,7 @@
 
 | Change | Why | A second reader's verdict |
 |---|---|---|
-| The tests of rules that are too new use `Rules::NEWEST + 1`, or 9 in the SDK and in `operate`, for 8 | Version 8 now exists | |
-| The lab's stories of epochs run under versions 7 and 8, where they ran under the newest | New chains still get version 7 | |
-| `b801_` expects the workers of a level node at niceness 2, for 5 | They must go ahead of the lanes' checkers, at 4. It still requires that a node which is behind has them at 0 | |
-| The drill of a `slow` validator is two tests: one sees it stopped three times, and one that it stays running afterwards | On a loaded machine the first part did not fit the fault's six seconds. The assertions are the same | |
+| The tests of rules that are too new use `Rules::NEWEST + 1`, or 9 in the SDK and in `operate`, for 8 | Version 8 now exists | As strict |
+| The lab's stories of epochs run under versions 7 and 8, where they ran under the newest | New chains still get version 7 | Stricter: both versions run |
+| `b801_` expects the workers of a level node at niceness 2, for 5 | They must go ahead of the lanes' checkers, at 4. It still requires that a node which is behind has them at 0 | As strict: both values are still pinned |
+| The drill of a `slow` validator is two tests: one sees it stopped three times, and one that it stays running afterwards | On a loaded machine the first part did not fit the fault's six seconds. The assertions are the same | As strict. The first part no longer checks the drill's verdict, but the second does |

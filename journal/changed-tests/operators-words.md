@@ -1,6 +1,6 @@
 # Tests that changed with the checks of an operator's word
 
-A model made these changes, and nobody else has read them yet.
+A model made these changes. [A second reader](fourth-reading.md) has checked them.
 
 | Test | Change | Why it is as strict |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed when `send` stopped guessing
 
-[Entry 415](../415-a-send-that-does-not-guess.md) has the new rule. These are in `crates/cli/tests/user`, unless a path is given. No second reader has checked them yet.
+[Entry 415](../415-a-send-that-does-not-guess.md) has the new rule. These are in `crates/cli/tests/user`, unless a path is given. [A second reader](fourth-reading.md) has checked them.
 
 | Test | Change | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with entries 445 to 448
 
-None is a fault test, and no second reader has checked them.
+None is a fault test. [A second reader](fourth-reading.md) has checked them.
 
 | Test | Change | Why |
 |---|---|---|
