@@ -53,6 +53,7 @@ So are these: [Two checks of the black box that blamed nodes that were right](ch
 So are these: [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md).
 So are these: [Tests that changed when `send` stopped guessing](changed-tests/sends-without-an-id.md).
 So are these: [A test that changed with the trying of a name's other addresses](changed-tests/names.md).
+So are these: [A second reading of the changes from 71f73975 to b34e771b](changed-tests/fourth-reading.md).
 
 ## Runs
 
@@ -328,6 +329,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Designed, and not yet built |
+| [461](461-trying-the-fixes.md) | Do the fixes since 71f73975 hold for someone who did not write them? | Most do. Two faults of `send` were mended, and a frozen follower still allows a fork | Yes |
 | [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
 | [445](445-a-block-after-its-signatures.md) | What does a block cost once its signatures are checked? | About 2.5 µs a transfer, mostly for hashing and for copying nodes | Yes |
 | [446](446-signatures-with-lazy-scalars.md) | Can a batch of signatures be cheaper still? | Hashes in lanes, one reduction for each key, and sorted points | 1.7 µs for 2.4 |
