@@ -5,6 +5,8 @@
 **No node runs these rules yet.** They are specified in [Terms.tla](../spec/Terms.tla) and model-checked. Every wait below is modelled, and none is measured.
 They assume lanes: packers spread batches of transfers all the time, and a leader only cites them. An epoch's parameters are also called its *terms,* so the code needs two names.
 
+**[Entry 426](426-attacks-on-terms.md) attacked these rules, and changed T1 to T4 and T7.** The rules below are the mended ones. The figures are from before, and hold only against the tactics named here.
+
 **Problem.** With a new leader in each round and a third Byzantine, the slowest hundredth of payments waits out four bad leaders ([284](284-runs-of-bad-leaders.md)). With lanes that is still 14 s, and the target is 4 s.
 
 **Choice.** A leader has every round until 700 of 1,200 have signed "term t is over". That statement names no round, and its certificate ends none. It only changes who leads.
@@ -16,17 +18,19 @@ So no header or existing statement changes, and neither do S1 to S10 or the boun
 A *hop* and the *strain* are those of L10 and L13. Figures in brackets are for 1,200 validators, hops of 150 ms and 20 beats.
 
 - **T1 Leaders.** Each epoch begins with term 0. A hash of the chain's id, the epoch's number and the term draws the leader, for term 0 among those who were members before. It leads every round that a validator is in during that term.
-  L1's draw by round still gives the collectors of votes.
-- **T2 Complaints.** `Complain(t)` says that term t and all before it are over. It is signed over the origin (E1), conflicts with nothing, and needs no sync. It goes to the leaders of terms t + 1 to t + 4, and L7 repeats it, also to the helpers.
+  L1's draw by round still gives the collectors of votes, and the hubs' claims. Unless a validator relies on hubs, the leader collects too.
+- **T2 Complaints.** `Complain(t)` says that term t and all before it are over. It is signed over the origin (E1), conflicts with nothing, and needs no sync. It goes to the leaders of terms t + 1 to t + 4.
+  It is repeated as often as L7 says, but on a timer that no final block puts off, and also to the helpers of the beat and of the slot's first beat.
   q − ⌊n/12⌋ equal complaints [700] make a certificate, which its collector tells everyone. Collectors count terms from their own to eight further, and answer a repeated complaint that has a certificate.
   The highest certificate joins `Best`: it is stored, and travels with every call, status and answer to a starter.
-- **T3 Patience.** Let F(u) be 4 + u hops, four times the strain, and a beat. The *grace* is F(14) [2.9 s and the strain's part]. The *patience* is F(*unrest*), but at most two slots or the grace, whichever is more.
+- **T3 Patience.** Let F(u) be 4 + u hops, four times the strain up to a slot, and a beat. The *grace* is F(14) [2.9 s and the strain's part]. The *patience* is F(*unrest*), but at most two slots or the grace, whichever is more.
   - The unrest is 14 at a start, and is kept across handovers. It loses a 64th every 32 slots, so in calm times it settles near 8 [2.1 s].
   - On leaving a term in which it saw a round end, a validator adds 1 to the unrest, up to 48, and adds L11's strike. A skipped round adds no strike any more.
 - **T4 Overdue.** Let *long* be the greater of patience and grace. Nothing is overdue until *long* after the validator entered the term, or could first sign. From then on it is overdue if either holds:
   - For *long*, it has had no new final block that was dated within two slots of its clock.
-  - It has held a lane's oldest batch that no final block cites for the patience, and the lane is not *being served.* It is served if final blocks gave it 100 kB within the last third of patience or grace, whichever is less, or within two beats.
-    A batch that no leader may cite any more does not count, as when its lane is closed.
+  - It has held a lane's oldest *owed* batch for the patience, and the lane is not *being served.* It is served if final blocks paid 100 kB of its oldest owed batches within the last third of patience or grace, whichever is less, or within two beats.
+    A batch is owed while one of its transfers can run on the last final state, even if the batch has been cited or has expired. It is not owed if its lane is closed, or if it had under two thirds of its lifetime left when the validator first held it in this term.
+    A validator names the batches that it holds to the leader, who fetches them. It does so with each vote that goes there, and at the latest after a third of the patience or of the lifetime. A batch that could not run at that latest time is not owed.
 
   On slow links (a hop over 500 ms), L8's deadline also makes it overdue, at any time.
 - **T5 Complaining.** A validator that may sign complains of its term once it is overdue, or has been in the term for 256 slots, or the leader is absent, or the leader's own complaint has come, which is how a leader resigns.
@@ -38,8 +42,9 @@ A *hop* and the *strain* are those of L10 and L13. Figures in brackets are for 1
   - If its marks show a justify vote in this round, or it has voted to skip the round, it sends a skip vote to the new leader and the collectors.
   - The new leader calls at once, and never lets its header serve for that call.
 - **T7 Skipping.** A round has no deadline of its own. A leader *gives up* a round by sending everyone its skip vote, and each then votes to skip it, even with a block in hand.
-  - A leader gives up a round that it cannot lead. In the first two hops of its term, it also gives up any round for which it holds a skip vote. A call no longer voids skip votes.
-  - A validator also votes to skip at the moment when it becomes overdue, when the round's block is lost or barred (L8), and in the rounds that it sits out (L12). Only the last reaches beyond the present round.
+  - A leader gives up a round that it cannot lead. It also gives up any round that it was in during the first two hops of its term, whenever a skip vote for that round comes. A call no longer voids skip votes.
+  - A leader that sits out (L12) gives up its whole run of rounds at once. Others follow it to the run's end only on slow links, or as far as they sit out themselves.
+  - A validator also votes to skip at the moment when it becomes overdue, when the round's block is lost or barred (L8), and in the round in which it resumes (L12). These votes are for the present round only.
 
 Two rules of the first draft stay, and neither is model-checked. A collector that gets a vote whose certificate it lacks asks the voter for it, and passes it on. Operations and challenges travel in lanes, or one leader could leave them out for 17 minutes.
 A leader that is far away, slow or stopping needs no rule: it resigns. Chains whose blocks cannot hold 2 MB need a smaller share than 100 kB. A twentieth of what a second allows is the untested guess.
@@ -70,7 +75,9 @@ A leader that is far away, slow or stopping needs no rule: it resigns. Chains wh
 
 Accountable safety needs no new check. `Forks` and the Coq proofs let anyone sign any vote, and `Holding` and `Restarts` do not depend on who leads. T7's skip votes stay within S8.
 
-**Not checked:** promise 5 with a real clock (`Timed`), so nothing on slow links; the counting of complaints; hubs; and a handover together with blocks, since `Succession` has no blocks.
+Entry 426 adds `Owing` and `TimedTerms`, and says which of these scopes were run again after its changes.
+
+**Not checked:** hubs; and a handover together with blocks, since `Succession` has no blocks.
 Old disks appear only in `Succession`. `Takeover` has restarts with and without a mirror, but with the record whole, and only before a validator enters the last term.
 
 ## Counterexamples

@@ -27,6 +27,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
+[Checks that changed with the attacks on terms](changed-tests/attacks-on-terms.md) are listed apart.
 [A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
 [A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md) are listed apart.
 [Tests that changed with the Rust client's search for forks](changed-tests/forks.md) are listed apart.
@@ -319,6 +320,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
+| [426](426-attacks-on-terms.md) | Where do the rules of terms fail? | Not in safety. Ten holes are mended, mostly where they meet the lanes, and six are open | No node runs it yet |
 | [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |
 | [436](436-receipts-from-a-guide.md) | How is an old receipt found without its whole block? | By a guide of four bytes a transfer. Readers are shared by kind | Yes |
 | [437](437-crowds-at-the-api.md) | How does a node serve crowds of watchers, wallets and forgers? | It wakes only those concerned, holds 24,000 connections, and checks suspects apart | Yes |

@@ -20,7 +20,7 @@ Drawn(epoch, term) == 1
 Nobody(round)      == 1
 Nobodies(beat)     == <<1>>
 
-Blank   == [floor |-> NoMarks, head |-> 0] @@ FirstTerm(0, 0) @@ Started(0) @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
+Blank   == [floor |-> NoMarks, head |-> 0] @@ FirstTerm(0, 0) @@ FirstUnrest(0) @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
 Slim(s) == [field \in {"now", "term_since", "unrest", "strikes", "complained"} |-> s[field]]
 Node    == node @@ Blank
 

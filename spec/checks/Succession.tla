@@ -35,7 +35,7 @@ Nobodies(beat)     == <<0>>
 
 HasRunOut(s, timer, time) == s.is_late
 
-Blank   == [floor |-> NoMarks, head |-> 0] @@ FirstTerm(0, 0) @@ Started(0) @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
+Blank   == [floor |-> NoMarks, head |-> 0] @@ FirstTerm(0, 0) @@ FirstUnrest(0) @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
 Slim(s) == [field \in {"epoch", "term", "complained", "has_resigned"} |-> s[field]]
 Node(v) == nodes[v] @@ Blank
 Place(v) == <<nodes[v].epoch, nodes[v].term>>

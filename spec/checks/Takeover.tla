@@ -38,12 +38,18 @@ Lineage(block) == {Checkpoint(round, block.hash % 4 ^ (round + 1)) : round \in {
 (* except for the opening, which lasts across rounds.                       *)
 Slimmer(s) ==
     [field \in {"me", "round", "promise", "lead", "skipping", "has_said_so", "justified", "finalized", "held", "keeping", "floor",
-                "timers", "marks", "kept", "offer", "term", "is_opening", "is_given_up", "resumed_in"} |-> s[field]]
+                "timers", "marks", "kept", "offer", "term", "is_opening", "opened_in", "is_given_up", "resumed_in"} |-> s[field]]
 
-Fresh == [is_opening |-> FALSE, is_late |-> FALSE] @@ FirstTerm(0, 0) @@ Started(0)
+Fresh == [is_opening |-> FALSE, is_late |-> FALSE] @@ FirstTerm(0, 0) @@ FirstUnrest(0)
 NodeInTerm(v) == nodes[v] @@ Fresh @@ Blank
 
 HasRunOut(s, timer, time) == CASE timer = "opening" -> ~s.is_opening [] timer = "overdue" -> s.is_late [] OTHER -> IsOut(s, timer, time)
+
+(* Cluster.tla forgets `justifying`. But one that has voted in the round    *)
+(* does not count as barred, and so casts no skip vote for that reason.     *)
+IsBarredUnlessVoted(s, view, marks) ==
+    LET link == JustifyVote(view.proposed.parent, view.proposed.checkpoint)
+    IN  marks.target < 2 * s.round /\ ~(IsWellFormed(link) /\ Permits(marks, link))
 
 SkipAsTold(s, view, marks) == SkipInTerm(s, [absent |-> {}] @@ view, marks)
 
@@ -97,7 +103,7 @@ Deliver(v) ==
 (* letting it end before the last round is asked for.                       *)
 Plead ==
     /\ nodes[0].term = LastTerm /\ nodes[0].round <= Rounds
-    /\ nodes[0].is_opening => nodes[0].round \in Past
+    /\ nodes[0].opened_in = nodes[0].round => nodes[0].round \in Past
     /\ HearSkip(0, Colluder)
 
 (* An honest vote comes once, and perhaps together with the certificate.    *)
@@ -109,11 +115,9 @@ HearSpent ==
 
 Follow(v) == v # 0 /\ nodes[v].term = LastTerm /\ nodes[v].round \in given_up /\ HearSkip(v, 0)
 
-(* Within two hops everyone has the leader's call, and the leader has their *)
-(* certificates and skip votes.                                             *)
-HasHeardAll ==
-    /\ \A v \in Honest : nodes[v].term = LastTerm /\ nodes[v].round <= nodes[0].round
-    /\ Skippers(nodes[0].round) \ {0} # {} => nodes[0].round \in heard \cup given_up
+(* Within two hops everyone has the leader's call, and the leader knows of  *)
+(* the highest round. Their skip votes may take any time.                   *)
+HasHeardAll == \A v \in Honest : nodes[v].term = LastTerm /\ nodes[v].round <= nodes[0].round
 
 CloseOpening ==
     /\ nodes[0].is_opening /\ Rule("assumed: the opening outlasts a round trip", HasHeardAll)
@@ -122,6 +126,7 @@ CloseOpening ==
 (* As in Progress.tla.                                                      *)
 IsQuiet ==
     \A v \in Honest :
+        /\ v # 0 /\ v \in Skippers(nodes[0].round) => nodes[0].round \in heard \cup given_up
         /\ \A w \in Honest : \A field \in {"term", "round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
         /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(Node(v), vote.kind, vote.target.round)
         /\ \A round \in Range(nodes[v].keeping) :

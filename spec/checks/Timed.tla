@@ -98,9 +98,11 @@ Status(v, node, took, turn) ==
     With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules), took_ms |-> took, run |-> IF old = None THEN 0 ELSE 1, turn |-> turn]>>>>] @@ Blank)
 Misinformed(node) == IF SeesNoProgress(Standing(node.rules)) THEN node.askers ELSE {}
 
+NextLeader(v, round) == Leader(round + 1)
+
 Sent(v, name, it) ==
     CASE name = "Vote"     -> Letters(v, it.to, Signal(v, <<"Vote", [vote |-> it.vote, again |-> it.again]>>))
-      [] name = "Skip"     -> Letters(v, {Leader(it.round + 1)} \ {v}, Shown(Top(Kept(nodes[v]))))
+      [] name = "Skip"     -> Letters(v, {NextLeader(v, it.round)} \ {v}, Shown(Top(Kept(nodes[v]))))
                               \o Letters(v, it.to, Signal(v, <<"Skip", [round |-> it.round, again |-> it.again]>>))
       [] name \in {"Keep", "Enter"} -> Letters(v, it.to, Signal(v, <<name, [round |-> it.round, again |-> it.again]>>))
       [] name = "Announce" -> Letters(v, Honest \ {v}, Signal(v, it))
@@ -137,8 +139,10 @@ Init ==
                                             marks |-> NoMarks, floor |-> NoMarks, voted |-> <<>>, vouched |-> 0,
                                             justified |-> {}, finalized |-> {}, skipped |-> 0, held |-> {}])]
 
+Apply(s, input) == Handle(s, now, input, {})
+
 Feed(v, input) ==
-    \E s \in {Handle(nodes[v].rules, now, input, {})} : \E told \in {Misinformed([nodes[v] EXCEPT !.rules = s])} :
+    \E s \in {Apply(nodes[v].rules, input)} : \E told \in {Misinformed([nodes[v] EXCEPT !.rules = s])} :
         /\ nodes' = [nodes EXCEPT ![v] = [Noting(@, s.actions) EXCEPT !.rules = [s EXCEPT !.actions = <<>>], !.askers = @ \ told]]
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
