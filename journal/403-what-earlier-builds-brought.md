@@ -64,3 +64,7 @@ These are all fixes, and [the known issues](../docs/known-issues.md) are still o
 - The SDK is faster, runs in browsers and signs through a KMS. Its queue pays once even after its journal is restored, and keeps only the ids of old orders.
 - The status page shows payers' waits, the seats, and why the chain has stalled.
 - The bridge mints only what a majority of its watchers have signed for, and follows handovers.
+
+## A figure of an earlier build
+
+Among 1,200 on slow hosts, the p99 was 1.76 s at 3,000 a second while twelve keys changed at each handover.
