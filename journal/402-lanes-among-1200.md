@@ -73,3 +73,17 @@ A profile of one of those hosts at 20,000 a second is flat:
 | Core | 8.5% | A third is pairings |
 | API | 7.5% | |
 | The hosts' tunnel | 5.6% | |
+
+## The allocator is not it
+
+The guess was that misses of the TLB, or a preempted holder of the allocator's one lock, explain why these hosts are so much slower than a quiet machine. These ran in turn on one set of 20 hosts, at 25,000 a second for 18 s.
+
+| Settings | Stolen, median host | p50 ms | All threads, ms a second | Workers | Most memory, MB |
+|---|---|---|---|---|---|
+| As built | 5% | 1,356 | 458 | 87 | 434 |
+| Huge pages | 5% | 1,381 | 452 | 74 | 474 |
+| Eight arenas | 4% | 1,820 | 439 | 77 | 419 |
+| Huge pages and four arenas | 8% | 2,013 | 462 | 90 | 525 |
+| As built, again | 10% | 3,166 | 454 | 86 | 389 |
+
+Nothing differs by more than the hosts did from minute to minute, so nothing changed. In every run a host or two fell seconds behind: five validators need about three cores at that rate, with the kernel's part, and a host that loses a third has less.
