@@ -254,6 +254,9 @@ mod among_many {
         for block in &CHAIN.1 {
             commit(&store, block);
             store.note_state(block.header.height, &block.state);
+            // No upkeep has yet seen this block, so only the note can give its crown.
+            let (height, first) = (block.header.height, block.state.get(0).unwrap().address);
+            store.accounts_at(&[first], height, (height, &block.state)).unwrap();
             tend(&store, block);
         }
         assert!(files_in(&disk, SPANS).len() >= 3 && files_in(&disk, BALANCES).is_empty());
@@ -288,6 +291,27 @@ mod among_many {
         tend(&store, &CHAIN.1[89]);
         assert!(!store.held().unwrap().contains(&Height(60)));
         audit(&store, (0..=40).step_by(5)).unwrap();
+    }
+
+    /// Its table is at its end, so it may then name whole sections, with their checksums, under other numbers.
+    #[test]
+    fn a_span_that_is_cut_short_gives_no_wrong_balance_and_is_made_again() {
+        let sound = Arc::default();
+        let store = open(&sound, WORK);
+        CHAIN.1.iter().for_each(|block| commit(&store, block));
+        tend(&store, &CHAIN.1[89]);
+        let (path, _) = files_in(&sound, SPANS).remove(1);
+        let (first, last) = path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+        let [first, last] = [first, last].map(|it| it.parse::<usize>().unwrap());
+        for (lost, height) in [1, 20, 40, 60, 1_000].into_iter().flat_map(|it| [(it, first - 1), (it, last)])
+        {
+            let disk = Arc::new(MemoryFs::clone(&sound));
+            disk.edit(&path, |bytes| bytes.truncate(bytes.len() - lost));
+            let store = open(&disk, WORK);
+            assert!(matches!(audit(&store, height..height + 1), Err(StoreError::Indexing)));
+            tend(&store, &CHAIN.1[89]);
+            assert!(audit(&store, height..height + 1).is_ok(), "{lost} bytes, at height {height}");
+        }
     }
 
     #[test]
@@ -329,4 +353,26 @@ fn the_spans_of_the_first_release_are_replaced() {
     tend(&store);
     audit(&store).unwrap();
     assert!(files_in(&disk, SPANS).iter().all(|(path, _)| path.extension().is_some_and(|it| it == "span")));
+}
+
+#[test]
+fn a_span_of_the_first_release_is_kept_while_it_cannot_be_opened() {
+    let disk = Arc::<MemoryFs>::default();
+    write_former_span(&disk, 1, &CHAIN.1[19]);
+    let (store, (former, _)) = (open(&disk), files_in(&disk, SPANS).remove(0));
+    CHAIN.1.iter().for_each(|block| CHAIN.0.commit(&store, block, u32::MAX).unwrap());
+    write(&store, |batch| batch.prune(Height(25)..Height(50))).unwrap();
+    disk.set_hook(move |call, path| match call {
+        Call::Open if path == former => Err(std::io::Error::other("too many open files")),
+        _ => Ok(()),
+    });
+    tend(&store);
+    drop(store);
+    disk.set_hook(|_, _| Ok(()));
+
+    let (store, old) = (open(&disk), &CHAIN.1[9].state);
+    tend(&store);
+    let proved = store.accounts_at(&addresses()[..1], Height(10), (Height(60), &tip(&store).state));
+    assert_eq!(proved.unwrap(), Some(vec![(old.get(0).unwrap(), 0, old.path(0))]));
+    assert!(!store.held().unwrap().contains(&Height(40)));
 }

@@ -22,11 +22,14 @@ pub(super) fn convert_one(spans: &Spans) -> Result<bool, StoreError> {
         let sealed = file.read(offset, length as usize)?;
         file.expand(unseal(&sealed).ok_or_else(|| file.broken(offset))?)
     };
-    if let Some((balances, nonces)) = spans.former.read(&span, read) {
-        let [balances, nonces] =
-            [&balances, &nonces].map(|all| all.chunks(RANGE_ACCOUNTS as usize).map(<[_]>::to_vec));
-        spans.save(span.end - 1, balances.zip(nonces))?;
-    }
+    let Some((balances, nonces)) = spans.former.read(&span, read) else {
+        // Unless it was damaged, the next start tries it again.
+        spans.former.forget(&span);
+        return Ok(true);
+    };
+    let [balances, nonces] =
+        [&balances, &nonces].map(|all| all.chunks(RANGE_ACCOUNTS as usize).map(<[_]>::to_vec));
+    spans.save(span.end - 1, balances.zip(nonces))?;
     if !spans.is_closing() {
         spans.former.remove(&span);
     }

@@ -51,10 +51,11 @@ impl Shelf {
         self.files.lock().get(&(last + 1)).map(|&start| start..last + 1)
     }
 
-    /// A file that turns out to be damaged is removed.
+    /// A file that turns out to be damaged is removed. So is one that does not decode, since a later format would have
+    /// another ending, and a file that was cut short can give one section for another.
     pub fn read<T>(&self, span: &Span, read: impl FnOnce(&Reader) -> Result<T, StoreError>) -> Option<T> {
         let read = self.folder.open(self.path(span)).and_then(|file| read(&file));
-        if read.as_ref().is_err_and(StoreError::is_damage) {
+        if read.as_ref().is_err_and(|error| error.is_damage() || matches!(error, StoreError::Newer(_))) {
             self.discard(span);
         }
         read.ok()
@@ -84,6 +85,11 @@ impl Shelf {
     /// If this fails or a power cut undoes it, the reason to remove the file is found again.
     pub fn remove(&self, span: &Span) -> bool {
         self.folder.fs.remove(&self.path(span)).ok();
+        self.forget(span)
+    }
+
+    /// Leaves the file on the disk. False if it was not on the shelf.
+    pub fn forget(&self, span: &Span) -> bool {
         self.files.lock().remove(&span.end).is_some()
     }
 
