@@ -11,7 +11,7 @@ mod host;
 mod sample;
 mod targets;
 
-use targets::{clients, disks, lanes, peers};
+use targets::{clients, disks, lanes, peers, statements};
 
 pub struct Target {
     pub name: &'static str,
@@ -21,7 +21,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 13] = [
+pub static TARGETS: [Target; 16] = [
     Target { name: "datagram", run: peers::datagram, seeds: peers::datagram_seeds },
     Target { name: "message", run: peers::message, seeds: peers::message_seeds },
     Target { name: "body", run: peers::body, seeds: peers::body_seeds },
@@ -34,5 +34,8 @@ pub static TARGETS: [Target; 13] = [
     Target { name: "record", run: disks::record, seeds: disks::record_seeds },
     Target { name: "store", run: disks::store, seeds: disks::store_seeds },
     Target { name: "files", run: disks::files, seeds: disks::files_seeds },
+    Target { name: "spans", run: statements::spans, seeds: statements::span_seeds },
+    Target { name: "guide", run: statements::guide, seeds: statements::guide_seeds },
+    Target { name: "sums", run: statements::sums, seeds: statements::sum_seeds },
     Target { name: "replica", run: peers::replica, seeds: peers::replica_seeds },
 ];

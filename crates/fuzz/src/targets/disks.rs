@@ -1,5 +1,6 @@
 //! What a damaged disk or a careless edit can leave in a file.
 
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use tessel_ledger::State;
@@ -62,7 +63,11 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
 pub fn store(input: &[u8]) -> bool {
     let Some((&[file, reading], edits)) = input.split_first_chunk() else { return false };
     let (disk, files) = (MemoryFs::clone(&SAMPLE.files), SAMPLE.files.files());
-    let path = &files[usize::from(file) % files.len()].0;
+    damage(&disk, &files[usize::from(file) % files.len()].0, edits);
+    Store::new(Arc::new(disk), SAMPLE.chain.id()).and_then(|store| read(store, reading)).is_ok()
+}
+
+pub(super) fn damage(disk: &MemoryFs, path: &Path, edits: &[u8]) {
     match edits.split_first_chunk() {
         None => disk.remove(path).expect("memory does not fail"),
         Some((length, flips)) => disk.edit(path, |bytes| {
@@ -70,7 +75,6 @@ pub fn store(input: &[u8]) -> bool {
             flip(bytes, flips);
         }),
     }
-    Store::new(Arc::new(disk), SAMPLE.chain.id()).and_then(|store| read(store, reading)).is_ok()
 }
 
 fn flip(bytes: &mut [u8], flips: &[u8]) {

@@ -4,6 +4,7 @@ pub mod clients;
 pub mod disks;
 pub mod lanes;
 pub mod peers;
+pub mod statements;
 
 use std::fmt::Debug;
 
