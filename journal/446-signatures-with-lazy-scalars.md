@@ -34,4 +34,4 @@ An addition is now about 1,250 instructions, of which 350 are multiplications an
 
 The tests of entry 141 stand, and one of their calls now passes a point for each lane. New ones compare the hashes and the factors with the libraries', the latter up to 70,000 of the largest products.
 The ZIP 215 and Wycheproof vectors pass, and 4,000 more seeds of whole batches agreed with the library.
-Four planted faults were each caught: a loose bound on `s`, a factor with a word too few, a short message hashed in lanes, and a note that is left out. No second reader has gone through it.
+Four planted faults were each caught: a loose bound on `s`, a factor with a word too few, a short message hashed in lanes, and a note that is left out. [Entry 462](462-a-second-reading-of-the-speed-work.md) is the second reading.

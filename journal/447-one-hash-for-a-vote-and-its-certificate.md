@@ -32,4 +32,4 @@ It would be our own code that decides what is final, for about 8 ms a second, an
 
 A test compares signatures and verdicts with the library's, for kept and new messages, two domains, the identity as key and as signature, and points outside the group. Wycheproof's vectors pass.
 It fails if the kept hash ignores the domain. At first it passed without the guards against the identity and for the subgroup, since none of its points would pass the pairing anyway.
-It now asks the guards directly, and fails without any one of them. No second reader has gone through it.
+It now asks the guards directly, and fails without any one of them. [Entry 462](462-a-second-reading-of-the-speed-work.md) is the second reading.

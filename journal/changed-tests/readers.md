@@ -1,6 +1,9 @@
 # Tests that changed with the API's readers
 
-Both are in `crates/node/src/api/readers.rs`, which [entry 436](../436-receipts-from-a-guide.md) rewrote. Neither has had a second reader yet.
+Both are in `crates/node/src/api/readers.rs`, which [entry 436](../436-receipts-from-a-guide.md) rewrote.
+
+A second reader accepts both, by reading. In order of arrival the first test's read would be the 161st, far over its bound.
+The second would also get `busy` from a read that timed out in the queue, but that read would keep its work, which the test now forbids.
 
 | Test | Change | Why |
 |---|---|---|

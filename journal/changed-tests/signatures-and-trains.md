@@ -1,6 +1,6 @@
 # Tests that changed with entries 445 to 448
 
-None is a fault test. [A second reader](fourth-reading.md) has checked them.
+None is a fault test. [A second reader](fourth-reading.md) has checked them, and [another](../462-a-second-reading-of-the-speed-work.md) agrees that each is as strict.
 
 | Test | Change | Why |
 |---|---|---|
