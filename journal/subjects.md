@@ -313,6 +313,7 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 - [A statement that adds up](150-a-statement-that-adds-up.md) (150)
 - [An old balance from one range of accounts](435-an-old-balance-from-one-range.md) (435)
 - [A receipt from 64 transfers, and readers by kind](436-receipts-from-a-guide.md) (436)
+- [A second reading of the speed work](462-a-second-reading-of-the-speed-work.md) (462)
 - [Crowds at the API: watchers, wallets and forgers](437-crowds-at-the-api.md) (437)
 
 Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B36](B36-a-long-stretch-without-finality.md),
