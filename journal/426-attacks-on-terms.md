@@ -114,8 +114,8 @@ Nothing with a leader in each round comes near, as 425 shows.
 
 ## What was run
 
-After the changes, every quick check of `Succession`, `Takeover`, `Dragging` and `Owing` passed, and so did all of `TimedTerms` and the two large variants of `Takeover`.
-**The other large checks of `Succession` and `Takeover` were not run again.** So the exhaustive takeover among four, which takes 40 minutes, holds only for the old T7. The new one has two validators exhaustively, and four by random walks.
+After the changes, every quick check of `Succession`, `Takeover`, `Dragging` and `Owing` passed, and so did all of `TimedTerms`, and all large checks of `Takeover` but one.
+**The exhaustive takeover among four, which takes 40 minutes, was not run again,** and nor were two large scopes of `Succession`. So that result holds only for the old T7. The new one has two validators exhaustively, and four by random walks.
 [Three things changed in `Takeover`](changed-tests/attacks-on-terms.md). The quick suite grew by about 47 s of one core.
 
 `Owing` has one validator and one batch, and takes the lanes' behaviour from their documents. In `TimedTerms` a round has one block whoever proposes it, there are no lanes, and the liar casts no vote.
