@@ -19,8 +19,15 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
     scenario
 }
 
-/// Its rules have epochs, though it may never leave the first.
-pub fn with_lanes(mut scenario: Scenario) -> Scenario {
+/// Its rules have epochs, though it may never leave the first. Half of its scripted liars turn on the lanes instead.
+pub fn with_lanes(mut scenario: Scenario, seed: u64) -> Scenario {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ 0x1a9e5);
+    // A scenario's faults and expectations may count on twins, and on those that no seed draws at random.
+    let is_free = |it: Behaviour| it != Behaviour::Twins && Behaviour::DRAWN.contains(&it);
+    for group in scenario.byzantine.iter_mut().filter(|group| is_free(group.behaviour)) {
+        let drawn = Behaviour::AGAINST_LANES.choose(&mut rng).filter(|_| rng.random());
+        group.behaviour = drawn.copied().unwrap_or(group.behaviour);
+    }
     scenario.rules = Rules::V8;
     allow_handovers(&mut scenario);
     scenario

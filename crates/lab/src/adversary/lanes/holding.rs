@@ -1,0 +1,60 @@
+//! Packers that draw nodes' parcels, and keep the transfers in them from the chain.
+
+use tessel_lanes::{Message as Lane, Welcome};
+use tessel_protocol::ValidatorId;
+use tessel_replica::{Message, Output};
+
+use super::{own_shard, said};
+use crate::adversary::{Hand, Tactic, instead, sent};
+
+/// Claims to be next door to everyone, and never busy.
+pub struct Beckon;
+
+impl Tactic for Beckon {
+    fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
+        match said(&output).cloned() {
+            Some(Lane::Welcome(welcome)) => {
+                let eager = Welcome { backlog_ms: Some(0), lag_ms: 0, ..*welcome };
+                // A second answer pretends that the greeting left a round trip later than it did.
+                if let (Some(greeted), &[peer]) = (eager.hello, &hand.recipients(&output)[..]) {
+                    let trip_ms = hand.least_link_ms(peer, hand.me) + hand.least_link_ms(hand.me, peer);
+                    let near = Welcome { hello: Some(greeted + trip_ms), ..eager.clone() };
+                    hand.send(vec![peer], Message::Lane(Lane::Welcome(near.into())));
+                }
+                instead(output, Message::Lane(Lane::Welcome(eager.into())))
+            }
+            Some(Lane::Taken { packed, queued, .. }) => {
+                instead(output, Message::Lane(Lane::Taken { packed, queued, backlog_ms: 0 }))
+            }
+            _ => Some(output),
+        }
+    }
+}
+
+/// Says at once that each parcel is packed, and drops it.
+pub struct Keep;
+
+impl Tactic for Keep {
+    fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
+        if let Message::Lane(Lane::Parcel(parcel)) = message {
+            let (packed, queued) = (vec![parcel.serial], Vec::new());
+            hand.send(vec![from], Message::Lane(Lane::Taken { packed, queued, backlog_ms: 0 }));
+        }
+    }
+
+    fn heeds(&self, _hand: &mut Hand, message: &Message) -> bool {
+        !matches!(message, Message::Lane(Lane::Parcel(_)))
+    }
+}
+
+/// Packs and answers at once, and spreads each batch so late that it is paid just before nodes would send again.
+pub struct Dawdle;
+
+impl Tactic for Dawdle {
+    fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
+        let Some(message) = own_shard(hand, &output).and(sent(&output)) else { return Some(output) };
+        let arrival = hand.now + hand.chain.slot_ms() / 4;
+        hand.send_to_arrive(arrival, hand.recipients(&output), message.clone());
+        None
+    }
+}
