@@ -338,6 +338,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [446](446-signatures-with-lazy-scalars.md) | Can a batch of signatures be cheaper still? | Hashes in lanes, one reduction for each key, and sorted points | 1.7 µs for 2.4 |
 | [447](447-one-hash-for-a-vote-and-its-certificate.md) | What of a certificate's check can be saved? | Its hash, and a part of its pairings | 1.0 ms for 1.3 |
 | [448](448-wake-ups-and-page-faults.md) | What keeps the kernel busy? | Wake-ups, page faults and new threads, which are now fewer | Yes |
+| [460](460-liars-against-lanes.md) | What can a lying third do to lanes? | No false vote, but packers can lose transfers and spoil honest leaders' blocks | Yes |
 | [462](462-a-second-reading-of-the-speed-work.md) | Do the quicker signatures, roots and spans give the answers of 71f73975? | Yes, side by side. Two faults of damaged spans were mended | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
