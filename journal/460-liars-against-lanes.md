@@ -64,4 +64,18 @@ Junk at the highest bid was expected to starve honest lanes, and cost only a thi
 
 No behaviour yet has a leader and a packer collude. By the code, cited batches pass a lane's quota, height and turn, so that is the next thing to try. The simulator has no receiving thread, so it cannot show what a flood of the lanes' messages costs a real node's votes.
 
-`crates/lab/tests/hostile_lanes.rs` runs the thirteen behaviours that break no promise, and `explore --lanes` draws them. `detain_parcels` and `jam_lanes` join them when their faults are mended.
+## After the first mends
+
+A packer's echo must now match a greeting, a parcel that stays queued is blamed, and no lane counts for more than its window. The same runs among 40 then broke no promise:
+
+| Behaviour | Wait before | After |
+|---|---|---|
+| `detain_parcels` | 2.3 / never | 0.58 / 7.7 |
+| `jam_lanes` | 2.5 / never | 0.59 / 6.0 |
+| `swallow_parcels` | 0.58 / 10.7 | 0.57 / 4.0 |
+
+**`jam_lanes` still breaks `NotLost`** among 25, at 300 a second for 8 s with a drain of 24 s. With seed 1, 406 of 2,400 went unpaid, with seed 4 the p99 was 20 s, and four other seeds gave 2.4 to 4.8 s.
+The likely cause is that six lying lanes still add up to a crowd. So that behaviour is not in the lab until this is mended.
+
+`crates/lab/tests/hostile_lanes.rs` runs the other fourteen, and `explore --lanes` draws them. Before the mends and without `detain_parcels`, 150 of its seeds broke one promise, which was the simulator's fault:
+it charged for an outline by the length that a liar claimed.

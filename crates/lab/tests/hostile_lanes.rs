@@ -25,7 +25,7 @@ struct Said {
 struct Talk(Vec<Said>);
 
 fn lies(validator: ValidatorId) -> bool {
-    validator.0 % 3 == 1
+    validator.0.is_multiple_of(3) && validator.0 < VALIDATORS - 1
 }
 
 fn outline_in(message: &Message) -> Option<&Outline> {
@@ -44,7 +44,7 @@ fn run(behaviour: &str) -> Talk {
 /// Fails unless every promise holds, and every transfer is paid.
 fn run_among(validators: u16, seed: u64, behaviour: &str) -> Talk {
     let everyone = Vec::from_iter((0..validators).map(ValidatorId));
-    let liars = Vec::from_iter(everyone.iter().filter(|&&it| lies(it)));
+    let liars = Vec::from_iter(everyone.iter().filter(|&&it| lies(it)).take((everyone.len() - 1) / 3));
     let scenario = json!({"validators": validators, "duration_s": 8, "drain_s": 24, "network": "world", "rules": 8,
         "slot_bytes": 2_000_000, "transfer_ns": 1, "traces": [], "load": {"per_second": 300, "wallets": 2000},
         "byzantine": [{"validators": liars, "behaviour": behaviour}]});
@@ -102,9 +102,12 @@ impl Talk {
         self.hostile_batches().values().filter(is_split).count()
     }
 
-    /// When liars told honest nodes that parcels were packed.
-    fn answers(&self) -> impl Iterator<Item = &Said> {
-        let is_such = |message: &Lane| matches!(message, Lane::Taken { packed, .. } if !packed.is_empty());
+    /// When liars answered honest nodes that parcels were packed, or else queued.
+    fn answers(&self, are_packed: bool) -> impl Iterator<Item = &Said> {
+        let is_such = move |message: &Lane| match message {
+            Lane::Taken { packed, queued, .. } => !if are_packed { packed } else { queued }.is_empty(),
+            _ => false,
+        };
         self.of(true).filter(move |(said, it)| is_such(it) && !lies(said.to[0])).map(|(said, _)| said)
     }
 
@@ -123,13 +126,19 @@ impl Talk {
 #[test]
 fn packers_that_swallow_parcels_lose_no_transfer() {
     let talk = run("swallow_parcels");
-    assert!(talk.answers().count() > 20);
+    assert!(talk.answers(true).count() > 20);
+}
+
+#[test]
+fn packers_that_say_that_parcels_wait_lose_no_transfer() {
+    let talk = run("detain_parcels");
+    assert!(talk.answers(false).count() > 20);
 }
 
 #[test]
 fn packers_that_spread_their_batches_late_lose_no_transfer() {
     let talk = run("delay_batches");
-    let answer = talk.answers().next().unwrap();
+    let answer = talk.answers(true).next().unwrap();
     let mut shards =
         talk.shards(true).filter(|(said, it)| [said.from, it.label.id.packer] == [answer.from; 2]);
     assert!(shards.next().unwrap().0.at > answer.at + 500);

@@ -31,13 +31,19 @@ impl Tactic for Beckon {
     }
 }
 
-/// Says at once that each parcel is packed, and drops it.
-pub struct Keep;
+/// Answers each parcel at once, and drops it.
+pub enum Keep {
+    SayingPacked,
+    SayingQueued,
+}
 
 impl Tactic for Keep {
     fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
         if let Message::Lane(Lane::Parcel(parcel)) = message {
-            let (packed, queued) = (vec![parcel.serial], Vec::new());
+            let (packed, queued) = match self {
+                Self::SayingPacked => (vec![parcel.serial], Vec::new()),
+                Self::SayingQueued => (Vec::new(), vec![parcel.serial]),
+            };
             hand.send(vec![from], Message::Lane(Lane::Taken { packed, queued, backlog_ms: 0 }));
         }
     }
