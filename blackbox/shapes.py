@@ -108,7 +108,7 @@ GENESIS = either(
         seats=exactly(0),
         **FOUNDING,
     ),
-    fields(version=exactly(4), rules=either(exactly(5), exactly(6), exactly(7)), **CHANGING, **FOUNDING),
+    fields(version=exactly(4), rules=either(*map(exactly, (5, 6, 7, 8))), **CHANGING, **FOUNDING),
 )
 CHECKPOINT = fields(round=U32, hash=HASH)
 VOTE = either(tagged("justify", source=CHECKPOINT, target=CHECKPOINT), tagged("finalize", target=CHECKPOINT))

@@ -79,3 +79,10 @@ The likely cause is that six lying lanes still add up to a crowd. So that behavi
 
 `crates/lab/tests/hostile_lanes.rs` runs the other fourteen, and `explore --lanes` draws them. Before the mends and without `detain_parcels`, 150 of its seeds broke one promise, which was the simulator's fault:
 it charged for an outline by the length that a liar claimed.
+
+## From reading the mends
+
+- A packer can guess the time of a greeting that it has yet to receive, since one wrong guess costs it only that greeting. A random token would close that.
+- Liars can use up the common allowance for repairs, and so deny them to honest peers.
+- Lane messages have no share for each peer, and run on the thread that also receives votes.
+- A block runs batches by the height that their packer claims, so liars can go first in a full block.

@@ -30,4 +30,4 @@ A model that wrote none of them read every test that was changed or deleted, inl
 | `b1343_` | Stricter |
 | `browse`, `liar`, `b763_`, the tests of points, of the forwarder and of alerts | As strict. Only words, arguments or added cases differ |
 | Those in [lanes.md](lanes.md) | As strict. The stories of epochs gain a fourth variant |
-| The black box | No check changed. P127, P130 and P273 were reworded to the new rules, though its README says that the list never is. Its `short` story passes |
+| The black box | No check changed. P127, P130 and P273 were reworded to the new rules, though its README says that the list never is. The first wording is back, and `also.toml` says what differs. Its `short` story passes |
