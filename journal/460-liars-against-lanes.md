@@ -74,10 +74,11 @@ A packer's echo must now match a greeting, a parcel that stays queued is blamed,
 | `jam_lanes` | 2.5 / never | 0.59 / 6.0 |
 | `swallow_parcels` | 0.58 / 10.7 | 0.57 / 4.0 |
 
-**`jam_lanes` still breaks `NotLost`** among 25, at 300 a second for 8 s with a drain of 24 s. With seed 1, 406 of 2,400 went unpaid, with seed 4 the p99 was 20 s, and four other seeds gave 2.4 to 4.8 s.
-The likely cause is that six lying lanes still add up to a crowd. So that behaviour is not in the lab until this is mended.
+**`jam_lanes` still broke `NotLost`** among 25, at 300 a second for 8 s with a drain of 24 s. With seed 1, 406 of 2,400 went unpaid, with seed 4 the p99 was 20 s, and four other seeds gave 2.4 to 4.8 s.
+Six lying lanes still added up to a crowd (B1402). So blame now goes by what liars cannot have for nothing: a transfer that was next in line is lost if a later final block had room, however crowded the lanes seem.
+Six seeds then kept every promise, with a p99 of 2.4 to 11.9 s. Without "next in line", a payroll's transfers were taken for lost while they waited for their predecessors, and it took 6.1 s for 5.3.
 
-`crates/lab/tests/hostile_lanes.rs` runs the other fourteen, and `explore --lanes` draws them. Before the mends and without `detain_parcels`, 150 of its seeds broke one promise, which was the simulator's fault:
+`crates/lab/tests/hostile_lanes.rs` runs all fifteen, and `explore --lanes` draws them. Before the mends and without `detain_parcels`, 150 of its seeds broke one promise, which was the simulator's fault:
 it charged for an outline by the length that a liar claimed.
 
 ## From reading the mends

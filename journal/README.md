@@ -973,6 +973,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Open |
 | [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |
 | [B1410](402-lanes-among-1200.md) | On slow hosts, 1,200 validators with lanes pay under 20,000 a second | Open |
-| [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turns blame off | Open |
+| [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Open |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Open |

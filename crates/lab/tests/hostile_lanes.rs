@@ -136,6 +136,13 @@ fn packers_that_say_that_parcels_wait_lose_no_transfer() {
 }
 
 #[test]
+fn packers_that_crowd_the_lanes_and_swallow_parcels_lose_no_transfer() {
+    let talk = run("jam_lanes");
+    assert!(talk.answers(true).count() > 20);
+    assert!(talk.hostile_batches().values().filter(|shards| shards.len() == 1).count() > 100);
+}
+
+#[test]
 fn packers_that_spread_their_batches_late_lose_no_transfer() {
     let talk = run("delay_batches");
     let answer = talk.answers(true).next().unwrap();

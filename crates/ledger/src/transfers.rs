@@ -48,6 +48,10 @@ impl Transfers {
         self.stamp
     }
 
+    pub fn body_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn len(&self) -> usize {
         self.list.len()
     }

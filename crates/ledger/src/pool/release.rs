@@ -81,9 +81,19 @@ pub(super) struct Release {
     /// How many blocks have become final, and the time of the last.
     blocks: u32,
     time: Time,
+    /// How many had when the last one came that had room for more.
+    roomy_blocks: u32,
 }
 
 impl Release {
+    /// Whether an honest leader would have paid it by now, had it been in a batch. Liars can make the lanes seem
+    /// crowded for nothing, but full blocks cost fees.
+    fn was_lost(&self, packed: &Packed, account: Means) -> bool {
+        let was_next = packed.key.nonce == packed.nonce;
+        let had_room = !self.is_crowded || (was_next && packed.blocks + UNAWARE_BLOCKS < self.roomy_blocks);
+        had_room && packed.could_run && packed.key.nonce == account.nonce
+    }
+
     pub fn queue(&mut self, key: Key, entry: &Entry, is_again: bool) {
         if is_again && let Some(front) = self.fronts.get_mut(&{ key.sender }) {
             *front = key.nonce.min(*front);
@@ -205,24 +215,26 @@ impl Pool {
         }
     }
 
-    /// Call this after settling a block of this time. Batches last for `lifetime` blocks. Returns the packers that seem
-    /// to have lost a transfer.
-    pub fn review_packed(&mut self, time: Time, lifetime: u32) -> Vec<ValidatorId> {
+    /// Call this after settling a block of this time, which `had_room` for more or was full. Batches last for
+    /// `lifetime` blocks. Returns the packers that seem to have lost a transfer.
+    pub fn review_packed(&mut self, time: Time, had_room: bool, lifetime: u32) -> Vec<ValidatorId> {
         let Some(release) = &mut self.release else { return Vec::new() };
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
+        release.roomy_blocks = if had_room { release.blocks } else { release.roomy_blocks };
         let (blocks, patience_ms) = (release.blocks, self.slot_ms / 2);
 
         let is_overdue =
             |it: &mut Packed| it.blocks + UNAWARE_BLOCKS < blocks && it.time + patience_ms <= time;
         while let Some(packed) = release.packed.pop_front_if(is_overdue) {
             match find(packed.key) {
-                Some((entry, account)) if entry.runnable && !release.is_crowded => {
-                    blamed.extend(
-                        (packed.could_run && packed.key.nonce == account.nonce).then_some(packed.packer),
-                    );
+                Some((entry, account)) if entry.runnable && release.was_lost(&packed, account) => {
+                    blamed.push(packed.packer);
                     release.queue(packed.key, entry, true);
+                }
+                Some((entry, _)) if entry.runnable && !release.is_crowded => {
+                    release.queue(packed.key, entry, true)
                 }
                 Some(_) => release.expiring.push_back(packed),
                 None => {}

@@ -22,12 +22,16 @@ fn pack(node: &mut Node, is_crowded: bool) -> Vec<Released> {
     released
 }
 
-/// An empty block becomes final. Returns the packers that are blamed.
+/// A block with room becomes final, and pays nothing. Returns the packers that are blamed.
 fn pass_over(node: &mut Node) -> Vec<ValidatorId> {
+    leave_out(node, true)
+}
+
+fn leave_out(node: &mut Node, had_room: bool) -> Vec<ValidatorId> {
     let block = node.build(0);
     node.settle(&block);
     node.now = node.now + 1_000;
-    node.pool.review_packed(node.now, LIFETIME)
+    node.pool.review_packed(node.now, had_room, LIFETIME)
 }
 
 #[test]
@@ -81,4 +85,16 @@ fn while_the_lanes_are_crowded_a_transfer_waits_for_the_nonce_before_it() {
     assert!(pack(&mut node, true).is_empty());
     node.submit(1, 1).unwrap();
     assert_eq!(Vec::from_iter(pack(&mut node, true).iter().map(|it| it.signed.transfer.nonce)), [1, 2]);
+}
+
+#[test]
+fn b1402_while_the_lanes_seem_crowded_a_packer_is_blamed_only_if_a_block_had_room() {
+    for had_room in [false, true] {
+        let mut node = with_lanes(2);
+        node.submit(1, 0).unwrap();
+        pack(&mut node, true);
+        let blamed = Vec::from_iter((0..4).flat_map(|_| leave_out(&mut node, had_room)));
+        assert_eq!(blamed, Vec::from_iter(had_room.then_some(PACKER)));
+        assert_eq!(pack(&mut node, true).len(), usize::from(had_room));
+    }
 }

@@ -18,6 +18,8 @@ pub enum Stuffing {
     Unpayable,
     /// Each batch has a false signature. That closes its lane, so it starts again as often as it is believed.
     Forged,
+    /// One shard of each batch, which is too few to restore it.
+    Hollow,
 }
 
 pub struct Stuff {
@@ -50,8 +52,8 @@ impl Stuff {
             (BatchId { packer: hand.me, run: self.run, number: self.number }, needed(row.len()));
         let height = hand.replica.status().height + AHEAD_BLOCKS;
         let label = Label { id, height, bytes: row.len() as u16, shards: needed as u8 + 1 };
-        let relays = hand.honest();
-        for shard in label.cut(row, &hand.chain, &self.key).into_iter().take(needed) {
+        let (dealt, relays) = (if self.stuffing == Stuffing::Hollow { 1 } else { needed }, hand.honest());
+        for shard in label.cut(row, &hand.chain, &self.key).into_iter().take(dealt) {
             let relay = Vec::from_iter(relays.choose(&mut hand.rng).copied());
             hand.send(relay, Message::Lane(Lane::Deal(shard)));
         }
