@@ -199,22 +199,33 @@ fn a_slow_validator_is_stopped_and_continued_by_turns() {
     wait_until("the validators are gone", || processes_in(drill.folder.path()) == 0);
 }
 
+fn slow_for_a_while(duration_s: u32) -> Drill {
+    Drill::new(json!({"validators": 4, "duration_s": duration_s, "load": {"per_second": 20, "wallets": 100},
+        "faults": [{"at_s": 0, "do": "slow", "validators": [2], "factor": 2},
+            {"at_s": 6, "do": "slow", "validators": [2], "factor": 1}]}))
+}
+
+#[test]
+fn a_drill_with_a_slow_validator_keeps_every_promise() {
+    assert!(slow_for_a_while(12).command("drill", "out").status().unwrap().success());
+}
+
 #[test]
 fn a_validator_that_is_no_longer_slow_is_never_stopped() {
-    let drill =
-        Drill::new(json!({"validators": 4, "duration_s": 12, "load": {"per_second": 20, "wallets": 100},
-        "faults": [{"at_s": 0, "do": "slow", "validators": [2], "factor": 2},
-            {"at_s": 6, "do": "slow", "validators": [2], "factor": 1}]}));
+    let drill = slow_for_a_while(600);
     let mut process = drill.command("drill", "out").stderr(Stdio::piped()).spawn().unwrap();
     let mut said = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
     (0..2).for_each(|_| assert!(said.any(|line| line.unwrap().ends_with("slow"))));
     let validators = validators_in(drill.folder.path());
+    assert_eq!(validators.len(), 4);
     wait_until("it runs", || stopped(&validators).is_empty());
     for _ in 0..40 {
         std::thread::sleep(Duration::from_millis(7));
         assert!(stopped(&validators).is_empty());
     }
-    assert!(process.wait().unwrap().success());
+    process.kill().unwrap();
+    process.wait().unwrap();
+    wait_until("the validators are gone", || processes_in(drill.folder.path()) == 0);
 }
 
 #[test]
