@@ -3,15 +3,20 @@
 //! No state counts approvals. A block carries all of them at once, in one signature, so a node can judge it under any
 //! rules, and one that passes over it needs only the terms.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Chain, Hash, ParameterError, Parameters, Rules, Signature, Signers, Slot, Statement};
+use crate::encoding::{if_present, next};
+use crate::{
+    Chain, Hash, ParameterError, Parameters, Pay, Registry, Rules, Signature, Signers, Slot, Statement,
+};
 
 /// What operators approve. They must agree on every field.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)] //
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Change {
     /// It is void while the chain has any others, so an approval that was left behind cannot undo a later change.
@@ -22,6 +27,38 @@ pub struct Change {
     /// From this slot on a quorum is enough.
     #[serde(default)]
     pub deadline: Option<Slot>,
+    /// The registry holds the validators' share of the fees, since earlier verifiers know every byte of the parameters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<ShareChange>,
+}
+
+/// In percent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ShareChange {
+    pub from: u8,
+    pub to: u8,
+}
+
+/// The byte that says whether there is a deadline also says whether there is a share, so earlier changes keep their ids.
+impl BorshSerialize for Change {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.deadline.is_some()) + 2 * u8::from(self.share.is_some());
+        BorshSerialize::serialize(&(self.from, self.to, self.earliest, flags), writer)?;
+        if_present(&self.deadline, writer).and_then(|()| if_present(&self.share, writer))
+    }
+}
+
+impl BorshDeserialize for Change {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (from, to, earliest, flags @ 0..4u8) = next(reader)? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let deadline = (flags & 1 != 0).then(|| next(reader)).transpose()?;
+        let share = (flags & 2 != 0).then(|| next(reader)).transpose()?;
+        Ok(Self { from, to, earliest, deadline, share })
+    }
 }
 
 /// A change, and when it was approved. An epoch may last for ever, so an approval must lapse for it to be withdrawn.
@@ -54,6 +91,10 @@ pub enum ChangeError {
     NoSeats(Rules),
     #[error("`epoch_slots` cannot be 0 under these rules, since no deposit would ever thaw")]
     Endless,
+    #[error("validators get no share of the fees under version {0} of the rules; change the rules first")]
+    NoPay(Rules),
+    #[error("the validators' share must change, and be at most {} percent", Pay::MOST_SHARE)]
+    Share,
     #[error("its deadline is before its earliest slot")]
     Deadline,
     #[error("it may not be made before slot {0}")]
@@ -80,8 +121,8 @@ impl Change {
 
     /// Whether this epoch could close on it. The rules that it names may be later than this release has.
     pub fn check(&self, chain: &Chain) -> Result<(), ChangeError> {
-        let (Self { from, to, earliest, deadline }, least) = (*self, chain.rules().max(Rules::V4));
-        if to == *chain.parameters() {
+        let (Self { from, to, earliest, deadline, share }, least) = (*self, chain.rules().max(Rules::V4));
+        if to == *chain.parameters() && share.is_none() {
             return Err(ChangeError::Made);
         }
         if from != *chain.parameters() {
@@ -91,6 +132,13 @@ impl Change {
             return Err(ChangeError::OldRules { given: to.rules, least });
         }
         to.check()?;
+        // A node that lacks rules 9 must be able to read the change that brings them.
+        if share.is_some() && from.rules < Rules::V9 {
+            return Err(ChangeError::NoPay(from.rules));
+        }
+        if share.is_some_and(|it| it.to == it.from || it.to > Pay::MOST_SHARE) {
+            return Err(ChangeError::Share);
+        }
         if to.rules <= Rules::V5 && (to.deposit, to.seats) != (from.deposit, from.seats) {
             return Err(ChangeError::NoSeats(to.rules));
         }
@@ -100,6 +148,12 @@ impl Change {
             return Err(ChangeError::Endless);
         }
         deadline.is_none_or(|deadline| earliest <= deadline).then_some(()).ok_or(ChangeError::Deadline)
+    }
+
+    /// What [`Self::check`] cannot tell: whether it starts from the share that the chain has.
+    pub fn check_share(&self, registry: &Registry) -> Result<(), ChangeError> {
+        let present = registry.pay.map_or(Pay::FIRST_SHARE, |pay| pay.share);
+        self.share.is_none_or(|it| it.from == present).then_some(()).ok_or(ChangeError::Stale)
     }
 
     /// Whether a validator may approve it in this slot. More blocks in a slot must leave an eighth of the beats' numbers.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{Account, Address, Beat, Chain, ChangeError, Extension, Hash, Header, Operation, Parameters};
-use crate::{Registry, Role, Rules, SeatError, SeatRequest, Slot, Transfer};
+use crate::{Pay, Registry, Role, Rules, SeatError, SeatRequest, Slot, Transfer};
 
 /// One block's operations so far. Leaders, voters and pools run the same code, so what one admits the others accept.
 #[derive(Clone)]
@@ -24,11 +24,20 @@ pub struct Enactment {
 impl Enactment {
     /// For a child of `parent` (`None` for the genesis), whose registry this must be.
     pub fn new(chain: &Chain, parent: Option<&Header>, registry: Arc<Registry>, beat: Beat) -> Self {
-        Self {
+        let mut new = Self {
             role: chain.extension_after(parent, beat).map_or(Role::Plain {}, |it| it.role),
             unchanged: Some(parent.map_or(Hash::ZERO, Header::registry)),
             ..Self::plain(chain, chain.slot_of(beat), registry)
+        };
+        if chain.rules() >= Rules::V9 && new.registry.pay.is_none() {
+            new.registry_mut().pay = Some(Pay::first(chain));
         }
+        // E14: by the parent alone, so that nothing which this block's leader chooses bears on the wages.
+        if matches!(new.role, Role::Closing { .. }) && new.registry.pay.is_some() {
+            let burned = parent.map_or(chain.epoch().state, |parent| parent.state).burned;
+            new.payments = new.registry_mut().settle(chain, burned).unwrap_or_default();
+        }
+        new
     }
 
     fn plain(chain: &Chain, slot: Slot, registry: Arc<Registry>) -> Self {
@@ -53,9 +62,14 @@ impl Enactment {
         self.role == Role::Trailing {}
     }
 
-    /// The transfers that the block must hold. Nobody signs them.
+    /// The transfers that the block must hold: any wages, and then those of its operations. Nobody signs them.
     pub fn payments(&self) -> &[Transfer] {
         &self.payments
+    }
+
+    /// So much of the body must be left for its wages. They are known from the start, and any block has room for them.
+    pub fn wage_bytes(&self) -> usize {
+        self.payments.iter().filter(|it| it.from == Address::MINT).count() * Pay::WAGE_BYTES
     }
 
     /// The same as [`Self::take`], and checks the signatures. Do not go on after an error.
@@ -79,8 +93,12 @@ impl Enactment {
             _ if self.change.is_some() => return Err(ChangeError::Second.into()),
             Operation::Change(_) if !self.is_empty => return Err(ChangeError::Second.into()),
             Operation::Change(certificate) => {
-                certificate.verify(chain, slot)?;
-                self.change = Some(certificate.approval.change.to);
+                let change = certificate.approval.change;
+                certificate.verify(chain, slot).and_then(|()| change.check_share(&self.registry))?;
+                if let Some((pay, share)) = self.registry.pay.zip(change.share) {
+                    self.registry_mut().pay = Some(Pay { share: share.to, ..pay });
+                }
+                self.change = Some(change.to);
             }
             _ if chain.rules() < Rules::V6 => return Err(SeatError::OldRules(chain.rules())),
             Operation::Request(request) => self.grant(request, accounts)?,
@@ -96,6 +114,10 @@ impl Enactment {
                 let burn =
                     registry.convict(culprit, key).and_then(|owner| chain.burning(slot, owner, accounts));
                 burn.map_or(Ok(()), |burn| self.pay(burn))?;
+                // A deposit is no fee, and nobody may gain by a conviction.
+                if let Some((pay, burn)) = registry.pay.as_mut().zip(burn) {
+                    pay.settled += burn.fee;
+                }
                 (self.registry, self.unchanged) = (registry.into(), None);
             }
         }

@@ -168,8 +168,17 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// Encodes a field that only some versions have as its value or as nothing, for `#[borsh(serialize_with)]`.
-pub(crate) fn if_present(field: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
+pub fn if_present(field: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
     field.as_ref().map_or(Ok(()), |value| value.serialize(writer))
+}
+
+/// Decodes such a field if it is the last of all that is read, for `#[borsh(deserialize_with)]`.
+pub fn if_any_left<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Option<T>> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(None),
+        _ => next(&mut io::Read::chain(&first[..], reader)).map(Some),
+    }
 }
 
 /// Decodes whatever the caller expects next.

@@ -71,7 +71,7 @@ pub enum GenesisError {
         "a genesis of version 4 has `rules`, `slot_bytes`, `epoch_slots`, `deposit` and `seats`, and one of 3 has none"
     )]
     Fields,
-    #[error("the genesis asks for version {0} of the rules, and this program has versions 4 to 7")]
+    #[error("the genesis asks for version {0} of the rules, and this program has versions 4 to {newest}", newest = Rules::NEWEST)]
     Rules(Rules),
     #[error("the genesis lists {0} validators, and must list 1 to {MAX_VALIDATORS}")]
     Size(usize),

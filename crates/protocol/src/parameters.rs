@@ -19,8 +19,10 @@ impl Rules {
     /// A deposit stays frozen for its count of epochs, however their length changes. A newcomer takes over a leaver's turns,
     /// and no order is refused for a network key that a waiting candidate has named.
     pub const V7: Self = Self(7);
+    /// An account can take orders, require tags and name a spending key, and validators are paid.
+    pub const V9: Self = Self(9);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V9;
 
     /// The version of the formats that these rules use.
     pub fn format(self) -> u32 {

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::kind::{BalanceKind, ReceiptKind};
 use crate::{Account, AccountNumber, Certificate, CertificateError, Chain, Hash, Header, Transfer};
-use crate::{Descendants, Handover, Height, TermsError, Verified, Vote, merkle};
+use crate::{Descendants, Handover, Height, Settings, TermsError, Verified, Vote, merkle};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -217,13 +217,16 @@ impl Receipt {
     }
 }
 
-/// Proof of an account's balance and nonce after a final block.
+/// Proof of an account's balance, nonce and settings after a final block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AccountProof {
     pub kind: BalanceKind,
     pub version: u32,
     pub account: Account,
+    /// Present once the account has changed its settings.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<Settings>,
     #[schema(value_type = u32)]
     pub number: AccountNumber,
     pub path: Vec<Hash>,
@@ -236,14 +239,28 @@ pub struct AccountProof {
 impl AccountProof {
     pub fn new(account: Account, number: AccountNumber, path: Vec<Hash>, finality: FinalityProof) -> Self {
         let version = finality.header.version();
-        Self { kind: BalanceKind, version, account, number, path, finality, handovers: Vec::new() }
+        Self {
+            kind: BalanceKind,
+            version,
+            account,
+            settings: None,
+            number,
+            path,
+            finality,
+            handovers: Vec::new(),
+        }
+    }
+
+    pub fn with_settings(self, settings: Option<Settings>) -> Self {
+        Self { settings, ..self }
     }
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         check_followed(&self.handovers)?;
         self.finality.header.check_version(self.version)?;
         let state = self.finality.clone().verify(chain)?.header.state;
-        let root = merkle::climb(self.account.leaf(), self.number, state.accounts, &self.path);
+        let leaf = self.account.leaf_with(self.settings.as_ref());
+        let root = merkle::climb(leaf, self.number, state.accounts, &self.path);
         (root == Some(state.root)).then_some(()).ok_or(ProofError::NotIncluded)
     }
 }

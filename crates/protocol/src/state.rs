@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Address, Hash, decimal, merkle};
+use crate::{Address, Hash, Settings, decimal, merkle};
 
 /// An account's position in the state tree. Numbers are given out in order, on first payment.
 pub type AccountNumber = u32;
@@ -17,16 +17,21 @@ pub struct Account {
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
     pub balance: u64,
-    /// The nonce that this account's next transfer must have.
+    /// The nonce that this account's next plain transfer must have.
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
     pub nonce: u64,
 }
 
 impl Account {
-    /// The account as a leaf of the state tree, where its position is its number.
+    /// An account with no settings as a leaf of the state tree, where its position is its number.
     pub fn leaf(&self) -> Hash {
         merkle::leaf(&[&self.leaf_content()])
+    }
+
+    /// The same for any.
+    pub fn leaf_with(&self, settings: Option<&Settings>) -> Hash {
+        settings.map_or_else(|| self.leaf(), |settings| settings.leaf(&self.leaf_content()))
     }
 
     #[inline]
@@ -47,7 +52,7 @@ pub struct StateSummary {
     pub root: Hash,
     /// How many accounts there are.
     pub accounts: u32,
-    /// All the fees so far. With the balances, they add up to the genesis supply.
+    /// All the fees so far, less the wages. With the balances, they add up to the genesis supply.
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
     pub burned: u64,

@@ -1,15 +1,20 @@
 //! Payments, as wallets sign them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::verified_before::Claim;
-use crate::{Address, Chain, ChainId, Hash, Scheme, Slot, TransferId, Verified, WalletSignature, decimal};
+use crate::{Address, Chain, ChainId, Choice, Hash, Scheme, Serial, Slot, TransferId, Verified};
+use crate::{WalletSignature, decimal, encoding::next};
 
 const ID_DOMAIN: &str = "tessel/transfer";
 /// One bad signature has at most this many checked singly.
 const GROUP_SIGNATURES: usize = 32;
+/// Begins the Borsh of a signed transfer that names its signer. Any other begins with its chain's id, which is a hash.
+const WITH_SIGNER: ChainId = ChainId([0; 32]);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -25,7 +30,8 @@ pub struct Transfer {
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
     pub fee: u64,
-    /// How many transfers the sender has made before this one.
+    /// How many plain transfers the sender has made before this one. For an order, 2^63 plus its number. For a change
+    /// of settings, 2^62 plus the number of earlier changes.
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
     pub nonce: u64,
@@ -47,6 +53,16 @@ impl Transfer {
         Hash::of_each(ID_DOMAIN, transfers).into_iter().map(|hash| TransferId(hash.0)).collect()
     }
 
+    #[inline]
+    pub fn serial(&self) -> Serial {
+        Serial::of(self.nonce)
+    }
+
+    /// What is signed for it.
+    pub fn message(&self) -> TransferId {
+        self.serial().message(self.id())
+    }
+
     /// What leaves the sender's account, unless that overflows.
     pub fn cost(&self) -> Option<u64> {
         self.amount.checked_add(self.fee)
@@ -54,11 +70,38 @@ impl Transfer {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)] //
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedTransfer {
     pub transfer: Transfer,
     pub signature: WalletSignature,
+    /// The sender's spending key, if that has signed. The id does not cover it, and anyone can name a key of their own
+    /// here: only the state says whether it may spend.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signer: Option<Address>,
+}
+
+impl BorshSerialize for SignedTransfer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        // One for the chain with that id could not be read back otherwise.
+        if self.signer.is_some() || self.transfer.chain == WITH_SIGNER {
+            BorshSerialize::serialize(&(WITH_SIGNER, self.signer), writer)?;
+        }
+        BorshSerialize::serialize(&(self.transfer, self.signature), writer)
+    }
+}
+
+impl BorshDeserialize for SignedTransfer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let first: ChainId = next(reader)?;
+        if first != WITH_SIGNER {
+            let transfer = next(&mut io::Read::chain(&first.0[..], &mut *reader))?;
+            return Ok(Self::new(transfer, next(reader)?));
+        }
+        let (signer, transfer, signature): (Option<_>, Transfer, _) = next(reader)?;
+        let is_needed = signer.is_some() || transfer.chain == WITH_SIGNER;
+        is_needed.then_some(Self { transfer, signature, signer }).ok_or(io::ErrorKind::InvalidData.into())
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -69,9 +112,19 @@ pub enum TransferError {
     BadSignature,
     #[error("the sender or the recipient is a key of low order, for which anyone can sign")]
     WeakAddress,
+    #[error(
+        "a change of settings has the amount 0 and a tag from 0 to 3, and is signed by the account's own key"
+    )]
+    MalformedChange,
 }
 
 impl SignedTransfer {
+    /// One that the sender's own key has signed.
+    pub fn new(transfer: Transfer, signature: WalletSignature) -> Self {
+        Self { transfer, signature, signer: None }
+    }
+
+    /// Checks all that takes no state. If it names a signer, that may still be one who cannot spend.
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, TransferError> {
         self.check_form(chain)?;
         let signed = chain.scheme().verify_transfers(&[self.claim()]);
@@ -96,17 +149,23 @@ impl SignedTransfer {
     }
 
     fn check_form(&self, chain: &Chain) -> Result<(), TransferError> {
-        if self.transfer.chain != chain.id() {
+        let Self { transfer, signer, .. } = self;
+        let is_change = matches!(transfer.serial(), Serial::Settings(_));
+        if transfer.chain != chain.id() {
             Err(TransferError::WrongChain)
-        } else if self.transfer.from.is_weak() || self.transfer.to.is_weak() {
+        } else if transfer.from.is_weak() || transfer.to.is_weak() {
             Err(TransferError::WeakAddress)
+        } else if signer.is_some_and(|key| key.is_weak() || key == transfer.from) {
+            Err(TransferError::BadSignature)
+        } else if is_change && (signer.is_some() || Choice::of(transfer).is_none()) {
+            Err(TransferError::MalformedChange)
         } else {
             Ok(())
         }
     }
 
     fn claim(&self) -> Claim {
-        (self.transfer.from, self.transfer.id(), self.signature)
+        (self.signer.unwrap_or(self.transfer.from), self.transfer.message(), self.signature)
     }
 }
 

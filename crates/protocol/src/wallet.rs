@@ -1,6 +1,6 @@
 //! Wallets' keys: Ed25519 under ZIP-215, so that single and batch checks always agree.
 
-use std::{fmt, str::FromStr};
+use std::{borrow::Cow, fmt, str::FromStr};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,8 +45,7 @@ pub struct Address(pub [u8; 32]);
 impl Address {
     /// Reads an address that a person has typed or scanned. That may be all in capitals, as in a QR code.
     pub fn entered(text: &str) -> Result<Self, ParseError> {
-        let is_in_capitals = !text.bytes().any(|byte| byte.is_ascii_lowercase());
-        if is_in_capitals { text.to_ascii_lowercase().parse() } else { text.parse() }
+        without_capitals(text).parse()
     }
 
     /// Whether this is a key of low order, for which anyone can make a signature that [`Self::verify`]
@@ -70,7 +69,7 @@ impl Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        bech32::encode_lower_to_fmt::<Bech32m, _>(f, PREFIX, &self.0).map_err(|_| fmt::Error)
+        write_bech32m(f, PREFIX, &self.0)
     }
 }
 
@@ -78,13 +77,30 @@ impl FromStr for Address {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let decoded = CheckedHrpstring::new::<Bech32m>(text).ok().filter(|decoded| {
-            is_lower_case(text) && decoded.hrp() == PREFIX && decoded.validate_segwit_padding().is_ok()
-        });
-        let key = decoded.and_then(|decoded| decoded.byte_iter().collect::<Vec<_>>().try_into().ok());
-        key.map(Self)
+        read_bech32m(text, PREFIX)
             .ok_or(ParseError("an address (tsl1...) with a correct checksum; look for a typing mistake"))
     }
+}
+
+/// In lower case, if it is all in capitals.
+pub(crate) fn without_capitals(text: &str) -> Cow<'_, str> {
+    if text.bytes().any(|byte| byte.is_ascii_lowercase()) {
+        text.into()
+    } else {
+        text.to_ascii_lowercase().into()
+    }
+}
+
+pub(crate) fn write_bech32m(f: &mut fmt::Formatter<'_>, prefix: Hrp, bytes: &[u8]) -> fmt::Result {
+    bech32::encode_lower_to_fmt::<Bech32m, _>(f, prefix, bytes).map_err(|_| fmt::Error)
+}
+
+/// The value whose Borsh the text holds.
+pub(crate) fn read_bech32m<T: BorshDeserialize>(text: &str, prefix: Hrp) -> Option<T> {
+    let decoded = CheckedHrpstring::new::<Bech32m>(text).ok().filter(|decoded| {
+        is_lower_case(text) && decoded.hrp() == prefix && decoded.validate_segwit_padding().is_ok()
+    })?;
+    borsh::from_slice(&Vec::from_iter(decoded.byte_iter())).ok()
 }
 
 as_text!(Address, "^tsl1[02-9ac-hj-np-z]{58}$");
@@ -110,18 +126,26 @@ impl Wallet {
         Address(VerificationKeyBytes::from(&self.0).into())
     }
 
-    /// Signs the transfer's id, which covers all of its content.
+    /// Signs a transfer of this wallet's own account.
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        SignedTransfer { signature: WalletSignature(self.0.sign(&transfer.id().0).to_bytes()), transfer }
+        SignedTransfer::new(transfer, WalletSignature(self.0.sign(&transfer.message().0).to_bytes()))
     }
 
-    /// The same, but each salt gives another signature. The signature's nonce still depends on the secret key and on the
+    /// The same for any account: as its spending key, unless it is this wallet's own.
+    pub fn sign_for(&self, transfer: Transfer) -> SignedTransfer {
+        SignedTransfer {
+            signer: Some(self.address()).filter(|&key| key != transfer.from),
+            ..self.sign(transfer)
+        }
+    }
+
+    /// As [`Self::sign`], but each salt gives another signature. The signature's nonce still depends on the secret key and on the
     /// transfer, so a salt that is known or repeated reveals nothing of the key.
     pub fn sign_with_salt(&self, transfer: Transfer, salt: [u8; 32]) -> SignedTransfer {
         let mut key = ExpandedSecretKey::from(self.0.as_bytes());
         key.hash_prefix = Hash::of("tessel/salted-signature", &(key.hash_prefix, salt)).0;
-        let signature = raw_sign::<sha2::Sha512>(&key, &transfer.id().0, &(&key).into());
-        SignedTransfer { signature: WalletSignature(signature.to_bytes()), transfer }
+        let signature = raw_sign::<sha2::Sha512>(&key, &transfer.message().0, &(&key).into());
+        SignedTransfer::new(transfer, WalletSignature(signature.to_bytes()))
     }
 
     pub fn sign_order(&self, order: SeatOrder) -> SeatRequest {

@@ -130,7 +130,7 @@ fn the_shape_is_checked() {
     assert_eq!(error_after(|genesis| genesis.slot_ms = 0), Some(GenesisError::SlotLength(0)));
     assert_eq!(error_after(|genesis| genesis.version = 3), Some(GenesisError::Fields));
     assert_eq!(error_after(|genesis| genesis.seats = None), Some(GenesisError::Fields));
-    for rules in [Rules(3), Rules(8)] {
+    for rules in [Rules(3), Rules(10)] {
         assert_eq!(error_after(|genesis| genesis.rules = Some(rules)), Some(GenesisError::Rules(rules)));
     }
 }

@@ -19,8 +19,7 @@ fn no_spelling_of_such_a_key_pays_or_is_paid_alone_or_in_a_batch() {
     };
     assert_eq!(weak_addresses().len(), 14);
     for weak in weak_addresses() {
-        let theft =
-            SignedTransfer { transfer: Transfer { from: weak, ..good }, signature: WalletSignature([0; 64]) };
+        let theft = SignedTransfer::new(Transfer { from: weak, ..good }, WalletSignature([0; 64]));
         assert!(weak.verify(&theft.transfer.id().0, &theft.signature), "ZIP-215 accepts 64 zeros");
         for signed in [theft, wallet.sign(Transfer { to: weak, ..good })] {
             assert_eq!(signed.verify(&chain).err(), Some(TransferError::WeakAddress));

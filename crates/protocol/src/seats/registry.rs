@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::FROZEN_EPOCHS;
-use crate::{Address, Chain, Hash, Rules, Slot, Terms, ValidatorEntry, ValidatorId, bls};
+use crate::encoding::{if_any_left, if_present};
+use crate::{Address, Chain, Hash, Pay, Rules, Slot, Terms, ValidatorEntry, ValidatorId, bls};
 
 #[derive(Debug, Default, Clone, PartialEq, Eq)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -24,6 +25,10 @@ pub struct Registry {
     pub departed: Vec<Departure>,
     /// Those of the last closing block, if it changed the set.
     pub terms: Option<Terms>,
+    /// From the first block under version 9 of the rules on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present", deserialize_with = "if_any_left")]
+    pub pay: Option<Pay>,
 }
 
 /// A member's standing.
