@@ -2,32 +2,52 @@
 //!
 //! An account's address never changes, and is most of its size. So this takes a sixth of the bytes of the chunk's pages.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Account, Hash, bounded_list};
+use std::io;
 
-use crate::chunk::MAX_PATH_HASHES;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tessel_protocol::{Account, Hash, Settings, bounded_list, encode};
+
+use crate::chunk::{MAX_PATH_HASHES, read_index, write_index};
 use crate::compact::{read_number, write_number};
 use crate::{Chunk, State};
 
 /// Two numbers of ten bytes for each account.
 const MAX_NUMBERS_BYTES: usize = 20 * Chunk::ACCOUNTS as usize;
+/// Settings go along only if all of it then fits one message.
+const MOST_BYTES_WITH_SETTINGS: usize = 5_400;
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct Balances {
     /// The chunk's.
     pub index: u32,
-    /// Each account's balance and then its nonce, spelled as in a body.
-    #[borsh(deserialize_with = "bounded_list::<MAX_NUMBERS_BYTES, _>")]
+    /// Each account's balance and then its nonce, spelled as in a body. Empty if the chunk must be fetched by its pages.
     pub numbers: Vec<u8>,
-    #[borsh(deserialize_with = "bounded_list::<MAX_PATH_HASHES, _>")]
+    pub settings: Vec<(u32, Settings)>,
     pub path: Vec<Hash>,
 }
 
+impl BorshSerialize for Balances {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_index(self.index, &self.settings, writer)?;
+        (&self.numbers, &self.path).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Balances {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (index, settings) = read_index(reader)?;
+        let numbers = bounded_list::<MAX_NUMBERS_BYTES, _>(reader)?;
+        Ok(Self { index, numbers, settings, path: bounded_list::<MAX_PATH_HASHES, _>(reader)? })
+    }
+}
+
 impl From<Chunk> for Balances {
-    fn from(Chunk { index, accounts, path }: Chunk) -> Self {
+    fn from(Chunk { index, accounts, settings, path }: Chunk) -> Self {
         let mut numbers = Vec::new();
         accounts.iter().flat_map(|it| [it.balance, it.nonce]).for_each(|it| write_number(it, &mut numbers));
-        Self { index, numbers, path }
+        let whole = Self { index, numbers, settings, path };
+        let fits = whole.settings.is_empty() || encode(&whole).len() <= MOST_BYTES_WITH_SETTINGS;
+        if fits { whole } else { Self { index, ..Self::default() } }
     }
 }
 
@@ -45,6 +65,11 @@ impl Balances {
             Some(Account { address, balance: read_number(&mut rest)?, nonce: read_number(&mut rest)? })
         };
         let accounts = (0..Chunk::ACCOUNTS).map(account).collect::<Option<_>>()?;
-        rest.is_empty().then(|| Chunk { index: self.index, accounts, path: self.path.clone() })
+        rest.is_empty().then(|| Chunk {
+            index: self.index,
+            accounts,
+            settings: self.settings.clone(),
+            path: self.path.clone(),
+        })
     }
 }

@@ -1,14 +1,16 @@
 //! A state in pieces, each of which can be checked alone, for snapshots.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Account, Hash, StateSummary, bounded_list, merkle};
+use tessel_protocol::{Account, AccountNumber, Hash, Settings, StateSummary, bounded_list, merkle};
 
 use crate::tree::tree_over;
-use crate::{State, StateError};
+use crate::{Piece, Record, Records, State, StateError};
 
 /// What the store keeps together, and one request asks for: 256 accounts.
 pub type Chunk = Subtree<CHUNK_LEVEL>;
-/// What fits one datagram with its path: 16 accounts.
+/// What fits one datagram with its path, if none has settings: 16 accounts.
 pub type Page = Subtree<PAGE_LEVEL>;
 
 const CHUNK_LEVEL: u32 = 8;
@@ -19,14 +21,53 @@ const MANY_ACCOUNTS: u32 = 1 << 21;
 /// There are fewer than 2^32 accounts.
 pub(crate) const MAX_PATH_HASHES: usize = (u32::BITS - PAGE_LEVEL) as usize;
 
+/// Is added to the index in the Borsh of a subtree whose settings follow. So any other is as earlier releases have it.
+const WITH_SETTINGS: u32 = 1 << 31;
+
 /// 2^`LEVEL` consecutive accounts (the last may have fewer), and the path from their subtree to the root.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct Subtree<const LEVEL: u32> {
     pub index: u32,
-    #[borsh(deserialize_with = "bounded_list::<{ 1 << CHUNK_LEVEL }, _>")]
     pub accounts: Vec<Account>,
-    #[borsh(deserialize_with = "bounded_list::<MAX_PATH_HASHES, _>")]
+    /// Those that its accounts have, each with its place among them, ascending. Their pieces travel apart, in runs.
+    pub settings: Vec<(u32, Settings)>,
     pub path: Vec<Hash>,
+}
+
+impl<const LEVEL: u32> BorshSerialize for Subtree<LEVEL> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_index(self.index, &self.settings, writer)?;
+        (&self.accounts, &self.path).serialize(writer)
+    }
+}
+
+impl<const LEVEL: u32> BorshDeserialize for Subtree<LEVEL> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (index, settings) = read_index(reader)?;
+        let accounts = bounded_list::<{ 1 << CHUNK_LEVEL }, _>(reader)?;
+        Ok(Self { index, accounts, settings, path: bounded_list::<MAX_PATH_HASHES, _>(reader)? })
+    }
+}
+
+pub(crate) fn write_index(
+    index: u32,
+    settings: &[(u32, Settings)],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if settings.is_empty() {
+        index.serialize(writer)
+    } else {
+        (index | WITH_SETTINGS, settings).serialize(writer)
+    }
+}
+
+pub(crate) fn read_index(reader: &mut impl io::Read) -> io::Result<(u32, Vec<(u32, Settings)>)> {
+    let index = u32::deserialize_reader(reader)?;
+    if index < WITH_SETTINGS {
+        return Ok((index, Vec::new()));
+    }
+    let settings = Some(bounded_list::<{ 1 << CHUNK_LEVEL }, _>(reader)?).filter(|it| !it.is_empty());
+    Ok((index - WITH_SETTINGS, settings.ok_or(io::ErrorKind::InvalidData)?))
 }
 
 impl<const LEVEL: u32> Subtree<LEVEL> {
@@ -47,7 +88,17 @@ impl<const LEVEL: u32> Subtree<LEVEL> {
     }
 
     fn climb(&self, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
-        merkle::climb(tree_over(&self.accounts).root(), index, count, path)
+        let places = self.settings.iter().map(|&(place, _)| place as usize).chain([self.accounts.len()]);
+        places.is_sorted_by(|a, b| a < b).then(|| merkle::climb(self.root(), index, count, path))?
+    }
+
+    fn root(&self) -> Hash {
+        tree_over(&self.accounts, self.settings.iter().copied()).root()
+    }
+
+    /// Each with its account's number.
+    pub fn numbered_settings(&self) -> impl Iterator<Item = (AccountNumber, &Settings)> {
+        self.settings.iter().map(|(place, settings)| ((self.index << LEVEL).wrapping_add(*place), settings))
     }
 }
 
@@ -87,13 +138,21 @@ impl Chunk {
 
     /// Its pages without their paths, which takes no hashing.
     pub fn bare_pages(&self) -> impl Iterator<Item = Page> {
-        let pages = (self.index * Self::PAGES..).zip(self.accounts.chunks(Page::ACCOUNTS as usize));
-        pages.map(|(index, accounts)| Page { index, accounts: accounts.to_vec(), path: Vec::new() })
+        (0..).zip(self.accounts.chunks(Page::ACCOUNTS as usize)).map(|(page, accounts)| {
+            let settings = self.settings.iter().filter(|(place, _)| place / Page::ACCOUNTS == page);
+            let settings = settings.map(|&(place, settings)| (place % Page::ACCOUNTS, settings)).collect();
+            Page {
+                index: self.index * Self::PAGES + page,
+                accounts: accounts.to_vec(),
+                settings,
+                path: Vec::new(),
+            }
+        })
     }
 
     pub fn pages(&self) -> Vec<Page> {
         let mut pages = Vec::from_iter(self.bare_pages());
-        let above = merkle::Tree::new(pages.iter().map(|page| tree_over(&page.accounts).root()).collect());
+        let above = merkle::Tree::new(pages.iter().map(Page::root).collect());
         for (place, page) in (0..).zip(&mut pages) {
             page.path = [&above.path(place)[..], &self.path].concat();
         }
@@ -105,7 +164,8 @@ impl State {
     pub fn chunk(&self, index: u32) -> Option<Chunk> {
         let first = index.checked_mul(Chunk::ACCOUNTS).filter(|&first| first < self.tree.len())?;
         let accounts = self.tree.accounts_from(first).take(Chunk::ACCOUNTS as usize).collect();
-        Some(Chunk { index, accounts, path: self.tree.path(first, CHUNK_LEVEL) })
+        let settings = self.records().settings_from(first, Chunk::ACCOUNTS).collect();
+        Some(Chunk { index, accounts, settings, path: self.tree.path(first, CHUNK_LEVEL) })
     }
 
     /// The root of each chunk. A [`merkle::Tree`] over them has the state's root, and the chunks' paths.
@@ -113,12 +173,25 @@ impl State {
         self.tree.roots(CHUNK_LEVEL)
     }
 
-    /// The state that `summary` commits to, from all its chunks or pages in order. They need not have been verified.
+    /// The state that `summary` commits to, from all its chunks or pages in order, and its records. They need not have
+    /// been verified.
     pub fn from_chunks<const LEVEL: u32>(
         summary: &StateSummary,
         chunks: impl IntoIterator<Item = Subtree<LEVEL>, IntoIter: Send>,
+        records: Records,
     ) -> Result<Self, StateError> {
-        let state = Self::load(chunks.into_iter().flat_map(|chunk| chunk.accounts), summary.burned)?;
+        let state =
+            Self::load_with(chunks.into_iter().flat_map(|chunk| chunk.accounts), records, summary.burned)?;
         (state.summary() == *summary).then_some(state).ok_or(StateError::WrongChunks)
+    }
+}
+
+impl Records {
+    /// Those of a state's verified pages, given the pieces of all its accounts in order.
+    pub fn of_pages(pages: &[Page], mut pieces: &[Piece]) -> Option<Self> {
+        let record = |(number, settings): (AccountNumber, &Settings)| {
+            Some((number, Record::of(settings, pieces.split_off(..settings.pieces.try_into().ok()?)?)?))
+        };
+        pages.iter().flat_map(Page::numbered_settings).map(record).collect()
     }
 }

@@ -4,12 +4,15 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
-use tessel_protocol::{Operation, SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
+use tessel_protocol::{Choice, Operation, Policy, Rules, Serial, SignedTransfer, Slot, Transfer, TransferId};
+use tessel_protocol::{Verified, WalletSignature};
 
 use crate::compact::{
     Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, transfers_in, write_operations, write_stamp,
 };
-use crate::{InvalidBlock, State, Threads, Transfers};
+use crate::compact::{Kind, Step};
+use crate::settings::{check_sender, check_tag};
+use crate::{InvalidBlock, Records, Refusal, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
@@ -23,17 +26,22 @@ pub(crate) const PREFETCHED_TRANSFERS: usize = 64;
 struct Changes {
     accounts: HashMap<AccountNumber, Account>,
     opened: HashMap<Address, AccountNumber>,
-    burned: u64,
 }
 
 /// A block being executed or built.
 #[derive(Clone)]
 pub struct Draft {
     chain: ChainId,
+    rules: Rules,
     fees: Fees,
     slot: Slot,
     pub(crate) state: State,
     changes: Changes,
+    /// These two are as the transfers so far have left them.
+    records: Records,
+    burned: u64,
+    /// Only once the caller has said which wages are due, or that the body was checked before.
+    pub(crate) may_mint: bool,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     senders: Vec<AccountNumber>,
@@ -65,10 +73,14 @@ impl Draft {
         let (state, changes) = (parent.clone(), Changes::default());
         Self {
             chain: chain.id(),
+            rules: chain.rules(),
             fees: chain.fees(),
             slot,
             state,
             changes,
+            records: parent.records().clone(),
+            burned: parent.summary().burned,
+            may_mint: false,
             list: Vec::new(),
             ids: Vec::new(),
             senders: Vec::new(),
@@ -102,7 +114,7 @@ impl Draft {
 
     /// Executes a body that this node checked before it stored it. Never use it on what a peer sent.
     pub fn replay(self, body: &[u8]) -> Result<Executed, InvalidBlock> {
-        self.run(body, |_| true)
+        Self { may_mint: true, ..self }.run(body, |_| true)
     }
 
     /// Stamps a block, once, and returns the bytes that its body must begin with.
@@ -140,10 +152,10 @@ impl Draft {
 
     /// Moves the changes so far into the state.
     fn hashed(mut self) -> Self {
-        let Changes { accounts, burned, .. } = std::mem::take(&mut self.changes);
+        let Changes { accounts, .. } = std::mem::take(&mut self.changes);
         let mut changes = Vec::from_iter(accounts);
         changes.sort_unstable_by_key(|&(number, _)| number);
-        self.state = self.state.with(&changes, self.state.summary().burned + burned, self.threads);
+        self.state = self.state.with(&changes, self.records.clone(), self.burned, self.threads);
         self
     }
 
@@ -182,11 +194,11 @@ impl Draft {
                         .tree
                         .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
                 }
-                let (transfer, id) = self.execute(&compact)?;
+                let Some((key, message)) = self.execute(&compact)? else { continue };
                 if claims.len() == batch {
                     hand_in(std::mem::take(&mut claims));
                 }
-                claims.push((transfer.from, id, compact.signature));
+                claims.push((key, message, compact.signature));
             }
             if !claims.is_empty() {
                 hand_in(claims);
@@ -210,39 +222,42 @@ impl Draft {
         self.changes.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
     }
 
-    /// Moves the money, or changes nothing.
-    fn execute(&mut self, compact: &Compact) -> Result<(Transfer, TransferId), InvalidBlock> {
-        let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
-        let (to, recipient) = match compact.to {
-            Recipient::Known(number) => (number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?),
+    pub(crate) fn recipient(&self, address: Address) -> Recipient {
+        self.number_of(&address).map_or(Recipient::New(address), Recipient::Known)
+    }
+
+    /// Its number and its account, either of which may be yet to come.
+    #[inline]
+    fn payee(&self, recipient: Recipient) -> Result<(AccountNumber, Account), InvalidBlock> {
+        match recipient {
+            Recipient::Known(number) => {
+                Ok((number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?))
+            }
             Recipient::New(address) if self.number_of(&address).is_some() => {
-                return Err(InvalidBlock::RepeatedAddress);
+                Err(InvalidBlock::RepeatedAddress)
             }
             // No state holds such an account either, so senders and known recipients need no check.
-            Recipient::New(address) if address.is_weak() => return Err(InvalidBlock::WeakAddress),
+            Recipient::New(address) if address.is_weak() => Err(InvalidBlock::WeakAddress),
             Recipient::New(address) => {
                 let number =
                     self.state.new_number(self.changes.opened.len()).ok_or(InvalidBlock::Exhausted)?;
-                (number, Account { address, balance: 0, nonce: 0 })
+                Ok((number, Account { address, balance: 0, nonce: 0 }))
+            }
+        }
+    }
+
+    /// Moves the money, or changes nothing. Returns who must have signed what, unless it is a wage.
+    fn execute(&mut self, compact: &Compact) -> Result<Option<(Address, TransferId)>, InvalidBlock> {
+        let (to, recipient) = self.payee(compact.to)?;
+        let (transfer, key) = match compact.is_wage() {
+            true => (self.mint(compact, recipient.address)?, None),
+            false => {
+                self.debit(compact, to, recipient.address).map(|(transfer, key)| (transfer, Some(key)))?
             }
         };
-        let least_fee = match compact.to {
-            Recipient::Known(_) => self.fees.least,
-            Recipient::New(_) => self.fees.with_opening(),
-        };
-        if compact.fee < least_fee {
-            return Err(InvalidBlock::FeeTooLow);
-        }
-        let transfer = compact.expand(self.chain, &sender, recipient.address);
-        let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
-        let balance = left.ok_or(InvalidBlock::Overdraft)?;
-        let nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
-
-        // The debit comes first, so that a transfer to oneself is credited on top of it. No sum can
+        // The debit has come first, so that a transfer to oneself is credited on top of it. No sum can
         // overflow: money is conserved, and every state's supply is below 2^64.
-        self.changes.accounts.insert(compact.from, Account { balance, nonce, ..sender });
         self.changes.accounts.entry(to).or_insert(recipient).balance += transfer.amount;
-        self.changes.burned += transfer.fee;
         if let Recipient::New(address) = compact.to {
             self.changes.opened.insert(address, to);
         }
@@ -250,11 +265,86 @@ impl Draft {
         self.list.push(transfer);
         self.ids.push(id);
         self.senders.push(compact.from);
-        Ok((transfer, id))
+        Ok(key.map(|key| (key, transfer.serial().message(id))))
     }
 
-    /// Executes a verified transfer of account `from` and writes it to `body`, if it succeeds here
-    /// and leaves the body within `limit` bytes. Returns the number of the account that was paid.
+    /// Takes a wage from what has been burned.
+    fn mint(&mut self, compact: &Compact, to: Address) -> Result<Transfer, InvalidBlock> {
+        let left = self.burned.checked_sub(compact.amount).filter(|_| self.may_mint);
+        self.burned = left.ok_or(InvalidBlock::Wages)?;
+        Ok(compact.expand(self.chain, &Account { address: Address::MINT, balance: 0, nonce: 0 }, to))
+    }
+
+    /// Charges the sender, if every rule allows the transfer. Also returns the key that must have signed it.
+    #[inline]
+    fn debit(
+        &mut self,
+        compact: &Compact,
+        to: AccountNumber,
+        payee: Address,
+    ) -> Result<(Transfer, Address), InvalidBlock> {
+        let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
+        let least_fee = match compact.to {
+            Recipient::Known(_) => self.fees.least,
+            Recipient::New(_) => self.fees.with_opening(),
+        };
+        if compact.fee < least_fee {
+            return Err(InvalidBlock::FeeTooLow);
+        }
+        let transfer = compact.expand(self.chain, &sender, payee);
+        let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
+        let balance = left.ok_or(InvalidBlock::Overdraft)?;
+        let nonce = match compact.kind {
+            Kind::Plain { .. } => Serial::Plain(sender.nonce).nonce().ok_or(InvalidBlock::Exhausted)? + 1,
+            _ => sender.nonce,
+        };
+        check_tag(&transfer, self.slot, || self.records.get(to))?;
+        let signer = match compact.kind {
+            Kind::Plain { by_key: false } => None,
+            _ => self.note(compact, &transfer, (least_fee, balance))?,
+        };
+        self.changes.accounts.insert(compact.from, Account { balance, nonce, ..sender });
+        self.burned += transfer.fee;
+        Ok((transfer, signer.unwrap_or(sender.address)))
+    }
+
+    /// Enters a transfer in its sender's record, if that allows it. Returns the spending key, if that must have signed.
+    fn note(
+        &mut self,
+        compact: &Compact,
+        transfer: &Transfer,
+        sums: (u64, u64),
+    ) -> Result<Option<Address>, InvalidBlock> {
+        let key = self.policy(compact.from).spending_key.ok_or(Refusal::NotSpendingKey);
+        let signer = compact.is_by_key().then_some(key).transpose()?;
+        check_sender((self.rules, self.fees), transfer, signer, self.records.get(compact.from), sums)?;
+        if let Kind::Settings(step) = &compact.kind
+            && self.step(compact.from, transfer, step.number).as_ref() != Some(&**step)
+        {
+            return Err(InvalidBlock::Malformed);
+        }
+        self.records.post(compact);
+        Ok(signer)
+    }
+
+    fn policy(&self, account: AccountNumber) -> Policy {
+        self.records.get(account).map(|record| record.policy).unwrap_or_default()
+    }
+
+    /// The one true spelling of a change, at this point of the block.
+    fn step(&self, from: AccountNumber, transfer: &Transfer, number: u64) -> Option<Step> {
+        let before = self.policy(from);
+        Some(Step { number, before, after: before.after(Choice::of(transfer)?, self.slot) })
+    }
+
+    /// Executes a transfer and writes it to `body`, if it can run here and leaves the body within `limit` bytes.
+    pub fn add(&mut self, signed: &Verified<SignedTransfer>, body: &mut Vec<u8>, limit: usize) -> bool {
+        self.number_of(&signed.transfer.from)
+            .and_then(|from| self.include(from, signed, body, limit))
+            .is_some()
+    }
+
+    /// The same for a verified transfer of account `from`. Returns the number of the account that was paid.
     pub(crate) fn include(
         &mut self,
         from: AccountNumber,
@@ -262,23 +352,36 @@ impl Draft {
         body: &mut Vec<u8>,
         limit: usize,
     ) -> Option<AccountNumber> {
-        let Transfer { to, amount, fee, last_valid_slot, tag, .. } = signed.transfer;
-        let recipient = self.number_of(&to).map_or(Recipient::New(to), Recipient::Known);
-        let compact =
-            Compact { from, to: recipient, amount, fee, last_valid_slot, tag, signature: signed.signature };
-        // What voters will read must be what was signed: the right chain, sender and nonce.
-        let reads_back = compact.expand(self.chain, &self.account(from)?, to) == signed.transfer;
-        let start = body.len();
-        compact.write(self.slot, body);
-        if !reads_back || last_valid_slot < self.slot || body.len() > limit || self.execute(&compact).is_err()
-        {
-            body.truncate(start);
-            return None;
-        }
-        self.bytes += body.len() - start;
+        let SignedTransfer { transfer, signature, signer } = *signed;
+        let Transfer { to, amount, fee, last_valid_slot, tag, .. } = transfer;
+        let (recipient, by_key) = (self.recipient(to), signer.is_some());
+        let kind = match transfer.serial() {
+            Serial::Plain(_) => Kind::Plain { by_key },
+            Serial::Order(number) => Kind::Order { number, by_key },
+            Serial::Settings(number) => {
+                Kind::Settings(self.step(from, &transfer, number).filter(|_| !by_key)?.into())
+            }
+        };
+        let compact = Compact { kind, from, to: recipient, amount, fee, last_valid_slot, tag, signature };
+        // What voters will read must be what was signed: the right chain, sender, nonce and key.
+        let reads_back = compact.expand(self.chain, &self.account(from)?, to) == transfer
+            && (!by_key || signer == self.policy(from).spending_key);
+        (reads_back && last_valid_slot >= self.slot).then(|| self.write(&compact, body, limit))??;
         match recipient {
             Recipient::Known(number) => Some(number),
             Recipient::New(address) => self.number_of(&address),
         }
+    }
+
+    /// Executes it and writes it to `body`, or does neither.
+    pub(crate) fn write(&mut self, compact: &Compact, body: &mut Vec<u8>, limit: usize) -> Option<()> {
+        let start = body.len();
+        compact.write(self.slot, body);
+        if body.len() > limit || self.execute(compact).is_err() {
+            body.truncate(start);
+            return None;
+        }
+        self.bytes += body.len() - start;
+        Some(())
     }
 }

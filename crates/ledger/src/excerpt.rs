@@ -106,8 +106,8 @@ impl Guide {
         let compacts: Vec<_> = Compact::read_row(slot, part).take(GROUP).collect::<Result<_, _>>().ok()?;
         // A loop of its own, so that the waits for memory overlap.
         let parties = Vec::from_iter(compacts.iter().map(|compact| match compact.to {
-            Recipient::Known(number) => (later.get(compact.from), later.get(number)),
-            Recipient::New(address) => (later.get(compact.from), Some(address)),
+            Recipient::Known(number) => (compact.sender(later), later.get(number)),
+            Recipient::New(address) => (compact.sender(later), Some(address)),
         }));
         let expand = |(compact, (from, to)): (&Compact, (Option<Address>, Option<Address>))| {
             let sender = Account { address: from?, balance: 0, nonce: read_number(&mut nonces)? };

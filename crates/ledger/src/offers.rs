@@ -113,7 +113,7 @@ impl Offer {
         };
         let waited_cs = number(reader)?;
         transfer.tag = has(TAGGED).then(|| number(reader)).transpose()?;
-        let signed = SignedTransfer { transfer, signature: BorshDeserialize::deserialize_reader(reader)? };
+        let signed = SignedTransfer::new(transfer, BorshDeserialize::deserialize_reader(reader)?);
         Ok(Self { signed, waited_cs, is_due: has(DUE), is_spare: has(SPARE) })
     }
 }

@@ -29,6 +29,33 @@ pub enum Refusal {
     NonceUsed,
     #[error("the transfer's last valid slot has passed")]
     Expired,
+    #[error(
+        "a change of settings has the amount 0 and a tag from 0 to 3, and is signed by the account's own key"
+    )]
+    MalformedChange,
+    #[error(
+        "this chain's rules have no orders, settings or spending keys yet; its validators must change to version 9"
+    )]
+    OldRules,
+    #[error(
+        "the sender's account does not take orders; its own key can allow them with `tessel account set --orders`"
+    )]
+    NoOrders,
+    #[error("the key that signed is not the account's spending key; it may have been replaced")]
+    NotSpendingKey,
+    #[error(
+        "a spending key must leave {least} in the account, which pays for replacing it; send less, or add funds"
+    )]
+    Reserve { least: u64 },
+    #[error(
+        "the recipient takes only transfers that have a tag; ask it for yours, and sign again with the same nonce"
+    )]
+    TagMissing,
+    #[error(
+        "the chain must keep a new record for this, and the fee does not pay for it; sign the transfer again \
+         with the same nonce and a fee of {needed}"
+    )]
+    RecordFeeMissing { needed: u64 },
     #[error("this node has no room for the transfer now; send it again soon, or to another node")]
     Busy,
     #[error(
@@ -61,6 +88,13 @@ impl Refusal {
             Self::InsufficientFunds => "insufficient_funds",
             Self::NonceUsed => "nonce_used",
             Self::Expired => "expired",
+            Self::MalformedChange => "malformed",
+            Self::OldRules => "old_rules",
+            Self::NoOrders => "no_orders",
+            Self::NotSpendingKey => "not_spending_key",
+            Self::Reserve { .. } => "reserve",
+            Self::TagMissing => "tag_missing",
+            Self::RecordFeeMissing { .. } => "record_fee_missing",
             Self::Busy => "busy",
             Self::Outbid { .. } => "outbid",
             Self::Stalled => "stalled",
@@ -76,6 +110,8 @@ impl Refusal {
             self,
             Self::InsufficientFunds
                 | Self::OpeningFeeMissing { .. }
+                | Self::Reserve { .. }
+                | Self::RecordFeeMissing { .. }
                 | Self::Busy
                 | Self::Outbid { .. }
                 | Self::Stalled
@@ -91,6 +127,7 @@ impl From<TransferError> for Refusal {
             TransferError::WrongChain => Self::WrongChain,
             TransferError::BadSignature => Self::BadSignature,
             TransferError::WeakAddress => Self::WeakAddress,
+            TransferError::MalformedChange => Self::MalformedChange,
         }
     }
 }
@@ -115,4 +152,8 @@ pub enum InvalidBlock {
     Exhausted,
     #[error("a transfer is not signed by its sender, for this chain and the sender's next nonce")]
     BadSignature,
+    #[error("an account's settings do not allow a transfer: {0}")]
+    Settings(#[from] Refusal),
+    #[error("the body's wages are not those that the block must pay")]
+    Wages,
 }

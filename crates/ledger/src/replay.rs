@@ -6,7 +6,7 @@
 use tessel_protocol::{Account, AccountNumber, Slot, StateSummary};
 
 use crate::compact::{Compact, Recipient};
-use crate::{BATCH_ACCOUNTS, InvalidBlock, State, Threads};
+use crate::{BATCH_ACCOUNTS, InvalidBlock, Records, State, Threads};
 
 /// So many take tens of milliseconds to hash.
 const MANY_CHANGES: usize = 1 << 16;
@@ -19,11 +19,13 @@ pub struct Replay {
     tallies: Vec<Tally>,
     opened: Vec<Account>,
     burned: u64,
+    /// As they are after the last block.
+    records: Records,
 }
 
 #[derive(Default)]
 struct Tally {
-    /// A place in the batch, what that account has gained, and whether it has sent a transfer.
+    /// A place in the batch, what that account has gained, and whether it has sent a plain transfer.
     postings: Vec<(u16, u64, bool)>,
     /// The earlier postings, added up by place. Empty until there have been as many of those as places.
     sums: Vec<Sum>,
@@ -58,14 +60,21 @@ impl Sum {
 
 impl Replay {
     /// For the blocks that follow this state.
-    pub fn after(start: &StateSummary) -> Self {
-        Self { known: start.accounts as usize, tallies: Vec::new(), opened: Vec::new(), burned: start.burned }
+    pub fn after(start: &StateSummary, records: Records) -> Self {
+        Self {
+            known: start.accounts as usize,
+            tallies: Vec::new(),
+            opened: Vec::new(),
+            burned: start.burned,
+            records,
+        }
     }
 
     /// Adds the next block.
     pub fn push(&mut self, slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
         for compact in Compact::read_all(slot, body) {
-            let Compact { from, to, amount, fee, .. } = compact?;
+            let compact = compact?;
+            let Compact { from, to, amount, fee, .. } = compact;
             let to = match to {
                 Recipient::Known(number) => number as usize,
                 Recipient::New(_) if self.accounts() == AccountNumber::MAX as usize => {
@@ -76,7 +85,12 @@ impl Replay {
                     self.accounts() - 1
                 }
             };
-            self.post(from as usize, amount.wrapping_add(fee).wrapping_neg(), true)?;
+            if compact.is_wage() {
+                self.burned = self.burned.wrapping_sub(amount);
+            } else {
+                self.post(from as usize, amount.wrapping_add(fee).wrapping_neg(), compact.nonce().is_none())?;
+                self.records.post(&compact);
+            }
             self.post(to, amount, false)?;
             self.burned = self.burned.wrapping_add(fee);
         }
@@ -108,6 +122,10 @@ impl Replay {
         self.burned
     }
 
+    pub fn records(&self) -> &Records {
+        &self.records
+    }
+
     /// Brings one batch of the first state's accounts up to date, for a state that is yet to be loaded.
     pub fn add_to(&self, batch: usize, accounts: &mut Vec<Account>) {
         let [first, end] = [batch, batch + 1].map(|it| (it * BATCH_ACCOUNTS).saturating_sub(self.known));
@@ -121,13 +139,18 @@ impl Replay {
         let mut changes = Vec::new();
         for (batch, tally) in self.tallies.iter().enumerate() {
             let sums = (batch * BATCH_ACCOUNTS..self.accounts()).zip(tally.total());
-            for (place, sum) in sums.filter(|&(place, sum)| sum != Sum::default() || place >= self.known) {
+            let has_changed = |&(place, sum): &(usize, Sum)| {
+                sum != Sum::default()
+                    || place >= self.known
+                    || !self.records.shares(start.records(), place as AccountNumber)
+            };
+            for (place, sum) in sums.filter(has_changed) {
                 let number = place as AccountNumber;
                 let before = start.get(number).unwrap_or_else(|| self.opened[place - self.known]);
                 changes.push((number, sum.added_to(before)));
             }
         }
         let threads = if changes.len() < MANY_CHANGES { Threads::ONE } else { Threads::for_loading() };
-        start.with(&changes, self.burned, threads)
+        start.with(&changes, self.records, self.burned, threads)
     }
 }

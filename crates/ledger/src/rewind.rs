@@ -4,21 +4,27 @@
 //! old state's *crown*, which is the root over each range.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
-use tessel_protocol::{Account, AccountNumber, Hash, Slot, merkle};
+use borsh::BorshDeserialize;
+use tessel_protocol::{Account, AccountNumber, Hash, Slot, encode, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, write_number};
-use crate::{InvalidBlock, State, Threads};
+use crate::settings::Undo;
+use crate::{InvalidBlock, Record, Records, State, Threads};
 
 /// One level more would halve a crown, and double the hashing for a balance.
 const RANGE_LEVEL: u32 = 16;
 pub const RANGE_ACCOUNTS: u32 = 1 << RANGE_LEVEL;
+/// Spells no number. It begins a range's sums if any of its accounts' records have changed.
+const UNDO_MARK: [u8; 2] = [0x80, 0];
 
 /// What some transfers did to an account. Both sums wrap, so movements may be taken back in any order.
 #[derive(Clone, Copy)]
 struct Movement {
     account: AccountNumber,
     gained: u64,
+    /// Only plain transfers count.
     sent: u64,
 }
 
@@ -29,13 +35,23 @@ impl Movement {
     }
 }
 
-/// Leaves out the payment that opens an account, since no earlier state has that.
-fn each_movement(slot: Slot, body: &[u8], mut visit: impl FnMut(Movement)) -> Result<(), InvalidBlock> {
+/// Leaves out the payment that opens an account, since no earlier state has that. A sender's comes with its transfer.
+fn each_movement(
+    slot: Slot,
+    body: &[u8],
+    mut visit: impl FnMut(Movement, Option<&Compact>),
+) -> Result<(), InvalidBlock> {
     for compact in Compact::read_all(slot, body) {
-        let Compact { from, to, amount, fee, .. } = compact?;
-        visit(Movement { account: from, gained: amount.wrapping_add(fee).wrapping_neg(), sent: 1 });
-        if let Recipient::Known(account) = to {
-            visit(Movement { account, gained: amount, sent: 0 });
+        let compact = compact?;
+        let (Compact { from, to, amount, fee, .. }, sent) = (&compact, compact.nonce().is_none().into());
+        if !compact.is_wage() {
+            visit(
+                Movement { account: *from, gained: amount.wrapping_add(*fee).wrapping_neg(), sent },
+                Some(&compact),
+            );
+        }
+        if let Recipient::Known(account) = *to {
+            visit(Movement { account, gained: *amount, sent: 0 }, None);
         }
     }
     Ok(())
@@ -43,38 +59,59 @@ fn each_movement(slot: Slot, body: &[u8], mut visit: impl FnMut(Movement)) -> Re
 
 /// Takes a block's transfers back, as far as they touch these first accounts. Any that were opened since are left out.
 /// Blocks may come in any order, and the result must be checked against its header.
-pub fn take_back(accounts: &mut [Account], slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
-    each_movement(slot, body, |it| {
-        accounts.get_mut(it.account as usize).into_iter().for_each(|to| it.take_back(to))
+pub fn take_back(
+    accounts: &mut [Account],
+    records: &mut Records,
+    slot: Slot,
+    body: &[u8],
+) -> Result<(), InvalidBlock> {
+    each_movement(slot, body, |it, sent| {
+        accounts.get_mut(it.account as usize).into_iter().for_each(|to| it.take_back(to));
+        sent.into_iter().for_each(|compact| records.take_back(compact));
     })
 }
 
 /// What a run of blocks did to each account.
 #[derive(Default)]
-pub struct Sums(Vec<Movement>);
+pub struct Sums {
+    movements: Vec<Movement>,
+    undos: BTreeMap<AccountNumber, Undo>,
+}
 
 impl Sums {
     pub fn add(&mut self, slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
-        each_movement(slot, body, |movement| self.0.push(movement))
+        each_movement(slot, body, |movement, sent| {
+            self.movements.push(movement);
+            if let Some(compact) = sent.filter(|it| Undo::is_needed_for(it)) {
+                self.undos.entry(movement.account).or_default().add(compact);
+            }
+        })
     }
 
     /// One for each account, in order.
     fn net(mut self) -> Vec<Movement> {
-        self.0.sort_unstable_by_key(|it| it.account);
-        self.0.dedup_by(|next, sum| {
+        self.movements.sort_unstable_by_key(|it| it.account);
+        self.movements.dedup_by(|next, sum| {
             let is_same = next.account == sum.account;
             if is_same {
                 (sum.gained, sum.sent) = (sum.gained.wrapping_add(next.gained), sum.sent + next.sent);
             }
             is_same
         });
-        self.0
+        self.movements
     }
 
     /// The bytes for each range of so many accounts. An account that changed has three numbers there: twice its distance
     /// from the last, plus 1 if it has sent anything; its gain, with the sign in the lowest bit; and any count of what it sent.
+    /// Before those may come a mark, and the Borsh of what takes its accounts' records back.
     pub fn by_range(self, accounts: u32) -> Vec<Vec<u8>> {
         let mut ranges = vec![(0, Vec::new()); accounts.div_ceil(RANGE_ACCOUNTS) as usize];
+        for (first, (_, bytes)) in (0..accounts).step_by(RANGE_ACCOUNTS as usize).zip(&mut ranges) {
+            let undos = Vec::from_iter(self.undos.range(first..=first + (RANGE_ACCOUNTS - 1)));
+            if !undos.is_empty() {
+                *bytes = encode(&(UNDO_MARK, undos));
+            }
+        }
         for Movement { account, gained, sent } in self.net() {
             let Some((last, bytes)) = ranges.get_mut((account / RANGE_ACCOUNTS) as usize) else { break };
             let place = u64::from(account % RANGE_ACCOUNTS);
@@ -89,7 +126,11 @@ impl Sums {
 }
 
 /// The accounts of a few ranges, on their way back to an earlier state.
-pub struct Ranges(Vec<Vec<Account>>);
+pub struct Ranges {
+    accounts: Vec<Vec<Account>>,
+    /// Only those of these accounts mean anything.
+    records: Records,
+}
 
 impl Ranges {
     /// As `later` has them, without those that an earlier state of so many accounts lacked.
@@ -101,24 +142,42 @@ impl Ranges {
             list.reserve_exact(count);
             later.tree.accounts_from(first).take(count).for_each(|account| list.push(account));
         }
-        Self(ranges)
+        Self { accounts: ranges, records: later.records().clone() }
     }
 
     pub fn accounts(&mut self, range: u32) -> &mut [Account] {
-        &mut self.0[range as usize]
+        &mut self.accounts[range as usize]
+    }
+
+    pub fn records(&self, range: u32) -> Vec<(AccountNumber, Record)> {
+        let first = range * RANGE_ACCOUNTS;
+        let within = self.records.within(first..first + self.accounts[range as usize].len() as u32);
+        within.map(|(number, record)| (number, record.clone())).collect()
+    }
+
+    /// Gives a range these records, in place of all that it has.
+    pub fn replace_records(&mut self, range: u32, records: Vec<(AccountNumber, Record)>) {
+        let cleared = self.records(range).into_iter().map(|(number, _)| (number, Record::default()));
+        self.records.extend(cleared.chain(records));
     }
 
     pub fn take_back(&mut self, slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
-        each_movement(slot, body, |it| {
-            let range = self.0.get_mut((it.account / RANGE_ACCOUNTS) as usize);
+        each_movement(slot, body, |it, sent| {
+            let range = self.accounts.get_mut((it.account / RANGE_ACCOUNTS) as usize);
             if let Some(account) = range.and_then(|all| all.get_mut((it.account % RANGE_ACCOUNTS) as usize)) {
                 it.take_back(account);
+                sent.into_iter().for_each(|compact| self.records.take_back(compact));
             }
         })
     }
 
     /// The same for one range's bytes from [`Sums::by_range`]. `None` if they are malformed.
     pub fn take_back_sums(&mut self, range: u32, mut bytes: &[u8]) -> Option<()> {
+        if let Some(rest) = bytes.strip_prefix(&UNDO_MARK) {
+            bytes = rest;
+            let undos = Vec::<(AccountNumber, Undo)>::deserialize(&mut bytes).ok()?;
+            undos.iter().for_each(|(account, undo)| self.records.undo(*account, undo));
+        }
         let mut place = 0_usize;
         while !bytes.is_empty() {
             let (step, gain) = (read_number(&mut bytes)?, read_number(&mut bytes)?);
@@ -159,7 +218,13 @@ impl State {
             }
         });
         let path = Vec::from_iter(lower.chain(crown.path(range)));
-        (merkle::climb(account.leaf(), number, accounts, &path)? == crown.root()).then_some((account, path))
+        (merkle::climb(self.leaf(number), number, accounts, &path)? == crown.root())
+            .then_some((account, path))
+    }
+
+    fn leaf(&self, number: AccountNumber) -> Hash {
+        self.get(number)
+            .map_or(Hash::ZERO, |account| account.leaf_with(self.records().settings(number).as_ref()))
     }
 
     /// Those within an account's range, each with its level.
@@ -173,33 +238,39 @@ impl State {
     fn last_root(&self, accounts: u32, level: u32) -> Hash {
         let last = accounts - 1;
         let left = self.siblings(last).filter(|(below, _)| *below < level && (last >> below) % 2 == 1);
-        let leaf = self.get(last).map_or(Hash::ZERO, |account| account.leaf());
+        let leaf = self.leaf(last);
         left.fold(leaf, |hash, (_, sibling)| merkle::parent(&sibling, &hash))
     }
 
-    /// With balances and nonces as they were before its last block. It keeps the accounts that were opened since, whose
+    /// With balances, nonces and records as they were before its last block. It keeps the accounts that were opened since, whose
     /// numbers mean nothing, so it is good only for a [crown](Self::crown) or for [`Ranges`].
     pub fn before(&self, slot: Slot, body: &[u8]) -> Result<Self, InvalidBlock> {
         let mut sums = Sums::default();
         sums.add(slot, body)?;
+        let mut records = self.records().clone();
+        sums.undos.iter().for_each(|(&account, undo)| records.undo(account, undo));
         let change = |movement: Movement| {
             let mut account = self.get(movement.account).ok_or(InvalidBlock::UnknownAccount)?;
             movement.take_back(&mut account);
             Ok((movement.account, account))
         };
-        let changes: Vec<_> = sums.net().into_iter().map(change).collect::<Result<_, _>>()?;
-        Ok(self.with(&changes, self.burned, Threads::ONE))
+        let changes: Vec<_> = sums.net().into_iter().map(change).collect::<Result<_, InvalidBlock>>()?;
+        Ok(self.with(&changes, records, self.burned, Threads::ONE))
     }
 
     /// Likewise with these ranges in place of its own.
     pub fn with_ranges(&self, ranges: &Ranges) -> Self {
-        let mut changes = Vec::new();
-        for (range, accounts) in (0..).zip(&ranges.0) {
+        let (mut changes, mut records) = (Vec::new(), self.records().clone());
+        for (range, accounts) in (0..).zip(&ranges.accounts) {
             let first = range * RANGE_ACCOUNTS;
-            let pairs = accounts.iter().zip(self.tree.accounts_from(first)).zip(first..);
-            changes
-                .extend(pairs.filter(|((old, own), _)| *old != own).map(|((old, _), number)| (number, *old)));
+            for ((&old, own), number) in accounts.iter().zip(self.tree.accounts_from(first)).zip(first..) {
+                let has_its_record = ranges.records.shares(self.records(), number);
+                if !has_its_record {
+                    *records.edit(number) = ranges.records.get(number).cloned().unwrap_or_default();
+                }
+                changes.extend((old != own || !has_its_record).then_some((number, old)));
+            }
         }
-        self.with(&changes, self.burned, Threads::ONE)
+        self.with(&changes, records, self.burned, Threads::ONE)
     }
 }

@@ -1,13 +1,12 @@
 //! A block's transfers in full, and the tree that receipts are read from.
 
-use std::collections::hash_map::Entry;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
-use tessel_protocol::{Account, AccountNumber, ChainId, Hash, Slot, Transfer, TransferId, merkle};
+use foldhash::{HashSet, HashSetExt};
+use tessel_protocol::{AccountNumber, ChainId, Hash, Serial, Slot, Transfer, TransferId, merkle};
 
-use crate::compact::{Compact, Recipient, read_number, split_stamp, write_number};
+use crate::compact::{Compact, Nonces, split_stamp, write_number};
 use crate::{Addresses, InvalidBlock};
 
 pub struct Transfers {
@@ -17,7 +16,7 @@ pub struct Transfers {
     pub(crate) bytes: usize,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
-    /// Each transfer's, in the same order.
+    /// Each transfer's, in the same order. A wage's is the number of no account.
     pub(crate) senders: Arc<[AccountNumber]>,
     tree: merkle::Tree,
     /// Positions, by the first bytes of their ids. Made on first use, since a vote does not wait for it.
@@ -91,11 +90,12 @@ impl Transfers {
         self.tree.level(level)
     }
 
-    /// What the body leaves implicit: each sender's first nonce, in order of appearance.
+    /// What the body leaves implicit: each sender's first plain nonce, in order of appearance.
     pub fn nonces(&self) -> Vec<u8> {
         let (mut seen, mut nonces) = (HashSet::with_capacity(self.len()), Vec::new());
-        for (transfer, _) in self.list.iter().zip(&*self.senders).filter(|&(_, &sender)| seen.insert(sender))
-        {
+        let plain =
+            self.list.iter().zip(&*self.senders).filter(|(it, _)| matches!(it.serial(), Serial::Plain(_)));
+        for (transfer, _) in plain.filter(|&(_, &sender)| seen.insert(sender)) {
             write_number(transfer.nonce, &mut nonces);
         }
         nonces
@@ -106,32 +106,20 @@ impl Transfers {
     /// with the header's.
     pub fn expand(
         body: &[u8],
-        mut nonces: &[u8],
+        nonces: &[u8],
         slot: Slot,
         chain: ChainId,
         later: &impl AsRef<Addresses>,
     ) -> Result<Self, InvalidBlock> {
-        let address = |number| later.as_ref().get(number).ok_or(InvalidBlock::UnknownAccount);
-        let (mut senders, mut list, mut numbers) = (HashMap::new(), Vec::new(), Vec::new());
+        let (mut nonces, mut list, mut numbers) = (Nonces::new(nonces), Vec::new(), Vec::new());
         for compact in Compact::read_all(slot, body) {
             let compact = compact?;
-            let sender = match senders.entry(compact.from) {
-                Entry::Occupied(sender) => sender.into_mut(),
-                Entry::Vacant(place) => {
-                    let nonce = read_number(&mut nonces).ok_or(InvalidBlock::Malformed)?;
-                    place.insert(Account { address: address(compact.from)?, balance: 0, nonce })
-                }
-            };
-            let to = match compact.to {
-                Recipient::Known(number) => address(number)?,
-                Recipient::New(address) => address,
-            };
-            list.push(compact.expand(chain, sender, to));
+            list.push(compact.restore(chain, nonces.take(&compact)?, later.as_ref())?);
             numbers.push(compact.from);
-            sender.nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
         }
         let ids = Transfer::ids(&list);
         nonces
+            .unread
             .is_empty()
             .then(|| Self::new(slot, split_stamp(body).0, body.len(), list, ids, numbers))
             .ok_or(InvalidBlock::Malformed)

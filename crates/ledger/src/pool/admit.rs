@@ -1,7 +1,7 @@
 //! Taking a transfer in, and making room for it.
 
 use tessel_protocol::{
-    Account, AccountNumber, Address, SignedTransfer, Time, Transfer, TransferId, Verified,
+    Account, AccountNumber, Address, Serial, SignedTransfer, Time, Transfer, TransferId, Verified,
 };
 
 use super::rank::{Gap, Means, Rank, Sender};
@@ -44,6 +44,10 @@ impl Pool {
         let (id, transfer) = (signed.transfer.id(), signed.transfer);
         if let Some(outcome) = self.offer_again(&id, origin, since, now) {
             return outcome;
+        }
+        // It ranks by plain nonces, and forwards no signer.
+        if signed.signer.is_some() || !matches!(transfer.serial(), Serial::Plain(_)) {
+            return Err(Refusal::OldRules);
         }
         let (number, account) = self.screen(&transfer)?;
         if origin == Origin::Client {

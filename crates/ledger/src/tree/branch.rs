@@ -3,10 +3,10 @@
 use std::array::from_fn;
 use std::sync::Arc;
 
-use tessel_protocol::{Account, Address, Hash, merkle};
+use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
-use super::{Funds, Hashes, LEAF_LEVEL, Node, Quartered, Span, Tree, hash_groups};
-use crate::addresses::Addresses;
+use super::{Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, Tree, hash_groups};
+use crate::{Addresses, Records};
 
 const BRANCH_LEVEL: u32 = LEAF_LEVEL + 8;
 
@@ -23,15 +23,13 @@ impl Branch {
     pub const ACCOUNTS: usize = 1 << BRANCH_LEVEL;
 
     /// There must be some accounts, and no more than [`Self::ACCOUNTS`].
-    pub fn of(accounts: &[Account]) -> Self {
+    pub fn of(first: AccountNumber, accounts: &[Account], records: &Records) -> Self {
+        let (contents, firsts) =
+            (Vec::from_iter(accounts.iter().map(Account::leaf_content)), first..AccountNumber::MAX);
         let mut funds = accounts.iter().map(|&Account { balance, nonce, .. }| Funds { balance, nonce });
-        let leaves =
-            above(&hash_groups(&Vec::from_iter(accounts.iter().map(Account::leaf_content))), |hashes| {
-                Node::Leaf(Arc::new(Quartered {
-                    content: from_fn(|_| funds.next().unwrap_or_default()),
-                    hashes,
-                }))
-            });
+        let leaves = above(&hash_groups(&contents, firsts.step_by(1 << GROUP_LEVEL), records), |hashes| {
+            Node::Leaf(Arc::new(Quartered { content: from_fn(|_| funds.next().unwrap_or_default()), hashes }))
+        });
         let addresses: Vec<Address> = accounts.iter().map(|account| account.address).collect();
         Self {
             top: raise(leaves, LEAF_LEVEL, BRANCH_LEVEL),
@@ -42,7 +40,7 @@ impl Branch {
 
 impl Tree {
     /// `None` unless each branch but the last is full.
-    pub fn of(branches: Vec<Branch>) -> Option<Self> {
+    pub fn of(branches: Vec<Branch>, records: Records) -> Option<Self> {
         let Some((_, full)) = branches.split_last() else { return Some(Self::default()) };
         full.iter().all(|it| it.addresses.len() as usize == Branch::ACCOUNTS).then_some(())?;
         let addresses = Addresses::joined(branches.iter().map(|branch| &branch.addresses));
@@ -53,7 +51,7 @@ impl Tree {
         let (nodes, hashes) = raise(tops.unzip(), BRANCH_LEVEL, level);
         // A small tree is lower than a branch.
         let top = (level..BRANCH_LEVEL).step_by(2).fold(&nodes[0], |node, _| node.child(0)).clone();
-        Some(Self { top, root: hashes[0], addresses })
+        Some(Self { top, root: hashes[0], addresses, records })
     }
 }
 

@@ -10,13 +10,12 @@ mod release;
 use std::hint::black_box;
 use std::sync::Arc;
 
-use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
+use tessel_protocol::{Account, AccountNumber, Address, Hash, Settings, merkle};
 
 pub(crate) use self::branch::Branch;
 use self::rehash::{Edit, rehash};
 pub use self::release::free_states_aside;
-use crate::Threads;
-use crate::addresses::Addresses;
+use crate::{Addresses, Records, Threads};
 
 /// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
 const GROUP_LEVEL: u32 = 3;
@@ -31,6 +30,7 @@ pub(crate) struct Tree {
     top: Node,
     root: Hash,
     pub addresses: Addresses,
+    pub records: Records,
 }
 
 #[derive(Clone, Default)]
@@ -74,13 +74,36 @@ struct Span {
     len: u32,
 }
 
-pub(crate) fn tree_over(accounts: &[Account]) -> merkle::Tree {
-    merkle::Tree::new(merkle::leaves(&Vec::from_iter(accounts.iter().map(Account::leaf_content))))
+/// Each of the settings comes with the place of its account among these.
+pub(crate) fn tree_over(
+    accounts: &[Account],
+    settings: impl Iterator<Item = (u32, Settings)>,
+) -> merkle::Tree {
+    tree_of_contents(&Vec::from_iter(accounts.iter().map(Account::leaf_content)), settings)
 }
 
-/// The hash of each group of these accounts' leaves. Only the last may be short.
-fn hash_groups(contents: &[[u8; 48]]) -> Vec<Hash> {
-    merkle::subtrees(GROUP_LEVEL, contents)
+fn tree_of_contents(contents: &[[u8; 48]], settings: impl Iterator<Item = (u32, Settings)>) -> merkle::Tree {
+    let mut leaves = merkle::leaves(contents);
+    for (place, settings) in settings.take_while(|&(place, _)| (place as usize) < contents.len()) {
+        leaves[place as usize] = settings.leaf(&contents[place as usize]);
+    }
+    merkle::Tree::new(leaves)
+}
+
+/// The hash of each group of these accounts' leaves, given the number of each group's first. Only the last may be short.
+fn hash_groups(
+    contents: &[[u8; 48]],
+    firsts: impl Iterator<Item = AccountNumber>,
+    records: &Records,
+) -> Vec<Hash> {
+    let mut hashes = merkle::subtrees(GROUP_LEVEL, contents);
+    // Leaves of one length are hashed together, so the rare group that has a longer one is done again.
+    for ((hash, group), first) in hashes.iter_mut().zip(contents.chunks(1 << GROUP_LEVEL)).zip(firsts) {
+        if records.has_any(first, 1 << GROUP_LEVEL) {
+            *hash = tree_of_contents(group, records.settings_from(first, 1 << GROUP_LEVEL)).root();
+        }
+    }
+    hashes
 }
 
 impl Span {
@@ -156,7 +179,12 @@ impl Node {
 
 impl Default for Tree {
     fn default() -> Self {
-        Self { top: Node::Empty, root: Hash::ZERO, addresses: Addresses::default() }
+        Self {
+            top: Node::Empty,
+            root: Hash::ZERO,
+            addresses: Addresses::default(),
+            records: Records::default(),
+        }
     }
 }
 
@@ -181,7 +209,7 @@ impl Tree {
     }
 
     /// This tree with balances and nonces replaced, and accounts appended. New numbers must follow on with no gap.
-    pub fn with(&self, changes: &[Change], threads: Threads) -> Self {
+    pub fn with(&self, changes: &[Change], records: Records, threads: Threads) -> Self {
         if changes.is_empty() {
             return self.clone();
         }
@@ -196,8 +224,9 @@ impl Tree {
                 hashes,
             }));
         }
-        let (top, root) = rehash(&[Edit { old: &top, span, changes }], &addresses, threads).swap_remove(0);
-        Self { top, root, addresses }
+        let (top, root) =
+            rehash(&[Edit { old: &top, span, changes }], (&addresses, &records), threads).swap_remove(0);
+        Self { top, root, addresses, records }
     }
 
     /// Those of the changes that are of new accounts.
@@ -262,7 +291,13 @@ impl Tree {
         if lowest < GROUP_LEVEL && number < self.len() {
             let first = number >> GROUP_LEVEL << GROUP_LEVEL;
             let group: Vec<_> = (0..1 << GROUP_LEVEL).map_while(|place| self.get(first + place)).collect();
-            path.extend(tree_over(&group).path(number - first).into_iter().skip(lowest as usize).rev());
+            path.extend(
+                tree_over(&group, self.records.settings_from(first, 1 << GROUP_LEVEL))
+                    .path(number - first)
+                    .into_iter()
+                    .skip(lowest as usize)
+                    .rev(),
+            );
         }
         path.reverse();
         path

@@ -10,13 +10,15 @@ use tessel_protocol::{Account, Hash, merkle};
 
 use super::release::{SPARE_FORKS, SPARE_LEAVES, Spares};
 use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, hash_groups};
-use crate::Threads;
-use crate::addresses::Addresses;
+use crate::{Addresses, Records, Threads};
 
 /// Fewer changes than this are not worth a thread.
 const CHANGES_PER_THREAD: usize = 200;
 /// No more than these go down and up the tree together, so that their nodes stay in the processor's cache.
 const CHANGES_AT_ONCE: usize = 256;
+
+/// What leaves cover beside the funds.
+type Tables<'a> = (&'a Addresses, &'a Records);
 
 /// A node, and the changes that fall in it, of which there is at least one.
 pub(super) struct Edit<'a> {
@@ -37,18 +39,18 @@ impl<'a> Edit<'a> {
 }
 
 /// A new node and its hash for each edit. There must be some, and all of one level.
-pub(super) fn rehash(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, Hash)> {
+pub(super) fn rehash(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> {
     let size = |edits: &[Edit]| edits.iter().map(|edit| edit.changes.len()).sum::<usize>();
     if edits.len() > 1 && size(edits) > CHANGES_AT_ONCE {
-        let job = |edits| (size(edits), move |threads| rehash(edits, addresses, threads));
+        let job = |edits| (size(edits), move |threads| rehash(edits, tables, threads));
         let (left, right) = edits.split_at(edits.len() / 2);
         let (mut all, rest) = threads.split(CHANGES_PER_THREAD, job(left), job(right));
         all.extend(rest);
         all
     } else if edits[0].span.level == LEAF_LEVEL {
-        leaves(edits, addresses)
+        leaves(edits, tables)
     } else {
-        forks(edits, addresses, threads)
+        forks(edits, tables, threads)
     }
 }
 
@@ -65,7 +67,7 @@ fn quarters_of<'a>(edits: &[Edit<'a>]) -> (Vec<Edit<'a>>, Vec<(usize, usize)>) {
     (quarters, places)
 }
 
-fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, Hash)> {
+fn forks(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> {
     edits.iter().for_each(|edit| (0..4).for_each(|which| edit.old.child(which).prefetch_count()));
     let (quarters, places) = quarters_of(edits);
     let (mut hashes, mut children) = (old_hashes(edits), Vec::with_capacity(edits.len()));
@@ -77,13 +79,13 @@ fn forks(edits: &[Edit], addresses: &Addresses, threads: Threads) -> Vec<(Node, 
             None => edit.old.child(which).clone(),
         }));
     }
-    for (&(place, which), new) in places.iter().zip(rehash(&quarters, addresses, threads)) {
+    for (&(place, which), new) in places.iter().zip(rehash(&quarters, tables, threads)) {
         (children[place][which], hashes[place].quarters[which]) = new;
     }
     finish(edits, &places, hashes, children.into_iter(), &SPARE_FORKS, Node::Fork)
 }
 
-fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
+fn leaves(edits: &[Edit], (addresses, records): Tables) -> Vec<(Node, Hash)> {
     const NO_FUNDS: [Funds; 1 << LEAF_LEVEL] = [Funds { balance: 0, nonce: 0 }; _];
     fn old<'a>(edit: &Edit<'a>) -> &'a [Funds; 1 << LEAF_LEVEL] {
         if let Node::Leaf(leaf) = edit.old { &leaf.content } else { &NO_FUNDS }
@@ -109,7 +111,8 @@ fn leaves(edits: &[Edit], addresses: &Addresses) -> Vec<(Node, Hash)> {
         contents.extend(funds.iter().zip(owners).map(|(funds, &address)| funds.of(address).leaf_content()));
     }
     // Only the tree's last group can be short, and that comes last here too.
-    for (&(place, which), hash) in places.iter().zip(hash_groups(&contents)) {
+    let firsts = groups.iter().map(|group| group.span.first as u32);
+    for (&(place, which), hash) in places.iter().zip(hash_groups(&contents, firsts, records)) {
         hashes[place].quarters[which] = hash;
     }
     finish(

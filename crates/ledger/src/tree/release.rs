@@ -95,14 +95,16 @@ mod tests {
     use tessel_protocol::{Account, Address};
 
     use super::*;
+    use crate::Records;
     use crate::tree::Branch;
 
     #[test]
     fn what_is_handed_aside_is_freed_and_what_is_shared_stays() {
         free_states_aside();
         let accounts = [Account { address: Address([1; 32]), balance: 1, nonce: 0 }; 128];
-        let old = Tree::of(vec![Branch::of(&accounts)]).unwrap();
-        let new = old.with(&[(0, Account { balance: 2, ..accounts[0] })], crate::Threads::ONE);
+        let old = Tree::of(vec![Branch::of(0, &accounts, &Records::default())], Records::default()).unwrap();
+        let new =
+            old.with(&[(0, Account { balance: 2, ..accounts[0] })], Records::default(), crate::Threads::ONE);
         let [changed, shared] = [0, 1].map(|which| match old.top.child(which) {
             Node::Leaf(leaf) => Arc::clone(leaf),
             _ => panic!("128 accounts fill four leaves"),

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::iter::empty;
 
 use proptest::prelude::*;
 
@@ -17,7 +18,7 @@ proptest! {
         ),
     ) {
         let first = Vec::from_iter((0..loaded).map(|it| Account { address: Address([it; 32]), balance: 1, nonce: 0 }));
-        let mut versions = vec![(Tree::default(), Vec::new()), (Tree::of(vec![Branch::of(&first)]).unwrap(), first)];
+        let mut versions = vec![(Tree::default(), Vec::new()), (Tree::of(vec![Branch::of(0, &first, &Records::default())], Records::default()).unwrap(), first)];
         for (step, (parent, paid, opened)) in (1..).zip(steps) {
             let (tree, mut accounts) = versions[parent % versions.len()].clone();
             let mut changes = BTreeMap::new();
@@ -30,16 +31,16 @@ proptest! {
                 let address = Address(Hash::of("test", &(step, number)).0);
                 changes.insert(number, *accounts.push_mut(Account { address, balance: number.into(), nonce: 0 }));
             }
-            versions.push((tree.with(&Vec::from_iter(changes), Threads::new(parent % 5)), accounts));
+            versions.push((tree.with(&Vec::from_iter(changes), Records::default(), Threads::new(parent % 5)), accounts));
         }
         for (tree, accounts) in versions {
-            let plain = tree_over(&accounts);
+            let plain = tree_over(&accounts, empty());
             prop_assert_eq!(tree.root(), plain.root());
             tree.prefetch([0, tree.len(), u32::MAX].into_iter());
             prop_assert!((0..).map_while(|number| tree.get(number)).eq(accounts.iter().copied()));
             prop_assert!((0..tree.len()).rev().step_by(13).all(|it| tree.path(it, 0) == plain.path(it)));
             for level in [3, 4, 7, 8] {
-                let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree).root());
+                let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree, empty()).root());
                 prop_assert!(roots.eq(tree.roots(level)));
             }
         }
@@ -52,17 +53,20 @@ fn a_version_that_is_held_stays_whole_while_others_come_and_go() {
     let account =
         |number: u32| Account { address: Address(Hash::of("test", &number).0), balance: 0, nonce: 0 };
     let mut accounts = Vec::from_iter((0..3_000).map(account));
-    let (mut tree, mut held) = (Tree::of(vec![Branch::of(&accounts)]).unwrap(), Vec::new());
+    let (mut tree, mut held) = (
+        Tree::of(vec![Branch::of(0, &accounts, &Records::default())], Records::default()).unwrap(),
+        Vec::new(),
+    );
     for step in 1..200 {
         let changes = Vec::from_iter((step % 61..3_000).step_by(50 + step as usize).map(|number| {
             accounts[number as usize].balance += u64::from(step);
             (number, accounts[number as usize])
         }));
-        tree = tree.with(&changes, Threads::ONE);
+        tree = tree.with(&changes, Records::default(), Threads::ONE);
         held.extend((step % 20 == 0).then(|| (tree.clone(), accounts.clone())));
     }
     for (tree, accounts) in held {
-        let plain = tree_over(&accounts);
+        let plain = tree_over(&accounts, empty());
         assert!(tree.accounts_from(0).eq(accounts));
         assert!(
             tree.root() == plain.root() && (0..3_000).step_by(8).all(|it| tree.path(it, 0) == plain.path(it))

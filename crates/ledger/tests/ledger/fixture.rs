@@ -18,7 +18,7 @@ struct Echo;
 
 pub fn sign(transfer: Transfer) -> SignedTransfer {
     let id = transfer.id().0;
-    SignedTransfer { transfer, signature: WalletSignature(std::array::from_fn(|i| id[i % 32])) }
+    SignedTransfer::new(transfer, WalletSignature(std::array::from_fn(|i| id[i % 32])))
 }
 
 /// One transfer in its compact form, from its leading bytes and its signature.

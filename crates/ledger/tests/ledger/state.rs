@@ -1,4 +1,4 @@
-use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Origin, Page, Replay, State, StateError, Threads};
+use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Origin, Page, Records, Replay, State, StateError, Threads};
 use tessel_protocol::{Account, Address, Hash, MAX_BODY_BYTES, Transfer, encode, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address};
@@ -43,8 +43,8 @@ fn chunks_verify_alone_and_rebuild_the_state() {
         let pages: Vec<_> = chunks.iter().flat_map(Chunk::pages).collect();
         assert_eq!(pages.len(), Page::count(&summary) as usize);
         assert!(pages.iter().all(|page| page.verify(&summary)));
-        assert_eq!(State::from_chunks(&summary, pages).unwrap().summary(), summary);
-        assert_eq!(State::from_chunks(&summary, chunks).unwrap().summary(), summary);
+        assert_eq!(State::from_chunks(&summary, pages, Records::default()).unwrap().summary(), summary);
+        assert_eq!(State::from_chunks(&summary, chunks, Records::default()).unwrap().summary(), summary);
     }
 }
 
@@ -67,7 +67,10 @@ fn false_chunks_are_refused() {
     }
     for order in [&[0, 1][..], &[1, 0, 2]] {
         let chunks = order.iter().filter_map(|&index| state.chunk(index));
-        assert_eq!(State::from_chunks(&summary, chunks).unwrap_err(), StateError::WrongChunks);
+        assert_eq!(
+            State::from_chunks(&summary, chunks, Records::default()).unwrap_err(),
+            StateError::WrongChunks
+        );
     }
     assert_eq!(state.chunk(u32::MAX), None);
 }
@@ -75,7 +78,12 @@ fn false_chunks_are_refused() {
 #[test]
 fn a_padded_chunk_does_not_decode() {
     let decodes = |count, path| {
-        let chunk = Chunk { index: 0, accounts: accounts(count, 1), path: vec![Hash::ZERO; path] };
+        let chunk = Chunk {
+            index: 0,
+            accounts: accounts(count, 1),
+            path: vec![Hash::ZERO; path],
+            ..Chunk::default()
+        };
         borsh::from_slice::<Chunk>(&encode(&chunk)).is_ok()
     };
     assert!(decodes(256, 28) && !decodes(257, 28) && !decodes(256, 29));
@@ -88,7 +96,7 @@ fn a_replay_ends_in_the_state_that_executing_each_block_does() {
     let known = BATCH_ACCOUNTS as u32 - 10;
     let mut node = Node::new(known, RICH_BALANCE);
     let (start, fee) = (node.state.clone(), node.chain.fees().with_opening());
-    let mut replay = Replay::after(&start.summary());
+    let mut replay = Replay::after(&start.summary(), Records::default());
     for new in known..known + 37 {
         for (from, to, amount) in
             [(new - 1, new, RICH_BALANCE - 1_000 * u64::from(new + 3 - known)), (0, new, 5), (1, 1, 9)]
@@ -107,7 +115,8 @@ fn a_replay_ends_in_the_state_that_executing_each_block_does() {
         replay.add_to(batch, &mut accounts);
         Ok::<_, ()>(accounts)
     };
-    let loaded = State::from_batches(0..2, read, replay.burned(), Threads::ONE).unwrap().unwrap();
+    let loaded =
+        State::from_batches(0..2, read, Records::default(), replay.burned(), Threads::ONE).unwrap().unwrap();
     for state in [loaded, replay.finish(&start)] {
         assert_eq!(state.summary(), node.state.summary());
         assert_eq!(state.find(&address(known + 36)), Some((known + 36, node.state.get(known + 36).unwrap())));
@@ -122,7 +131,13 @@ fn a_state_that_threads_load_in_batches_has_the_protocols_shape_and_every_addres
         let accounts = Vec::from_iter((0..count as u64).map(account));
         let flat = merkle::Tree::new(accounts.iter().map(Account::leaf).collect());
         let load = |size| {
-            State::from_batches(accounts.chunks(size), |it| Ok::<_, ()>(it.to_vec()), 0, Threads::new(3))
+            State::from_batches(
+                accounts.chunks(size),
+                |it| Ok::<_, ()>(it.to_vec()),
+                Records::default(),
+                0,
+                Threads::new(3),
+            )
         };
         assert_eq!(load(BATCH_ACCOUNTS - 1).unwrap().unwrap_err(), StateError::WrongChunks);
         let state = load(BATCH_ACCOUNTS).unwrap().unwrap();
