@@ -62,7 +62,12 @@ fn audit(store: &Store) -> Result<(), StoreError> {
         assert!(own.is_empty() || named.contains(&header.height));
         assert_eq!(store.transfers_naming(&addresses, header.height, &tip.state, |_| {})?, Some(own));
         let accounts = addresses.map(|it| {
-            state.find(&it).map(|(number, account)| (account, number, state.path(number))).unwrap()
+            state
+                .find(&it)
+                .map(|(number, account)| {
+                    ((account, state.records().settings(number)), number, state.path(number))
+                })
+                .unwrap()
         });
         assert_eq!(
             store.accounts_at(&addresses, header.height, (tip.header.height, &tip.state))?,
@@ -81,7 +86,7 @@ fn every_transfer_and_balance_is_proved_with_a_few_reads_however_old() {
     let read = count(&disk, |call, _| if let Call::Read(bytes) = call { bytes } else { 0 });
     let genesis =
         store.accounts_at(&addresses(), Height(0), (Height(60), &tip(&store).state)).unwrap().unwrap();
-    assert_eq!(genesis[1], (CHAIN.0.genesis.get(64).unwrap(), 64, CHAIN.0.genesis.path(64)));
+    assert_eq!(genesis[1], ((CHAIN.0.genesis.get(64).unwrap(), None), 64, CHAIN.0.genesis.path(64)));
     assert!(read.load(Relaxed) < CHAIN.1.iter().map(|it| it.body.len()).sum::<usize>() / 4);
 }
 
@@ -238,8 +243,9 @@ mod among_many {
             let sender = CHAIN.1[height..].iter().find_map(|block| block.transfers.list().first());
             let numbers =
                 [state.find(&sender.unwrap().from).map_or(0, |it| it.0), 0, state.summary().accounts - 1];
-            let accounts = numbers.map(|number| (state.get(number).unwrap(), number, state.path(number)));
-            let addresses = accounts.each_ref().map(|it| it.0.address);
+            let accounts =
+                numbers.map(|number| ((state.get(number).unwrap(), None), number, state.path(number)));
+            let addresses = accounts.each_ref().map(|((account, _), ..)| account.address);
             let proved =
                 store.accounts_at(&addresses, Height(height as u32), (tip.header.height, &tip.state))?;
             assert_eq!(proved, Some(accounts.into()), "at height {height}");

@@ -118,9 +118,9 @@ impl Engine {
         let mut failure = None;
         let chunks = (0..Chunk::count(&summary)).map_while(|index| {
             let accounts = self.chunk(index, height).map_err(|error| failure = Some(error)).ok()?;
-            Some(Chunk { index, accounts, path: Vec::new() })
+            Some(Chunk { index, accounts, ..Chunk::default() })
         });
-        State::from_chunks(&summary, chunks).map_err(|error| {
+        State::from_chunks(&summary, chunks, Default::default()).map_err(|error| {
             failure
                 .unwrap_or(StoreError::damaged(format!("the snapshot at height {height} is wrong: {error}")))
         })

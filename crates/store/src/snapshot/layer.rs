@@ -2,17 +2,26 @@
 //!
 //! Payments land all over the accounts, so a few thousand of them touch most chunks. Writing whole the
 //! chunks that changed would therefore save nothing but on an idle chain.
+//!
+//! A chunk's settings and orders' numbers have a row of their own, which is written whole whenever they change. A chain
+//! with no settings has no such row, so its layers are as they have always been.
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Account, Address, Hash, encode};
+use tessel_ledger::{Chunk, Record, Records, State};
+use tessel_protocol::{Account, AccountNumber, Address, Hash, encode};
 
 use crate::StoreError;
 use crate::files::{Extent, Folder, Reader, compress};
 use crate::fs::Draft;
+
+/// The row of a chunk's records is numbered so much higher than the chunk. No state has so many chunks.
+const RECORDS_ROWS: u32 = 1 << 24;
+
+/// Those of one chunk, ascending.
+pub(super) type ChunkRecords = Vec<(AccountNumber, Record)>;
 
 /// Names a layer, and vouches for its table.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,6 +120,31 @@ impl Stack {
         roots
     }
 
+    /// The highest layer's row of a chunk's records.
+    fn records_row(&self, chunk: u32) -> Option<(&Layer, &Row)> {
+        self.0.iter().rev().find_map(|layer| {
+            let row = layer.rows.binary_search_by_key(&(RECORDS_ROWS + chunk), |row| row.chunk).ok()?;
+            Some((&**layer, &layer.rows[row]))
+        })
+    }
+
+    /// Names a chunk's records. All zeros if it has none.
+    pub fn records_hash(&self, chunk: u32) -> Hash {
+        self.records_row(chunk).map_or(Hash::ZERO, |(_, row)| row.root)
+    }
+
+    pub fn records(&self, chunk: u32) -> Result<ChunkRecords, StoreError> {
+        let read = |(layer, row): (&Layer, &Row)| layer.reader.expand(&layer.reader.checked(row.patch)?);
+        self.records_row(chunk).map_or(Ok(Vec::new()), read)
+    }
+
+    /// Those of so many chunks.
+    pub fn all_records(&self, chunks: u32) -> Result<Records, StoreError> {
+        let mut all = Records::default();
+        (0..chunks).try_for_each(|chunk| self.records(chunk).map(|records| all.extend(records)))?;
+        Ok(all)
+    }
+
     pub fn accounts(&self, chunk: u32) -> Result<Vec<Account>, StoreError> {
         let mut patches = Vec::new();
         for layer in self.0.iter().rev() {
@@ -146,7 +180,22 @@ impl Stack {
             let patch = compress(&Patch::between(&old, &chunk.accounts))?;
             rows.push(Row { chunk: chunk.index, root, patch: Extent::of(&patch, draft.size()) });
             draft.push(patch)?;
+
+            let (first, named) = (chunk.index * Chunk::ACCOUNTS, (chunk.index, &chunk.settings));
+            let root =
+                if chunk.settings.is_empty() { Hash::ZERO } else { Hash::of("tessel/store-records", &named) };
+            if root != self.records_hash(chunk.index) {
+                let records = state.records().within(first..first.saturating_add(Chunk::ACCOUNTS));
+                let records = compress(&Vec::from_iter(records))?;
+                rows.push(Row {
+                    chunk: RECORDS_ROWS + chunk.index,
+                    root,
+                    patch: Extent::of(&records, draft.size()),
+                });
+                draft.push(records)?;
+            }
         }
+        rows.sort_by_key(|row| row.chunk);
         let encoded = bytes::Bytes::from(encode(&rows));
         let table = Extent::of(&encoded, draft.size());
         draft.push(encoded)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Replay, State, StateError, Threads, take_back};
-use tessel_protocol::{Chain, Header, Height, StateSummary};
+use tessel_protocol::{Chain, Header, Height};
 
 use super::{Purpose, Saved, damaged};
 use crate::{Store, StoreError};
@@ -48,7 +48,8 @@ impl Store {
         let newest =
             self.load_newest(chain).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })?;
         let (mut height, state) = newest.map_or_else(|| genesis().map(|it| (Height(0), it)), Ok)?;
-        let (mut replay, mut expected) = (Replay::after(&state.summary()), state.summary());
+        let (mut replay, mut expected) =
+            (Replay::after(&state.summary(), state.records().clone()), state.summary());
         while height < end
             && let Some(header) = self.header_at(height + 1)?
             && let Some(body) = spare(header.height).or_else(|| self.body(&header.checkpoint()).ok()?)
@@ -144,7 +145,8 @@ impl Store {
     fn load(&self, chain: &Chain, saved: &Saved, header: &Header, end: Height) -> Result<State, StoreError> {
         const BATCH_CHUNKS: u32 = BATCH_ACCOUNTS as u32 / Chunk::ACCOUNTS;
         let stack = self.shared.snapshots.stack(&saved.layers)?;
-        let (replay, last) = self.add_up(chain, &header.state, self.applied_between(header.height, end))?;
+        let replay = Replay::after(&header.state, stack.all_records(Chunk::count(&header.state))?);
+        let (replay, last) = self.add_up(chain, replay, self.applied_between(header.height, end))?;
         let read = |batch| {
             let mut accounts = Vec::with_capacity(BATCH_ACCOUNTS.min(replay.accounts()));
             for chunk in
@@ -158,7 +160,7 @@ impl Store {
         let threads = if self.shared.options.is_threaded { Threads::for_loading() } else { Threads::ONE };
         let batches = 0..replay.accounts().div_ceil(BATCH_ACCOUNTS);
         let expected = last.map_or(header.state, |last| last.state);
-        State::from_batches(batches, read, replay.burned(), threads)?
+        State::from_batches(batches, read, replay.records().clone(), replay.burned(), threads)?
             .and_then(|state| (state.summary() == expected).then_some(state).ok_or(StateError::WrongChunks))
             .map_err(|error| damaged("snapshot", header.height, &format!("is wrong: {error}")))
     }
@@ -189,14 +191,18 @@ impl Store {
         let expected =
             if height == Height(0) { chain.genesis().state } else { self.applied_header(height)?.state };
         let mut accounts: Vec<_> = tip.accounts().take(expected.accounts as usize).collect();
+        let mut records = tip.records().clone();
         for later in (height.0..applied.0).map(|parent| Height(parent + 1)) {
             let (header, damaged) = (self.applied_header(later)?, |how| damaged("body", later, how));
             let body = self.body_or_error(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
-            take_back(&mut accounts, self.slot_of(chain, &header), &body)
+            take_back(&mut accounts, &mut records, self.slot_of(chain, &header), &body)
                 .map_err(|_| damaged("is invalid"))?;
         }
-        let state = State::new(accounts, expected.burned).ok().filter(|state| state.summary() == expected);
-        state.map(Some).ok_or_else(|| damaged("state", height, "does not match its header"))
+        let state = State::load_with(accounts.into_iter(), records, expected.burned).ok();
+        state
+            .filter(|state| state.summary() == expected)
+            .map(Some)
+            .ok_or_else(|| damaged("state", height, "does not match its header"))
     }
 
     pub(crate) fn applied_header(&self, height: Height) -> Result<Arc<Header>, StoreError> {
@@ -226,7 +232,8 @@ impl Store {
         state: State,
         run: impl Iterator<Item = Read>,
     ) -> Result<State, StoreError> {
-        let (replay, last) = self.add_up(chain, &state.summary(), run)?;
+        let replay = Replay::after(&state.summary(), state.records().clone());
+        let (replay, last) = self.add_up(chain, replay, run)?;
         let state = replay.finish(&state);
         let wrong = last.filter(|last| last.state != state.summary());
         wrong.map_or(Ok(state), |last| Err(damaged("state", last.height, "does not match its header")))
@@ -236,10 +243,10 @@ impl Store {
     fn add_up(
         &self,
         chain: &Chain,
-        before: &StateSummary,
+        mut replay: Replay,
         run: impl Iterator<Item = Read>,
     ) -> Result<(Replay, Option<Arc<Header>>), StoreError> {
-        let (mut last, mut replay) = (None, Replay::after(before));
+        let mut last = None;
         for header in run {
             let header = last.insert(header?);
             let damaged = |how: &str| damaged("body", header.height, how);

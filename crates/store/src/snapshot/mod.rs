@@ -15,10 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Hash, Height, merkle};
+use tessel_ledger::{Chunk, State, Used};
+use tessel_protocol::{AccountNumber, Hash, Height, merkle};
 
-use self::layer::{Layer, LayerRef, Stack};
+use self::layer::{ChunkRecords, Layer, LayerRef, Stack};
 use crate::files::Folder;
 use crate::record::Record;
 use crate::{Store, StoreError};
@@ -32,6 +32,8 @@ const CHUNKS_PER_INTERVAL: u32 = 1 << 17;
 const MERGE_RATIO: u64 = 2;
 /// Each is one more read for a chunk.
 const MOST_LAYERS: usize = 12;
+/// One account may have millions of pieces, and a peer asks for them a few at a time.
+const CACHED_RECORDS: usize = 8;
 
 /// How many snapshots of so many chunks every node keeps, so that a peer can finish the newest. They share most layers.
 pub fn snapshots_kept(chunks: u32) -> u32 {
@@ -113,6 +115,8 @@ pub(crate) struct Snapshots {
     layers: Mutex<Vec<Arc<Layer>>>,
     /// The trees over the chunks of the snapshots that were last served, which their paths are read from.
     trees: Mutex<VecDeque<Arc<merkle::Tree>>>,
+    /// The records of the chunks that were last served, by their hashes.
+    records: Mutex<VecDeque<(Hash, Arc<ChunkRecords>)>>,
 }
 
 impl Snapshots {
@@ -123,6 +127,7 @@ impl Snapshots {
             is_suspect: false.into(),
             layers: Mutex::default(),
             trees: Mutex::default(),
+            records: Mutex::default(),
         }
     }
 
@@ -148,7 +153,24 @@ impl Snapshots {
         let tree = trees.iter().find(|tree| tree.root() == saved.root);
         let path = tree.ok_or_else(|| damaged("snapshot", saved.height, "has another root"))?.path(index);
         drop(trees);
-        Ok(Chunk { index, accounts: stack.accounts(index)?, path })
+        let records = self.records(&stack, index)?;
+        let settings = records.iter().map(|(number, it)| (number % Chunk::ACCOUNTS, it.settings())).collect();
+        Ok(Chunk { index, accounts: stack.accounts(index)?, settings, path })
+    }
+
+    fn records(&self, stack: &Stack, chunk: u32) -> Result<Arc<ChunkRecords>, StoreError> {
+        let hash = stack.records_hash(chunk);
+        if hash == Hash::ZERO {
+            return Ok(Arc::default());
+        }
+        let cached =
+            self.records.lock().iter().find(|(named, _)| *named == hash).map(|(_, it)| Arc::clone(it));
+        let records = cached.map_or_else(|| stack.records(chunk).map(Arc::new), Ok)?;
+        let mut cache = self.records.lock();
+        cache.retain(|(named, _)| *named != hash);
+        cache.push_front((hash, Arc::clone(&records)));
+        cache.truncate(CACHED_RECORDS);
+        Ok(records)
     }
 
     fn suspect(&self, error: &StoreError) {
@@ -221,15 +243,37 @@ impl Store {
 
     /// A chunk of a snapshot that is whole. One that is damaged reads as missing.
     pub fn snapshot_chunk(&self, height: Height, index: u32) -> Result<Option<Chunk>, StoreError> {
-        let find = || self.shelf().snapshots.into_iter().find(|it| it.height == height && index < it.chunks);
+        self.read_snapshot(height, index, |snapshots, saved| snapshots.chunk(saved, index))
+    }
+
+    /// Likewise the numbers of the orders of one of its accounts, if that has settings.
+    pub fn snapshot_orders(
+        &self,
+        height: Height,
+        account: AccountNumber,
+    ) -> Result<Option<Used>, StoreError> {
+        let chunk = account / Chunk::ACCOUNTS;
+        let records =
+            self.read_snapshot(height, chunk, |it, saved| it.records(&it.stack(&saved.layers)?, chunk))?;
+        Ok(records
+            .and_then(|all| all.iter().find(|(number, _)| *number == account).map(|(_, it)| it.used.clone())))
+    }
+
+    fn read_snapshot<T>(
+        &self,
+        height: Height,
+        chunk: u32,
+        read: impl FnOnce(&Snapshots, &Saved) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let find = || self.shelf().snapshots.into_iter().find(|it| it.height == height && chunk < it.chunks);
         let Some(saved) = find() else { return Ok(None) };
-        match self.shared.snapshots.chunk(&saved, index) {
+        match read(&self.shared.snapshots, &saved) {
             Err(error) if error.is_damage() => {
                 // One that was retired meanwhile may just have lost its layers.
                 find().inspect(|_| self.shared.snapshots.suspect(&error));
                 Ok(None)
             }
-            chunk => chunk.map(Some),
+            found => found.map(Some),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use tessel_ledger::RANGE_ACCOUNTS;
 
-use super::spans::{Columns, Spans};
+use super::spans::{Columns, SavedRange, Spans};
 use crate::StoreError;
 use crate::files::Reader;
 use crate::fs::unseal;
@@ -25,7 +25,8 @@ pub(super) fn convert_one(spans: &Spans) -> Result<bool, StoreError> {
     if let Some((balances, nonces)) = spans.former.read(&span, read) {
         let [balances, nonces] =
             [&balances, &nonces].map(|all| all.chunks(RANGE_ACCOUNTS as usize).map(<[_]>::to_vec));
-        spans.save(span.end - 1, balances.zip(nonces))?;
+        spans
+            .save(span.end - 1, balances.zip(nonces).map(|columns| SavedRange { columns, records: None }))?;
     }
     if !spans.is_closing() {
         spans.former.remove(&span);

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_ledger::{RANGE_ACCOUNTS, State};
-use tessel_protocol::{Account, Address, Chain, Hash, Header, Height, StateSummary};
+use tessel_protocol::{Account, Address, Chain, Hash, Header, Height, Settings, StateSummary};
 
 use crate::background::Background;
 use crate::files::STATEMENTS;
@@ -38,6 +38,8 @@ pub(crate) struct Statements {
 
 /// A leaf of a block's tree or of a state's: what it holds, its position and its path.
 pub type Proved<T> = (T, u32, Vec<Hash>);
+
+pub type AccountWithSettings = (Account, Option<Settings>);
 
 impl Drop for Statements {
     fn drop(&mut self) {
@@ -133,7 +135,7 @@ impl Store {
         addresses: &[Address],
         height: Height,
         later: (Height, &State),
-    ) -> Result<Option<Vec<Proved<Account>>>, StoreError> {
+    ) -> Result<Option<Vec<Proved<AccountWithSettings>>>, StoreError> {
         let spans = self.spans()?;
         let Some(summary) = self.summary_at(spans, height)? else { return Ok(None) };
         let numbers = addresses.iter().filter_map(|address| Some(later.1.find(address)?.0));
@@ -151,10 +153,9 @@ impl Store {
             let Some(ranges) = way.follow(&wanted, summary.accounts)? else { return Ok(None) };
             let state = later.1.with_ranges(&ranges);
             for &number in some.iter().copied().flatten() {
-                proved.insert(
-                    number,
-                    state.prove_under(&crown, summary.accounts, number).ok_or_else(|| way.blame(height))?,
-                );
+                let (account, path) =
+                    state.prove_under(&crown, summary.accounts, number).ok_or_else(|| way.blame(height))?;
+                proved.insert(number, ((account, state.records().settings(number)), path));
             }
         }
         Ok(Some(numbers.iter().map(|number| (proved[number].0, *number, proved[number].1.clone())).collect()))

@@ -2,16 +2,17 @@
 //!
 //! A *span* is a file about a run of blocks. Its [sections](super::sections) are, in order: each block's guide; the crown
 //! before the first block, and after each; and for each range of accounts, the sums of what the blocks did to it.
-//! At the end of some spans every balance and nonce is *saved*, in a file with a section for each range.
+//! At the end of some spans every balance, nonce and record is *saved*, in a file with a section for each range.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
-use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, State};
-use tessel_protocol::{Hash, Header, Height, StateSummary, merkle};
+use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, Record, State};
+use tessel_protocol::{AccountNumber, Hash, Header, Height, StateSummary, if_any_left, if_present, merkle};
 
 use super::sections;
 use super::shelf::{Shelf, Span};
@@ -24,6 +25,15 @@ const MOST_LOOSE_HASHES: usize = 2_000_000;
 pub(super) type Crown = Arc<[Hash]>;
 /// The balances of some accounts, and their nonces.
 pub(super) type Columns = (Vec<u64>, Vec<u64>);
+
+/// What is saved of one range of accounts.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct SavedRange {
+    pub columns: Columns,
+    /// Left out if there are none, as before there were settings.
+    #[borsh(serialize_with = "if_present", deserialize_with = "if_any_left")]
+    pub records: Option<Vec<(AccountNumber, Record)>>,
+}
 
 pub(crate) struct Spans {
     pub(super) genesis: StateSummary,
@@ -119,11 +129,13 @@ impl Spans {
         })
     }
 
-    /// Gives accounts the balances and nonces that were saved. `None` if those cannot be read.
+    /// Gives accounts the balances, nonces and records that were saved. `None` if those cannot be read.
     pub(super) fn restore(&self, saved: &Span, wanted: &[u32], ranges: &mut Ranges) -> Option<()> {
         self.saved.read(saved, |file| {
             wanted.iter().try_for_each(|&range| {
-                let (balances, nonces): Columns = file.expand(&sections::read(file, range)?)?;
+                let SavedRange { columns: (balances, nonces), records } =
+                    file.expand(&sections::read(file, range)?)?;
+                ranges.replace_records(range, records.unwrap_or_default());
                 for (account, saved) in
                     ranges.accounts(range).iter_mut().zip(balances.into_iter().zip(nonces))
                 {
@@ -138,14 +150,14 @@ impl Spans {
     pub(super) fn save(
         &self,
         height: Height,
-        ranges: impl Iterator<Item = Columns>,
+        ranges: impl Iterator<Item = SavedRange>,
     ) -> Result<(), StoreError> {
         let fill = |file: &mut sections::Writer| {
-            for (range, columns) in (0..).zip(ranges) {
+            for (range, saved) in (0..).zip(ranges) {
                 if self.is_closing() {
                     return Ok(false);
                 }
-                file.push([range], compress(&columns)?)?;
+                file.push([range], compress(&saved)?)?;
             }
             Ok(true)
         };

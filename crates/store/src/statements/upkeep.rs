@@ -8,7 +8,7 @@ use tessel_protocol::{Hash, Height, StateSummary, merkle};
 
 use super::sections::Writer;
 use super::shelf::Span;
-use super::spans::{Crown, Layout, Spans};
+use super::spans::{Crown, Layout, SavedRange, Spans};
 use super::way::{RANGES_AT_ONCE, Way, wrong_state};
 use super::{former, weight};
 use crate::files::compress;
@@ -104,11 +104,12 @@ impl Upkeep<'_> {
             let last = span.end - 1;
             let Some(summary) = self.store.summary_at(spans, last)? else { return Ok(false) };
             let Some((state, _)) = self.state_at(last, &summary, span)? else { return Ok(false) };
-            let columns = |range| {
+            let saved = |range| {
                 let mut ranges = Ranges::of(&state, &[range], summary.accounts);
-                ranges.accounts(range).iter().map(|it| (it.balance, it.nonce)).unzip()
+                let columns = ranges.accounts(range).iter().map(|it| (it.balance, it.nonce)).unzip();
+                SavedRange { columns, records: Some(ranges.records(range)).filter(|it| !it.is_empty()) }
             };
-            spans.save(last, (0..summary.accounts.div_ceil(RANGE_ACCOUNTS)).map(columns))?;
+            spans.save(last, (0..summary.accounts.div_ceil(RANGE_ACCOUNTS)).map(saved))?;
         }
         let fill = |file: &mut Writer| Ok(self.write_crowns(span, file)? && self.write_blocks(span, file)?);
         let is_made = spans.files.write(span, fill)?;

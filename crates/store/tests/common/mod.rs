@@ -13,7 +13,7 @@ use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Heade
 use tessel_protocol::{
     BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
-use tessel_protocol::{Height, Signature, Signers};
+use tessel_protocol::{Height, Parameters, Signature, Signers};
 use tessel_store::fs::{Call, Fs};
 use tessel_store::{Batch, MemoryFs, Store, StoreError};
 
@@ -36,10 +36,14 @@ impl World {
     }
 
     pub fn among(validators: u16, wallets: u32) -> Self {
+        Self::under(validators, wallets, fixture::PARAMETERS)
+    }
+
+    pub fn under(validators: u16, wallets: u32, parameters: Parameters) -> Self {
         let account =
             |i| Account { address: Address(Hash::of("wallet", &i).0), balance: 1_000_000_000, nonce: 0 };
         let state = State::new((0..wallets).map(account).collect(), 0).unwrap();
-        let genesis = Genesis { state: state.summary(), ..fixture::genesis(validators) };
+        let genesis = Genesis { state: state.summary(), ..fixture::genesis_with(validators, parameters) };
         Self { chain: Chain::with_scheme(genesis, Box::new(fixture::Credulous)).unwrap(), genesis: state }
     }
 
@@ -65,7 +69,7 @@ impl World {
                 Transfer { chain, from, to, amount: 1_000, fee, nonce, last_valid_slot, tag: None };
             let signature = WalletSignature(std::array::from_fn(|at| noise[at % 32]));
             pool.admit(
-                Verified::from_own_disk(SignedTransfer { transfer, signature }),
+                Verified::from_own_disk(SignedTransfer::new(transfer, signature)),
                 Origin::Client,
                 Time(0),
             )
@@ -73,10 +77,15 @@ impl World {
         }
         let mut draft = Draft::new(state, &self.chain, Slot(round));
         let body = pool.fill(&mut draft, MAX_BODY_BYTES);
+        self.sealed(parent, round, body, draft)
+    }
+
+    /// The block whose body has been written from this draft.
+    pub fn sealed(&self, parent: Option<&Block>, round: u32, body: Bytes, draft: Draft) -> Block {
         let executed = draft.finish();
         let header = Header {
             body: BodyRef { root: Hash::ZERO, bytes: body.len() as u32 },
-            transfers,
+            transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
             height: parent.map_or(Height(1), |parent| parent.header.height + 1),
