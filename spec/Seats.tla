@@ -1,10 +1,11 @@
 -------------------------------- MODULE Seats --------------------------------
-(* E2, E3 and E9 to E12, as a function from a block's operations to its     *)
+(* E2, E3, E9 to E12, E14, as a function from a block's operations to its   *)
 (* registry, its payments and the next epoch's terms. Signatures are taken  *)
 (* to be good. An operation that is refused gives None.                     *)
 (*                                                                          *)
 (* `at` is all that a block goes by: its slot, the escrows in its parent's  *)
-(* state, and its epoch's number, origin, parameters and holders.           *)
+(* state, and its epoch's number, origin, parameters and holders. For wages *)
+(* it also has what its parent and its epoch's origin had burned.           *)
 EXTENDS Spent
 
 LeastCallSlots   == 8
@@ -14,6 +15,8 @@ MembersPerChange == 100
 LeastMembers     == 4
 MostJoiners      == 256
 MostNumbers      == 2048
+FirstShare       == 50
+WageBytes        == 64
 
 Items(list) == {list[place] : place \in DOMAIN list}
 Pick(some)  == IF some = {} THEN None ELSE CHOOSE it \in some : TRUE
@@ -27,7 +30,7 @@ HasEnd(at)        == at.epoch.parameters.epoch_slots > 0
 
 -----------------------------------------------------------------------------
 (* The registry. A founder with no owner and no fault has no entry.         *)
-NoRegistry == [seats |-> {}, present |-> {}, queue |-> <<>>, departed |-> <<>>]
+NoRegistry == [seats |-> {}, present |-> {}, queue |-> <<>>, departed |-> <<>>, pay |-> None]
 
 Unowned(number)         == [number |-> number, owner |-> None, address |-> None, missed |-> 0, convicted |-> FALSE]
 Tenure(registry, number) == LET it == Pick({it \in registry.seats : it.number = number}) IN IF it = None THEN Unowned(number) ELSE it
@@ -110,7 +113,28 @@ PaymentFor(at, order) ==
 
 -----------------------------------------------------------------------------
 (* A block so far. Each escrow pays once in it.                             *)
-Begin(registry) == [registry |-> registry, payments |-> <<>>, change |-> None, is_empty |-> TRUE]
+Begin(registry) == [registry |-> registry, payments |-> <<>>, wages |-> {}, change |-> None, is_empty |-> TRUE]
+
+(* E14. A block before its operations, so that its leader has no say in the *)
+(* wages. They are divided by all members, whoever has answered.            *)
+Opened(at, before, followsClosing) ==
+    LET pay      == IF before.pay = None /\ Has(at, 9) THEN [share |-> FirstShare, settled |-> at.burned.origin] ELSE before.pay
+        members  == Cardinality(Members(at))
+        wage     == (((at.burned.parent - pay.settled) * pay.share) \div 100) \div members
+        earners  == {it \in before.seats : wage > 0 /\ it.owner # None /\ ~it.convicted /\ it.number \in before.present}
+        isDue    == /\ pay # None /\ ~followsClosing /\ HasEnd(at) /\ at.slot >= ClosingSlot(at)
+                    /\ Cardinality(before.present) >= TwoThirdsOf(members)
+                    /\ wage > 0 \/ pay.share = 0
+                    /\ Cardinality(earners) * WageBytes <= (at.epoch.parameters.slot_bytes \div at.epoch.parameters.blocks_per_slot) \div 2
+    IN  IF ~isDue THEN Begin([before EXCEPT !.pay = pay])
+        ELSE [Begin([before EXCEPT !.pay = [pay EXCEPT !.settled = at.burned.parent - wage * Cardinality(earners)]])
+              EXCEPT !.wages = {[to |-> it.owner, amount |-> wage, order |-> at.epoch.number * MostNumbers + it.number] : it \in earners}]
+
+(* A deposit that is burned is no fee, and is never shared.                 *)
+Forfeiting(registry, amount) == IF registry.pay = None THEN registry ELSE [registry EXCEPT !.pay.settled = @ + amount]
+
+Sharing(block, share) ==
+    IF share = None THEN block ELSE Only(block.registry.pay.share = share.from, [block EXCEPT !.registry.pay.share = share.to])
 
 Paying(block, registry, payment) ==
     Only(registry # None /\ payment # None /\ \A it \in Items(block.payments) : it.from # payment.from,
@@ -135,7 +159,7 @@ Punished(at, block, registry, owner) ==
         escrow == Escrow(at, owner)
     IN  IF owner = None THEN [block EXCEPT !.registry = registry]
         ELSE IF escrow.balance < Max(1, at.epoch.parameters.fees.least) THEN [block EXCEPT !.registry = marked]
-        ELSE Paying(block, marked, Payment(escrow, escrow.address, 0, escrow.balance))
+        ELSE Paying(block, Forfeiting(marked, escrow.balance), Payment(escrow, escrow.address, 0, escrow.balance))
 
 Accused(at, block, epoch, number) ==
     LET registry  == block.registry
@@ -150,7 +174,7 @@ Accused(at, block, epoch, number) ==
 
 (* E8. A change stands alone. Upgrade.tla says when it has its approvals.   *)
 Taken(at, block, it) ==
-    LET next == CASE it.kind = "change"  -> Only(block.is_empty, [block EXCEPT !.change = it.to])
+    LET next == CASE it.kind = "change"  -> Only(block.is_empty, Sharing([block EXCEPT !.change = it.to], it.share))
                   [] it.kind = "order"   -> Paying(block, Ordered(at, block.registry, it.order, it.variants), PaymentFor(at, it.order))
                   [] it.kind = "ready"   -> Readied(at, block, it.vote_key, it.epoch)
                   [] it.kind = "present" -> Answered(at, block, it.signers)

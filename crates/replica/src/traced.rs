@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tessel_protocol::{Account, Address, Chain, Checkpoint, Hash, Header, NetworkKey, Operation, Parameters};
 use tessel_protocol::{Registry, Role, SeatAction, SeatOrder, SeatRequest, Signers, Slot, Terms, Transfer};
-use tessel_protocol::{ValidatorId, bls, decimal, escrow, variants};
+use tessel_protocol::{Serial, ShareChange, ValidatorId, bls, decimal, escrow, variants};
 
 /// An epoch, and everyone who has had a seat by then.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -98,7 +98,7 @@ pub struct Outcome<'a> {
     pub terms: Option<Terms>,
 }
 
-/// E2, E3, E9 to E12: what a valid block did to the seats.
+/// E2, E3, E9 to E12, E14: what a valid block did to the seats.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Enacted {
     checkpoint: Checkpoint,
@@ -112,11 +112,35 @@ pub struct Enacted {
     operations: Vec<Tried>,
     /// Its transfers out of those escrows.
     payments: Vec<Transfer>,
+    burned: Burned,
+    wages: Vec<Wage>,
     after: Registry,
     role: Role,
     terms: Option<Terms>,
     /// The hashes of `after` and of `terms`, and those in the header.
     hashes: [(Hash, Option<Hash>); 2],
+}
+
+/// By the block's parent, and by its epoch's origin.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+struct Burned {
+    parent: u64,
+    origin: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+struct Wage {
+    to: Address,
+    #[serde(with = "decimal")]
+    amount: u64,
+    order: u64,
+}
+
+impl Wage {
+    fn of(transfer: &Transfer) -> Option<Self> {
+        let (Address::MINT, Serial::Order(order)) = (transfer.from, transfer.serial()) else { return None };
+        Some(Self { to: transfer.to, amount: transfer.amount, order })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -142,6 +166,7 @@ struct Tried {
 enum Unsigned {
     Change {
         to: Parameters,
+        share: Option<ShareChange>,
     },
     /// With the network key that it names, and a variant of that for each candidate who may have it.
     Order {
@@ -164,7 +189,9 @@ enum Unsigned {
 impl Unsigned {
     fn of(operation: Operation, most_candidates: usize) -> Self {
         match operation {
-            Operation::Change(certificate) => Self::Change { to: certificate.approval.change.to },
+            Operation::Change(certificate) => {
+                Self::Change { to: certificate.approval.change.to, share: certificate.approval.change.share }
+            }
             Operation::Present { signers, .. } => Self::Present { signers },
             Operation::Accuse { epoch, culprit, .. } => Self::Accuse { epoch, culprit },
             Operation::Request(request) => match SeatRequest::clone(&request) {
@@ -229,6 +256,7 @@ impl Enacted {
             let (balance, nonce) = accounts(&address).map_or((0, 0), |it| (it.balance, it.nonce));
             (address, Escrow { owner, address, balance, nonce, owner_has_account })
         }));
+        let origin = chain.epoch().state.burned;
         let named = if let Role::Closing { terms } = header.role() { Some(terms) } else { None };
         Self {
             checkpoint: header.checkpoint(),
@@ -238,6 +266,8 @@ impl Enacted {
             before: before.clone(),
             operations,
             payments: transfers.iter().filter(|it| escrows.contains_key(&it.from)).copied().collect(),
+            burned: Burned { parent: parent.map_or(origin, |it| it.state.burned), origin },
+            wages: transfers.iter().filter_map(Wage::of).collect(),
             escrows: escrows.into_values().collect(),
             after: registry.clone(),
             role: header.role(),

@@ -34,7 +34,7 @@ fn a_batch_of_transfers_is_bounded() {
     let (chain, from) = (fixture::credulous_chain(1).id(), Address([1; 32]));
     let transfer =
         Transfer { chain, from, to: from, amount: 0, fee: 0, nonce: 0, last_valid_slot: Slot(1), tag: None };
-    let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+    let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
     holds_at_most(64, |count| Message::Transfers {
         serial: 0,
         batch: None,
@@ -92,7 +92,7 @@ fn each_piece_of_history_fits_one_datagram() {
     let block =
         JustifiedBlock { header, justified: certificate.clone(), finalized: Some(certificate), body: None };
     let account = Account { address: Address([1; 32]), balance: 0, nonce: 0 };
-    let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15] };
+    let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15], ..Page::default() };
     let shard = |rules, bytes| Piece::Shard(Coded::new(rules, &vec![7; bytes]).shard(0).unwrap());
     let shards = [1_216, 1_236, 50_000, MAX_BODY_BYTES]
         .into_iter()

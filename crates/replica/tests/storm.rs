@@ -74,7 +74,7 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
             let to = if rng.random_ratio(1, 4) { Address(rng.random()) } else { from };
             let (amount, fee, last_valid_slot, tag) = (1, 100_000_000, Slot(round), None);
             let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
-            let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+            let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
             pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
         }
         let mut draft = Draft::new(state, chain, Slot(round));

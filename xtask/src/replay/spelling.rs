@@ -34,7 +34,7 @@ const SETS: [&str; 13] = [
 /// The texts that are only compared.
 const NUMBERED: [&str; 3] = ["hash", "previous_origin", "name"];
 /// The numbers that JSON has as text.
-const DECIMALS: [&str; 7] = ["amount", "balance", "deposit", "fee", "least", "nonce", "opening"];
+const DECIMALS: [&str; 8] = ["amount", "balance", "deposit", "fee", "least", "nonce", "opening", "settled"];
 
 pub struct Speller {
     zero: u64,

@@ -64,7 +64,13 @@ impl Approvals {
 
     /// Time goes by the last final block, on which validators agree whatever their clocks say.
     pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, sign: impl FnOnce(&Approval) -> Share) {
-        let own = self.own.filter(|change| change.check_approvable(&cx.chain, cx.slot()).is_ok());
+        // A change of the share alone leaves the parameters as they were, so only the registry shows that it was made.
+        let is_due = |change: &Change| {
+            let registry = || blocks.registry(blocks.root().header.as_deref());
+            change.share.is_none() || registry().is_some_and(|it| change.check_share(&it).is_ok())
+        };
+        let own =
+            self.own.filter(|change| change.check_approvable(&cx.chain, cx.slot()).is_ok()).filter(is_due);
         if blocks.is_halted() || (own.is_none() && self.heard.is_empty() && self.support.is_empty()) {
             return;
         }

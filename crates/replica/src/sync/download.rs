@@ -1,12 +1,14 @@
 //! Fetching one snapshot, page by page. Where this node has the addresses already, a chunk's balances do for its pages.
+//! The numbers of accounts' orders come beside them, once a page has shown what to check those against.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessel_ledger::{Balances, Chunk, Page, State};
-use tessel_protocol::{Checkpoint, Hash, Header, Time, ValidatorId};
+use tessel_ledger::{Balances, Chunk, Page, Run, State};
+use tessel_protocol::{AccountNumber, Checkpoint, Hash, Header, Time, ValidatorId};
 
 use super::asking::Want;
+use super::runs::Runs;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::{MAX_BALANCES, MAX_PIECES, Piece, Source};
@@ -51,6 +53,9 @@ pub(super) struct Download {
     /// By index, as far as they are wanted yet. Empty once they have gone to a worker.
     pages: Vec<Option<Page>>,
     lacking: usize,
+    runs: Runs,
+    /// Chunks whose balances would not fit a message, by a peer's word. If that is false it costs only bytes.
+    paged: BTreeSet<u32>,
     /// No page before this one is lacking.
     first_lacking: usize,
     /// By chunk, the roots that short pages are checked against.
@@ -73,7 +78,7 @@ enum Saved {
 
 struct Stage {
     began_at: Time,
-    /// It ends when no more pages than this are lacking.
+    /// It ends when no more pages and runs than this are lacking.
     goal: usize,
     is_late: bool,
 }
@@ -98,6 +103,8 @@ impl Download {
             state: None,
             pages: Vec::new(),
             lacking,
+            runs: Runs::default(),
+            paged: BTreeSet::new(),
             first_lacking: 0,
             roots: BTreeMap::new(),
             stage: Stage::next(cx, lacking, lacking),
@@ -112,12 +119,13 @@ impl Download {
         cx.peers.me().is_none() && Chunk::are_many(&header.state)
     }
 
+    /// Pages, and the runs that are known of so far.
     pub fn lacking(&self) -> usize {
-        self.lacking
+        self.lacking.saturating_add(self.runs.lacking())
     }
 
     pub fn is_whole(&self) -> bool {
-        self.lacking == 0
+        self.lacking() == 0
     }
 
     pub fn is_half_done(&self) -> bool {
@@ -162,7 +170,7 @@ impl Download {
             room = room.saturating_sub(indices.len());
             if indices.is_empty() {
                 continue;
-            } else if chunk < known_count || self.takes_whole_chunks {
+            } else if (chunk < known_count && !self.paged.contains(&chunk)) || self.takes_whole_chunks {
                 by_chunk.push(chunk);
             } else {
                 let each = if Chunk::are_many(&self.header.state) { SHORT_PAGE_BYTES } else { Piece::BYTES };
@@ -182,11 +190,16 @@ impl Download {
             bytes: chunks.len() as u64 * each,
             ..Want::all(source, stripe(chunks[0]), chunks.to_vec(), copies)
         };
-        by_chunk.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want).chain(paged).collect()
+        let by_chunk = by_chunk.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want);
+        by_chunk.chain(paged).chain(self.runs.wants(height, room)).collect()
     }
 
     pub fn on_balances(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, balances: &Balances) {
         if !self.lacks_chunk(balances.index) {
+            return;
+        }
+        if balances.numbers.is_empty() {
+            self.paged.insert(balances.index);
             return;
         }
         match balances.with_addresses_of(blocks.root_state()).filter(|it| it.verify(&self.header.state)) {
@@ -233,7 +246,22 @@ impl Download {
             self.roots = self.roots.split_off(&(self.first_lacking as u32 / Chunk::PAGES));
             self.roots.extend(page.chunk_root(summary).map(|root| (chunk, root)));
         }
-        self.add_unsaved(cx, Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
+        self.add_unsaved(cx, Page { path: Vec::new(), ..page.clone() });
+    }
+
+    pub fn on_run(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        account: AccountNumber,
+        index: u32,
+        run: &Run,
+    ) {
+        match self.runs.add(account, index, run) {
+            Some(true) => self.note_progress(cx),
+            Some(false) => cx.distrust(from),
+            None => {}
+        }
     }
 
     fn add_unsaved(&mut self, cx: &mut Context, page: Page) {
@@ -249,12 +277,21 @@ impl Download {
 
     fn add(&mut self, cx: &mut Context, page: Page) {
         let index = page.index as usize;
+        self.stage.goal = self.stage.goal.saturating_add(self.runs.expect(&page));
         (self.pages[index], self.lacking) = (Some(page), self.lacking - 1);
         self.first_lacking += self.pages[self.first_lacking..].iter().take_while(|it| it.is_some()).count();
-        if self.lacking <= self.stage.goal {
-            self.stage = Stage::next(cx, self.count(), self.lacking);
+        self.note_progress(cx);
+    }
+
+    fn note_progress(&mut self, cx: &mut Context) {
+        if self.lacking() <= self.stage.goal {
+            self.stage = self.next_stage(cx);
         }
         self.go_on(cx);
+    }
+
+    fn next_stage(&self, cx: &Context) -> Stage {
+        Stage::next(cx, self.count().saturating_add(self.runs.count()), self.lacking())
     }
 
     /// Only the first call counts. If the disk has pages, none is asked for until they are here.
@@ -273,7 +310,7 @@ impl Download {
     }
 
     pub fn on_saved(&mut self, cx: &mut Context, pages: Vec<Page>) {
-        (self.saved, self.stage) = (Saved::Used, Stage::next(cx, self.count(), self.lacking));
+        (self.saved, self.stage) = (Saved::Used, self.next_stage(cx));
         for page in pages {
             if self.lacks(&page) {
                 self.add(cx, page);
@@ -300,7 +337,11 @@ impl Download {
         self.pages.resize(self.count() - self.lacking.saturating_sub(MOST_WANTED_PAGES), None);
         if self.is_whole() {
             let pages = std::mem::take(&mut self.pages).into_iter().flatten().collect();
-            cx.work(Task::Restore { header: Arc::clone(&self.header), pages });
+            cx.work(Task::Restore {
+                header: Arc::clone(&self.header),
+                pages,
+                pieces: self.runs.take_pieces(),
+            });
         }
     }
 }

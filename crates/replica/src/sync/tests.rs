@@ -1,5 +1,6 @@
 mod balances;
 mod restarts;
+mod runs;
 
 use std::collections::BTreeSet;
 

@@ -12,7 +12,7 @@ fn b335_a_lower_fee_is_accepted_before_its_epoch_has_a_block() {
         let from = *cluster.chain.parameters();
         // With more beats the epoch is entered only after a pause, and so after its origin was settled.
         let to = Parameters { fees: Fees { least, ..from.fees }, blocks_per_slot: 8 - least as u8, ..from };
-        let change = Change { from, to: to.for_a_handover(), earliest: Slot(0), deadline: None };
+        let change = Change { from, to: to.for_a_handover(), earliest: Slot(0), deadline: None, share: None };
         (0..4).for_each(|me| cluster.take(me, Input::Approve(Some(change))));
         assert!(cluster.run_until(MINUTE_MS, |it| it.status(0).chain.fees().least == least));
         cluster.chain = cluster.status(0).chain;
@@ -27,7 +27,7 @@ fn in_the_pause() -> Cluster {
     for (least, blocks_per_slot) in [(5, 1), (2, 20)] {
         let from = *cluster.chain.parameters();
         let to = Parameters { fees: Fees { least, ..from.fees }, blocks_per_slot, ..from };
-        let change = Change { from, to: to.for_a_handover(), earliest: Slot(0), deadline: None };
+        let change = Change { from, to: to.for_a_handover(), earliest: Slot(0), deadline: None, share: None };
         (0..4).for_each(|me| cluster.take(me, Input::Approve(Some(change))));
         let closed = cluster.chain.epoch().number;
         assert!(cluster.run_until(MINUTE_MS, |it| (0..4).all(|me| it.store(me).handover(closed).is_some())));

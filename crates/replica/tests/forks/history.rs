@@ -124,7 +124,7 @@ impl Author {
         let (chain, from) = (self.chain.id(), self.state.get(0).unwrap().address);
         let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot(), None);
         let transfer = Transfer { chain, from, to: from, amount, fee, nonce, last_valid_slot, tag };
-        let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+        let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
         let mut pool = Pool::new(&self.chain, PoolLimits::default(), self.state.clone(), Slot(0));
         pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
         let mut draft = Draft::new(&self.state, &self.chain, branch.slot());

@@ -7,7 +7,7 @@ use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Rules, SignedTransfer, Slot, Time};
-use tessel_protocol::{Hash, Transfer, Vote, WalletSignature};
+use tessel_protocol::{Enactment, Hash, Parameters, Registry, Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, Trail, serve};
 use tessel_store::{Batch, MemoryFs, Store};
 
@@ -18,6 +18,8 @@ pub struct Block {
     pub executed: Executed,
     /// It has a finalize certificate of its own. Every block has a justify certificate.
     finalized: bool,
+    /// The one that it has made, if any.
+    registry: Option<Arc<Registry>>,
 }
 
 #[derive(Clone)]
@@ -50,9 +52,13 @@ impl History {
 
     /// A chain with no block yet.
     pub fn founded(limits: Limits, accounts: Vec<Account>) -> Self {
+        Self::founded_under(fixture::PARAMETERS, limits, accounts)
+    }
+
+    pub fn founded_under(parameters: Parameters, limits: Limits, accounts: Vec<Account>) -> Self {
         let supply = accounts.iter().map(|account| account.balance).sum();
         let genesis = State::new(accounts, 0).unwrap();
-        let founded = Genesis { state: genesis.summary(), supply, ..fixture::genesis(1) };
+        let founded = Genesis { state: genesis.summary(), supply, ..fixture::genesis_with(1, parameters) };
         let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
         Self { chain, genesis, limits, blocks: Vec::new() }
     }
@@ -68,21 +74,33 @@ impl History {
             let (amount, fee, last_valid_slot, tag) = (1, 1_000, Slot(slot), None);
             let transfer =
                 Transfer { chain: chain.id(), from, to: from, amount, fee, nonce, last_valid_slot, tag };
-            let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+            let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
             pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
         }
-        let mut draft = Draft::new(state, chain, Slot(slot));
+        self.add_with(slot, finalized, |draft| pool.fill(draft, 200_000));
+    }
+
+    /// Adds a block with a stamp, and then the transfers that `fill` executes and spells.
+    pub fn add_with(&mut self, slot: u32, finalized: bool, fill: impl FnOnce(&mut Draft) -> Bytes) {
+        let (chain, parent) = (&self.chain, self.blocks.last());
+        let mut draft =
+            Draft::new(parent.map_or(&self.genesis, |parent| &parent.executed.state), chain, Slot(slot));
         let stamp = draft.stamp(challenge_for(slot));
-        let body = Bytes::from([&stamp[..], &pool.fill(&mut draft, 200_000)].concat());
+        let body = Bytes::from([&stamp[..], &fill(&mut draft)].concat());
         let executed = draft.finish();
+        let parent = parent.map(|parent| &*parent.header);
+        let plain = fixture::header(chain, parent, slot);
+        let before = self.blocks.iter().rev().find_map(|it| it.registry.clone()).unwrap_or_default();
+        let (extension, registry) = Enactment::new(chain, parent, before, plain.beat).finish();
         let header = Header {
+            extension,
             body: shards::commit(Rules::V4, &body),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
-            ..fixture::header(chain, parent.map(|parent| &*parent.header), slot)
+            ..plain
         };
-        self.blocks.push(Block { header: header.into(), body, executed, finalized });
+        self.blocks.push(Block { header: header.into(), body, executed, finalized, registry });
     }
 
     /// The store of an archive that has every block.
@@ -113,12 +131,13 @@ impl History {
         let new = &self.blocks
             [applied..self.blocks.partition_point(|block| self.chain.slot_of(block.header.beat) <= last)];
         let finals = new.iter().rposition(|block| block.finalized).map_or(0, |last| last + 1);
-        for (place, Block { header, body, executed, finalized }) in new.iter().enumerate() {
+        for (place, Block { header, body, executed, finalized, registry }) in new.iter().enumerate() {
             let mut batch = Batch::default();
             let finalize = finalized.then(|| Vote::Finalize { target: header.checkpoint() });
             for vote in [header.link()].into_iter().chain(finalize) {
                 batch.certificate(fixture::quorum(&self.chain, vote).verify(&self.chain).unwrap());
             }
+            registry.iter().for_each(|registry| batch.registry(header.clone(), registry.clone()));
             batch.block(header.clone(), body.clone(), executed.transfers.clone());
             if place < finals {
                 batch.anchor(header.clone());

@@ -71,7 +71,7 @@ fn fetch(net: &Net) -> Outcome {
         }
         while let Some((_, peer, index)) = to_node.first().copied().filter(|it| it.0 <= 1_000 * ms) {
             to_node.pop_first();
-            let page = Page { index, accounts: Vec::new(), path: Vec::new() };
+            let page = Page { index, ..Page::default() };
             if asking.take(&bench.cx, peer, &Piece::Page { height, block, page }).is_some() {
                 lacking.remove(&index);
             }

@@ -71,8 +71,10 @@ fn a_follower_asks_for_whole_chunks_and_believes_only_true_ones() {
     );
 
     let accounts = (0..Chunk::PAGES).flat_map(|index| page(index).accounts).collect();
-    let (count, mut chunk) =
-        (download.lacking(), Chunk { index: 3, accounts, path: page(0).path.split_off(4) });
+    let (count, mut chunk) = (
+        download.lacking(),
+        Chunk { index: 3, accounts, path: page(0).path.split_off(4), ..Chunk::default() },
+    );
     download.on_chunk(cx, PEER, &chunk);
     (chunk.index, chunk.accounts[9].nonce) = (4, 1);
     download.on_chunk(cx, PEER, &chunk);

@@ -122,7 +122,7 @@ fn a_download_goes_on_after_a_restart_and_its_files_go_once_it_is_applied() {
     let (given, is_restored) = node.download(&header, &pages, 3_000);
     assert!((800..=952).contains(&given) && is_restored == Some(true), "{given} pages came");
 
-    let state = State::from_chunks(&header.state, pages).unwrap();
+    let state = State::from_chunks(&header.state, pages, Default::default()).unwrap();
     node.bench.blocks.skip_to(&mut node.bench.cx, header.into(), state);
     node.bench.sync();
     node.bench.effects();
