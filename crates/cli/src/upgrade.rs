@@ -102,6 +102,7 @@ impl Approve {
             )?,
             earliest: self.not_before.map_or(Ok(Slot(0)), slot).context("--not-before")?,
             deadline: self.deadline.map(slot).transpose().context("--deadline")?,
+            share: None,
         };
         let rules = change.to.rules;
         ensure!(

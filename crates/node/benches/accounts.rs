@@ -97,7 +97,7 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
                 last_valid_slot: slot + 1,
                 tag: None,
             };
-            sent.push(SignedTransfer { transfer, signature: WalletSignature([0; 64]) }.verify(&chain)?);
+            sent.push(SignedTransfer::new(transfer, WalletSignature([0; 64])).verify(&chain)?);
         }
         // They are paid a block later, when drawing them has left no trace in the processor's cache.
         let sent = std::mem::replace(&mut waiting, sent);

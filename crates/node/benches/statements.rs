@@ -47,10 +47,10 @@ fn fill(stage: &Stage, blocks: u32) {
             };
             sender.nonce += 1;
             // No statement reads a wallet's signature.
-            core.admit(Verified::from_own_disk(SignedTransfer {
+            core.admit(Verified::from_own_disk(SignedTransfer::new(
                 transfer,
-                signature: WalletSignature(random.random()),
-            }));
+                WalletSignature(random.random()),
+            )));
         }
         if height < blocks / 2 && height % 16 != 0 { core.add_uncertified() } else { _ = core.finalize() }
     }

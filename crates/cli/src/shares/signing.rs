@@ -100,7 +100,7 @@ impl Share {
         let signature = aggregate(package, &shares, &self.group).context("a holder's response is wrong")?;
         let signature = signature.serialize()?.try_into().ok().context("a signature has 64 bytes")?;
         let (signed, file) =
-            (SignedTransfer { transfer, signature: WalletSignature(signature) }, folder.join(SIGNED_FILE));
+            (SignedTransfer::new(transfer, WalletSignature(signature)), folder.join(SIGNED_FILE));
         let text = serde_json::to_string_pretty(&signed)? + "\n";
         match files::create(&file, text.as_bytes(), files::PUBLIC) {
             // Two signers that end together write the same.

@@ -1,12 +1,12 @@
 //! Checks that a list of transfers leads from one proved balance to another. There is no IO here.
 //!
-//! Nonces leave no room to drop a payment by the account, and the balance then fixes the sum of those to it. Each entry is
+//! Nonces and the count of orders leave no room to drop a payment by the account, and the balance then fixes the sum of those to it. Each entry is
 //! proved and comes once. So all that a list can lack is transfers to the account of amount 0.
 
 use std::collections::BTreeMap;
 
 use tessel_protocol::{
-    Account, AccountNumber, Address, Height, ProofError, Receipt, StateSummary, Time, merkle,
+    Account, AccountNumber, Address, Height, ProofError, Receipt, Serial, StateSummary, Time, merkle,
 };
 
 use crate::branch::Mark;
@@ -32,7 +32,28 @@ pub struct Standing {
     pub(super) mark: Option<Mark>,
     /// How many accounts the chain had.
     opened: u32,
-    accounts: BTreeMap<Address, (AccountNumber, Account)>,
+    accounts: BTreeMap<Address, (AccountNumber, Sums)>,
+}
+
+/// All of an account that its transfers must add up to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Sums {
+    account: Account,
+    changes: u64,
+    orders: u64,
+}
+
+impl Sums {
+    /// Counts a transfer by the account, and says whether it is the next of its series.
+    fn count(&mut self, serial: Serial) -> bool {
+        let (count, number) = match serial {
+            Serial::Plain(nonce) => (&mut self.account.nonce, Some(nonce)),
+            Serial::Settings(number) => (&mut self.changes, Some(number)),
+            Serial::Order(_) => (&mut self.orders, None),
+        };
+        let next = std::mem::replace(count, count.saturating_add(1));
+        number.is_none_or(|number| number == next)
+    }
 }
 
 impl Standing {
@@ -42,9 +63,11 @@ impl Standing {
         state: StateSummary,
         proved: Vec<ProvedAccount>,
     ) -> Result<Self, Error> {
-        let check = |ProvedAccount { account, number, path }| {
-            let is_in = merkle::climb(account.leaf(), number, state.accounts, &path) == Some(state.root);
-            is_in.then_some((account.address, (number, account))).ok_or(ProofError::NotIncluded)
+        let check = |ProvedAccount { account, settings, number, path }| {
+            let root = merkle::climb(account.leaf_with(settings.as_ref()), number, state.accounts, &path);
+            let (changes, orders) = settings.map_or((0, 0), |it| (it.changes, it.orders));
+            let proved = (account.address, (number, Sums { account, changes, orders }));
+            (root == Some(state.root)).then_some(proved).ok_or(ProofError::NotIncluded)
         };
         let accounts = proved.into_iter().map(check).collect::<Result<_, _>>()?;
         Ok(Self {
@@ -58,12 +81,17 @@ impl Standing {
 
     /// `None` if the node says that the address had no account.
     pub fn find(&self, address: Address) -> Option<Account> {
-        self.accounts.get(&address).map(|&(_, account)| account)
+        self.accounts.get(&address).map(|(_, sums)| sums.account)
     }
 
     /// The same, with nothing for an address that had none.
     pub fn of(&self, address: Address) -> Account {
         self.find(address).unwrap_or(Account { address, balance: 0, nonce: 0 })
+    }
+
+    fn sums(&self, address: Address) -> Sums {
+        let unpaid = Sums { account: self.of(address), changes: 0, orders: 0 };
+        self.accounts.get(&address).map_or(unpaid, |&(_, sums)| sums)
     }
 
     /// With an account that was left out here, from other balances of the same block.
@@ -83,14 +111,14 @@ impl Standing {
 
 pub(super) struct Audit {
     opening: Standing,
-    accounts: BTreeMap<Address, Account>,
+    accounts: BTreeMap<Address, Sums>,
     /// Each entry must come after the one before.
     last: Position,
 }
 
 impl Audit {
     pub fn new(addresses: &[Address], opening: Standing) -> Self {
-        let accounts = addresses.iter().map(|&address| (address, opening.of(address))).collect();
+        let accounts = addresses.iter().map(|&address| (address, opening.sums(address))).collect();
         Self { last: Position::end_of(opening.height), opening, accounts }
     }
 
@@ -105,18 +133,16 @@ impl Audit {
         for address in
             [transfer.from].into_iter().chain((transfer.to != transfer.from).then_some(transfer.to))
         {
-            let Some(account) = self.accounts.get_mut(&address) else { continue };
-            let mut balance = Some(account.balance);
+            let Some(sums) = self.accounts.get_mut(&address) else { continue };
+            let mut balance = Some(sums.account.balance);
             if address == transfer.from {
-                let left =
-                    account.balance.checked_sub(transfer.amount).and_then(|it| it.checked_sub(transfer.fee));
-                balance = left.filter(|_| transfer.nonce == account.nonce);
-                account.nonce = account.nonce.saturating_add(1);
+                let left = transfer.cost().and_then(|cost| sums.account.balance.checked_sub(cost));
+                balance = left.filter(|_| sums.count(transfer.serial()));
             }
             let received = if address == transfer.to { transfer.amount } else { 0 };
-            account.balance =
+            sums.account.balance =
                 balance.and_then(|it| it.checked_add(received)).ok_or(Error::Omitted(address))?;
-            post(Posting { account: *account, time, receipt: receipt.clone() });
+            post(Posting { account: sums.account, time, receipt: receipt.clone() });
         }
         Ok(())
     }
@@ -128,7 +154,7 @@ impl Audit {
         }
         self.opening.check_absences(closing)?;
         closing.check_absences(&self.opening)?;
-        let wrong = self.accounts.into_values().find(|account| *account != closing.of(account.address));
-        wrong.map_or(Ok(self.opening), |account| Err(Error::Omitted(account.address)))
+        let wrong = self.accounts.into_iter().find(|(address, sums)| *sums != closing.sums(*address));
+        wrong.map_or(Ok(self.opening), |(address, _)| Err(Error::Omitted(address)))
     }
 }

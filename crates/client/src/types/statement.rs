@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Account, AccountNumber, FinalityProof, Hash, Height, Transfer};
+use tessel_protocol::{Account, AccountNumber, FinalityProof, Hash, Height, Settings, Transfer};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Problem, Utc};
@@ -104,6 +104,9 @@ impl TryFrom<String> for Position {
 #[serde(deny_unknown_fields)]
 pub struct ProvedAccount {
     pub account: Account,
+    /// Present once the account has changed its settings.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<Settings>,
     #[schema(value_type = u32)]
     pub number: AccountNumber,
     pub path: Vec<Hash>,

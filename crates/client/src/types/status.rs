@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{
-    Account, Beat, ChainId, Checkpoint, Fees, Height, Round, Signers, Slot, Time, ValidatorId,
+    Account, Beat, ChainId, Checkpoint, Fees, Height, Round, Settings, Signers, Slot, Time, ValidatorId,
 };
 use utoipa::ToSchema;
 
@@ -179,6 +179,9 @@ pub struct RoundSummary {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountStatus {
     pub account: Account,
+    /// Present once the account has changed its settings.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<Settings>,
     pub height: Height,
     /// No later block can be of this slot or an earlier one.
     pub slot: Slot,

@@ -140,7 +140,8 @@ pub(super) fn balances(
 ) -> Result<Balances, Rejection> {
     let accounts = if height == tip.height {
         let found = addresses.iter().filter_map(|address| tip.state.find(address));
-        found.map(|(number, account)| (account, number, tip.state.path(number))).collect()
+        let settings = |number| tip.state.records().settings(number);
+        found.map(|(number, account)| ((account, settings(number)), number, tip.state.path(number))).collect()
     } else {
         check_kept(api).and(check_reached(api, tip, height))?;
         api.node
@@ -148,8 +149,12 @@ pub(super) fn balances(
             .accounts_at(addresses, height, (tip.height, &tip.state))?
             .ok_or_else(|| lacking(api))?
     };
-    let accounts =
-        accounts.into_iter().map(|(account, number, path)| ProvedAccount { account, number, path });
+    let accounts = accounts.into_iter().map(|((account, settings), number, path)| ProvedAccount {
+        account,
+        settings,
+        number,
+        path,
+    });
     Ok(Balances { finality: finality(api, tip, height, most_descendants)?, accounts: accounts.collect() })
 }
 

@@ -31,8 +31,9 @@ pub async fn account(
     api.check_serving()?;
     let tip = api.node.tip();
     let unpaid = Account { address, balance: 0, nonce: 0 };
-    let account = tip.state.find(&address).map_or(unpaid, |(_, account)| account);
-    Ok(Json(AccountStatus { account, height: tip.height, slot: tip.closed }))
+    let with_settings = |(number, account)| (account, tip.state.records().settings(number));
+    let (account, settings) = tip.state.find(&address).map_or((unpaid, None), with_settings);
+    Ok(Json(AccountStatus { account, settings, height: tip.height, slot: tip.closed }))
 }
 
 /// The same, with a proof that can be verified offline.
