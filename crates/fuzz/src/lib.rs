@@ -11,7 +11,7 @@ mod host;
 mod sample;
 mod targets;
 
-use targets::{clients, disks, peers};
+use targets::{clients, disks, peers, settings};
 
 pub struct Target {
     pub name: &'static str,
@@ -21,10 +21,11 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 11] = [
+pub static TARGETS: [Target; 12] = [
     Target { name: "datagram", run: peers::datagram, seeds: peers::datagram_seeds },
     Target { name: "message", run: peers::message, seeds: peers::message_seeds },
     Target { name: "body", run: peers::body, seeds: peers::body_seeds },
+    Target { name: "settings", run: settings::settings, seeds: settings::settings_seeds },
     Target { name: "request", run: clients::request, seeds: clients::request_seeds },
     Target { name: "signatures", run: clients::signatures, seeds: clients::signature_seeds },
     Target { name: "answer", run: clients::answer, seeds: clients::answer_seeds },

@@ -104,9 +104,7 @@ impl Sample {
             last_valid_slot: Slot(1_000),
             tag: number.is_multiple_of(5).then_some(number),
         };
-        (0..TRANSFERS)
-            .map(|number| SignedTransfer { transfer: transfer(number), signature: WalletSignature([7; 64]) })
-            .collect()
+        (0..TRANSFERS).map(|number| SignedTransfer::new(transfer(number), WalletSignature([7; 64]))).collect()
     }
 
     fn paying(&self) -> Option<&Arc<FinalBlock>> {

@@ -14,24 +14,27 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Approval, Certificate, Chain, ChangeCertificate, Enactment};
+use tessel_protocol::{Account, Address, Approval, Certificate, Chain, Change, ChangeCertificate, Enactment};
 use tessel_protocol::{FinalityProof, Handover, Header, Newcomer, Offence, Operation, Parameters, Registry};
 use tessel_protocol::{
     Role, Rules, SeatAction, SeatOrder, SeatRequest, Signature, Slot, Terms, Time, Transfer,
 };
-use tessel_protocol::{ValidatorEntry, ValidatorId, Vote, WalletSignature, escrow};
+use tessel_protocol::{ShareChange, ValidatorEntry, ValidatorId, Vote, WalletSignature, escrow};
 use tessel_replica::traced::{Enacted, Judged, Outcome};
 use tessel_replica::{Detail, Event, TraceLine};
 
 /// The founders, rules, slots of an epoch and epochs of each trace. Over 100 founders, two may change at once.
-const SHAPES: [(u16, Rules, u32, u32); 6] = [
+const SHAPES: [(u16, Rules, u32, u32); 7] = [
     (4, Rules::V7, 2, 90),
     (7, Rules::V7, 5, 70),
     (5, Rules::V6, 1, 90),
     (3, Rules::V6, 5, 40),
     (9, Rules::V7, 40, 12),
     (101, Rules::V7, 1, 50),
+    (6, Rules::V9, 3, 80),
 ];
+/// Between the streams of chance of two seeds. It stays when a shape is added, so that the others keep their traces.
+const SEED_STRIDE: u64 = 6;
 const JUDGED_FORKS: usize = 3;
 const OWNERS: u8 = 12;
 const DEPOSIT: u64 = 100;
@@ -46,7 +49,7 @@ pub fn write(seed: u64, out: &Path) -> Result<()> {
             Parameters { rules, ..fixture::PARAMETERS.with_seats(epoch_slots, DEPOSIT, founders + 3) };
         let chain = Chain::with_scheme(fixture::genesis_with(founders, parameters), Box::new(Credulous))?;
         let mut driver = Driver {
-            rng: SmallRng::seed_from_u64(seed * SHAPES.len() as u64 + number),
+            rng: SmallRng::seed_from_u64(seed * SEED_STRIDE + number),
             keys: Vec::from_iter((0..founders).map(fixture::entry)),
             chain,
             last: None,
@@ -137,6 +140,11 @@ impl Driver {
         let transfers = enactment.payments().to_vec();
         let (extension, changed) = enactment.finish();
         header.extension = extension;
+        // Other transfers have burned something too, which is at times too little to share.
+        let burned = parent.map_or(0, |it| it.state.burned) + u64::from(slot % 40).pow(2) / 20;
+        let (fees, wages) =
+            (transfers.iter().map(|it| it.fee), transfers.iter().filter(|it| it.from == Address::MINT));
+        header.state.burned = burned + fees.sum::<u64>() - wages.map(|it| it.amount).sum::<u64>();
         let registry =
             changed.or((header.registry() == before.hash()).then(|| Arc::clone(&before))).unwrap_or_default();
         let taken = Vec::from_iter(operations.iter().filter(|it| it.1).map(|it| it.0.clone()));
@@ -239,16 +247,21 @@ impl Driver {
     fn change(&mut self, slot: Slot) -> Option<Operation> {
         let (from, founders) = (*self.chain.parameters(), self.chain.genesis().validators.len() as u16);
         let to = Parameters {
-            rules: if self.chance(20) { Rules::V7 } else { from.rules },
+            rules: if self.chance(20) { from.rules.max(Rules::V7) } else { from.rules },
             epoch_slots: self.pick(&[from.epoch_slots, from.epoch_slots, 2, 6]),
             deposit: self.pick(&[0, DEPOSIT, DEPOSIT, DEPOSIT, DEPOSIT + 1]),
             seats: founders + self.pick(&[0, 3, 5]),
             ..from
         };
-        let approval =
-            Approval { change: fixture::change(&self.chain, to), period: slot.0 / Approval::PERIOD_SLOTS };
+        let share = self.registry.pay.map(|pay| ShareChange {
+            from: self.pick(&[pay.share, pay.share, 7]),
+            to: self.pick(&[0, 33, 90]),
+        });
+        let change =
+            Change { share: share.filter(|it| it.from != it.to), ..fixture::change(&self.chain, to) };
+        let approval = Approval { change, period: slot.0 / Approval::PERIOD_SLOTS };
         let signers = self.chain.members().set_of(self.chain.validators());
-        (to != from).then_some(Operation::Change(ChangeCertificate {
+        (to != from || change.share.is_some()).then_some(Operation::Change(ChangeCertificate {
             approval,
             signers,
             signature: UNCHECKED,

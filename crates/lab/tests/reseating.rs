@@ -421,3 +421,16 @@ fn b446_the_simulated_feed_catches_up_after_a_long_eclipse() {
         assert!(run.record.witnesses[0].credited.len() > 500, "the feed had little to catch up on");
     });
 }
+
+#[test]
+fn owners_are_paid_alike_beside_a_saboteur_and_the_books_add_up() {
+    let more = json!({"rules": 9, "epoch_slots": 12, "network": "world", "load": {"per_second": 40, "wallets": 40},
+        "byzantine": [{"validators": [6], "behaviour": "sabotage"}],
+        "faults": [{"at_s": 0, "do": "claim", "validators": ["0-5"]}]});
+    let wages = with_run(&story(7, 50.0, more), 1, |run| {
+        assert_eq!(Report::new(&run.scenario, &run.chain, &run.record, &run.check()).violations, []);
+        let paid = run.record.executions.iter().map(|block| block.transfers.values());
+        Vec::from_iter(paid.map(|all| all.filter(|it| it.from == tessel_protocol::Address::MINT).count()))
+    });
+    assert!(wages.iter().filter(|&&count| count == 6).count() >= 2, "{wages:?}");
+}

@@ -3,6 +3,7 @@
 pub mod clients;
 pub mod disks;
 pub mod peers;
+pub mod settings;
 
 use std::fmt::Debug;
 

@@ -79,7 +79,7 @@ fn piece(piece: Piece) {
         Piece::Page { page, .. } => {
             let summary = SAMPLE.blocks[0].state.summary();
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
-            assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
+            assert!(State::from_chunks(&summary, [page], Default::default()).is_ok() || !is_all);
         }
         Piece::Chunk { chunk, .. } => _ = chunk.verify(&SAMPLE.blocks[0].state.summary()),
         Piece::Balances { balances, .. } => {
@@ -88,6 +88,8 @@ fn piece(piece: Piece) {
         }
         Piece::Holding(holding) => _ = holding.heights(),
         Piece::Terms(terms) => _ = terms.hash(),
+        // The target `settings` has a state to check it against.
+        Piece::Run { .. } => {}
         Piece::Best(_) | Piece::Audited { .. } | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {
         }
     }

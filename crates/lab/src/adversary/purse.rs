@@ -72,7 +72,7 @@ pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
         Some([sender, u64::from(to) + 1, transfer.amount, transfer.fee, lifetime.into()])
     };
     let mut body = Vec::new();
-    for SignedTransfer { transfer, signature } in transfers {
+    for SignedTransfer { transfer, signature, .. } in transfers {
         let Some(numbers) = numbers(transfer) else { continue };
         for mut number in numbers.into_iter().chain(transfer.tag) {
             while number >= 0x80 {

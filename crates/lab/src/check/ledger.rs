@@ -63,13 +63,24 @@ impl Ledger {
         }
     }
 
-    /// Returns the numbers of the two accounts that have changed.
-    pub fn pay(&mut self, transfer: &Transfer) -> Result<[usize; 2], Unpayable> {
-        let payer = self.payer(transfer)?;
-        let payee = *self.numbers.entry(transfer.to).or_insert(self.accounts.len());
-        if payee == self.accounts.len() {
-            self.accounts.push(Account { address: transfer.to, balance: 0, nonce: 0 });
+    /// The number of an address's account, which is opened if there is none.
+    fn open(&mut self, address: Address) -> usize {
+        let number = *self.numbers.entry(address).or_insert(self.accounts.len());
+        if number == self.accounts.len() {
+            self.accounts.push(Account { address, balance: 0, nonce: 0 });
         }
+        number
+    }
+
+    /// Returns the numbers of the two accounts that have changed. A wage changes one, and gives it twice.
+    pub fn pay(&mut self, transfer: &Transfer) -> Result<[usize; 2], Unpayable> {
+        if is_wage(transfer) {
+            self.burned = self.burned.checked_sub(transfer.amount).ok_or(Unpayable::Overdraft)?;
+            let payee = self.open(transfer.to);
+            self.accounts[payee].balance += transfer.amount;
+            return Ok([payee; 2]);
+        }
+        let (payer, payee) = (self.payer(transfer)?, self.open(transfer.to));
         self.accounts[payer].balance -= transfer.amount + transfer.fee;
         self.accounts[payer].nonce += 1;
         self.accounts[payee].balance += transfer.amount;
@@ -85,6 +96,10 @@ impl Ledger {
     pub fn tree(&self) -> Tree {
         Tree::new((0..self.accounts.len()).map(|number| self.leaf(number)))
     }
+}
+
+pub fn is_wage(transfer: &Transfer) -> bool {
+    transfer.from == Address([0; 32])
 }
 
 pub fn covers(balance: u64, transfer: &Transfer) -> bool {

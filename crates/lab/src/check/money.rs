@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Checkpoint, Fees, Round, Transfer};
 
-use super::ledger::Unpayable;
+use super::ledger::{Unpayable, is_wage};
 use super::{Books, Fate, Findings, History, Promise, Run};
 use crate::record::{Block, Execution};
 use crate::wallets::Wallets;
@@ -130,6 +130,8 @@ fn check_fees(Fees { least, opening }: Fees, blocks: &[Contents], books: &Books,
     for (contents, _) in blocks.iter().zip(1..).take_while(|(it, height)| it.block.height.0 == *height) {
         fees += contents.receipted.iter().map(|it| books.transfer(&it.fate.row).fee).sum::<u64>();
         fees += contents.unreceipted().map(|(_, transfer)| transfer.fee).sum::<u64>();
+        let wages = contents.unreceipted().filter(|(_, it)| is_wage(it)).map(|(_, it)| it.amount);
+        fees = fees.saturating_sub(wages.sum());
         let unknown = contents.unknown() as u64;
         fees += least * unknown;
         let (round, burned) = (contents.block.checkpoint.round, contents.block.state.burned);

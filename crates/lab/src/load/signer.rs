@@ -34,10 +34,7 @@ impl Signer {
             let challenge = scalar_of(&[&point.0, &transfer.from.0, &id]);
             let proof = self.nonces(&id).fold(challenge * key, |sum, it| sum + it.0);
             let halves = [point.0, proof.to_bytes()];
-            SignedTransfer {
-                transfer,
-                signature: WalletSignature(std::array::from_fn(|at| halves[at / 32][at % 32])),
-            }
+            SignedTransfer::new(transfer, WalletSignature(std::array::from_fn(|at| halves[at / 32][at % 32])))
         });
         signed.collect()
     }

@@ -58,7 +58,7 @@ impl Scenario {
         let (fault, amendment, to) = self.changes().take_while(|it| start + it.0.at_ms() <= now).last()?;
         let earliest = chain.slot_at(start + fault.at_ms());
         let deadline = Some(earliest + amendment.deadline_slots.unwrap_or(2));
-        Some(Change { from: *chain.parameters(), to, earliest, deadline })
+        Some(Change { from: *chain.parameters(), to, earliest, deadline, share: None })
     }
 
     pub(super) fn validate_changes(&self) -> Result<()> {

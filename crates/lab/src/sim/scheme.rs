@@ -141,7 +141,7 @@ fn wallet_signature(signer: &Address, id: &TransferId) -> WalletSignature {
 
 /// Signs a transfer as `signer`, who need not be its sender.
 pub fn sign(transfer: Transfer, signer: &Address) -> SignedTransfer {
-    SignedTransfer { signature: wallet_signature(signer, &transfer.id()), transfer }
+    SignedTransfer::new(transfer, wallet_signature(signer, &transfer.message()))
 }
 
 /// What a simulated chain is founded on.

@@ -37,20 +37,36 @@ impl Rest<'_> {
             let found = ledger.accounts().get(usize::try_from(number)?).copied();
             found.with_context(|| format!("there is no account {number}"))
         };
-        let sender = self.number()?;
-        let Account { address: from, nonce, .. } = account(sender / 2)?;
-        let to = match self.number()? {
-            0 => Some(Address(self.bytes()?))
+        let recipient = |rest: &mut Self| match rest.number()? {
+            0 => Some(Address(rest.bytes()?))
                 .filter(|address| ledger.number(address).is_none())
-                .context("it opens a second account for an address")?,
-            number => account(number - 1)?.address,
+                .context("it opens a second account for an address"),
+            number => Ok(account(number - 1)?.address),
         };
+        if let Some(rest) = self.0.strip_prefix(&[0x94, 0]) {
+            self.0 = rest;
+            let (from, to, amount) = (Address([0; 32]), recipient(self)?, self.number()?);
+            let nonce = self.number()?.checked_add(1 << 63).context("a wage's number is too high")?;
+            let wage = Transfer {
+                chain,
+                from,
+                to,
+                amount,
+                fee: 0,
+                nonce,
+                last_valid_slot: Slot(u32::MAX),
+                tag: None,
+            };
+            return Ok(SignedTransfer::new(wage, WalletSignature([0; 64])));
+        }
+        let sender = self.number()?;
+        let (Account { address: from, nonce, .. }, to) = (account(sender / 2)?, recipient(self)?);
         let (amount, fee, lifetime) = (self.number()?, self.number()?, self.number()?);
         let last_valid_slot = u32::try_from(u128::from(slot.0) + u128::from(lifetime));
         let last_valid_slot = Slot(last_valid_slot.context("its last valid slot is out of range")?);
         let tag = if sender % 2 == 1 { Some(self.number()?) } else { None };
         let transfer = Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag };
-        Ok(SignedTransfer { transfer, signature: WalletSignature(self.bytes()?) })
+        Ok(SignedTransfer::new(transfer, WalletSignature(self.bytes()?)))
     }
 
     fn bytes<const N: usize>(&mut self) -> Result<[u8; N]> {

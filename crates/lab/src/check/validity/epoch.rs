@@ -37,7 +37,7 @@ impl Epoch {
     pub fn check(&self, certificate: &ChangeCertificate, slot: Slot) -> Result<Parameters> {
         let ChangeCertificate { approval: Approval { change, period }, signers, signature } = certificate;
         ensure!(
-            change.from == self.parameters && change.to != change.from,
+            change.from == self.parameters && (change.to != change.from || change.share.is_some()),
             "it does not follow the epoch's parameters"
         );
         ensure!(change.earliest <= slot, "it is early");
