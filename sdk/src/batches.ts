@@ -3,10 +3,11 @@
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
 import { type Finality, type Receipt, type SignedTransfer, transferId } from "./formats.js";
-import type { Account, AccountProof, Transfer } from "./formats.js";
+import type { AccountProof, Transfer } from "./formats.js";
 import { withHandovers } from "./handovers.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { verifyAccount, verifyReceipt, verifyReceiptIn } from "./proofs.js";
+import { hasUsed } from "./serial.js";
 import { breathe } from "./steps.js";
 
 const MAX_BATCH_TRANSFERS = 1000;
@@ -54,12 +55,12 @@ export async function accountOf(address: string, ask: Ask): Promise<AccountProof
 }
 
 /** The account that was last proved in each turn, since a batch has many transfers of one sender. */
-const senders = new WeakMap<Ask, Account>();
+const senders = new WeakMap<Ask, AccountProof>();
 
 /** Retired keys could sign a receipt for a transfer that was never paid. */
 async function checkNonceUsed({ from, nonce }: Transfer, ask: Ask): Promise<void> {
-  if (senders.get(ask)?.address !== from) senders.set(ask, (await accountOf(from, ask)).account);
-  ensure(BigInt(senders.get(ask)!.nonce) > BigInt(nonce), "only retired keys say that the transfer was paid");
+  if (senders.get(ask)?.account.address !== from) senders.set(ask, await accountOf(from, ask));
+  ensure(hasUsed(senders.get(ask)!, { nonce }), "only retired keys say that the transfer was paid");
 }
 
 export const STILL_PENDING =

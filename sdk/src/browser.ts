@@ -1,6 +1,6 @@
 // The part of the SDK that also runs in a browser: the client, the verifiers and the wallets.
 
-export { isAddress, spelled } from "./address.js";
+export { isAddress, readPayee, spelled, taggedAddress } from "./address.js";
 export { Chain } from "./chain.js";
 export { Client, type ClientOptions, type Deposit, type Progress, type Settlement } from "./client.js";
 export { Invalid } from "./encoding.js";
@@ -15,6 +15,7 @@ export type {
   Genesis,
   Header,
   Receipt,
+  Settings,
   SignedTransfer,
   Transfer,
 } from "./formats.js";
@@ -24,6 +25,7 @@ export { openWallet } from "./keyfile.js";
 export { type PaymentRequest, readRequest, requestQr, requestUri } from "./payment-request.js";
 export { type Expected, verifyFeedBlock } from "./proofs.js";
 export { chainOf, verifyAccount, verifyEvidence, verifyFailure, verifyFeed, verifyReceipt } from "./saved.js";
+export { type Serial, nonceOfOrder, serialOf } from "./serial.js";
 export type { AccountStatement, Posting, Standing } from "./statements/audit.js";
 export type { Period } from "./statements/history.js";
 export { Forked, Problem, Unavailable } from "./trouble.js";

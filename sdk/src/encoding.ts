@@ -112,6 +112,11 @@ export const u16 = integer(2);
 export const u32 = integer(4);
 export const time = integer(8);
 
+export const bool: Type<boolean> = (value, out) => {
+  ensure(typeof value === "boolean", "expected true or false");
+  u8(Number(value), out);
+};
+
 /** A number with no more digits is below 2^53. */
 const SAFE_DIGITS = 15;
 
@@ -210,7 +215,7 @@ export function optional<T>(type: Type<T>): Type<T | null | undefined> {
   };
 }
 
-/** A field that version 4 added. Where it is absent it has no Borsh, so version 3 keeps its bytes. */
+/** A field that a later version added. Where it is absent it has no Borsh, so earlier values keep their bytes. */
 export function added<T>(type: Type<T>): Type<T | null | undefined> {
   return (value, out) => {
     if (value !== null && value !== undefined) type(value, out);

@@ -5,6 +5,7 @@ import {
   type Type,
   added,
   address,
+  bool,
   bytes,
   fixed,
   hash,
@@ -40,6 +41,8 @@ export type Transfer = Json<typeof Transfer>;
 export interface SignedTransfer {
   transfer: Transfer;
   signature: string;
+  /** The sender's spending key, if that has signed. */
+  signer?: string;
 }
 
 export function transferId(transfer: Transfer): string {
@@ -48,6 +51,21 @@ export function transferId(transfer: Transfer): string {
 
 export const Account = struct({ address, balance: u64, nonce: u64 });
 export type Account = Json<typeof Account>;
+
+export const Settings = struct({
+  policy: struct({ takes_orders: bool, tags_from: optional(u32), spending_key: optional(address) }),
+  changes: u64,
+  orders: u64,
+  fees: u64,
+  pieces: u64,
+  used: Hash,
+});
+export type Settings = Json<typeof Settings>;
+
+const leaf = { account: Account, settings: added(Settings) };
+/** What the state's tree holds for an account. */
+export const Leaf = struct(leaf);
+export type Leaf = Json<typeof Leaf>;
 
 const State = struct({ root: Hash, accounts: u32, burned: u64 });
 
@@ -171,7 +189,7 @@ export type Receipt = Json<typeof Receipt>;
 export const AccountProof = struct({
   kind: kind("balance"),
   version,
-  account: Account,
+  ...leaf,
   number: u32,
   path: Path,
   finality: Finality,
@@ -181,7 +199,7 @@ export type AccountProof = Json<typeof AccountProof>;
 /** Those of some addresses that have an account after a block. With no `finality`, that is the genesis. */
 export const Balances = struct({
   finality: optional(Finality),
-  accounts: list(struct({ account: Account, number: u32, path: Path }), 100),
+  accounts: list(struct({ ...leaf, number: u32, path: Path }), 100),
 });
 export type Balances = Json<typeof Balances>;
 

@@ -7,16 +7,8 @@ import { spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
-import {
-  Account,
-  AccountProof,
-  Balances,
-  Checkpoint,
-  type Cursor,
-  FailureProof,
-  FeedBlock,
-} from "./formats.js";
-import { Finality, Header, Inclusion, Receipt, type Transfer, Vote, transferId } from "./formats.js";
+import { AccountProof, Balances, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
+import { Finality, Header, Inclusion, Leaf, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
   checkExtends,
   checkProvable,
@@ -27,6 +19,7 @@ import {
   roleOf,
 } from "./header.js";
 import { isLinked } from "./runs.js";
+import { hasUsed } from "./serial.js";
 import { type Steps, finish } from "./steps.js";
 import { climb, growing } from "./tree.js";
 
@@ -147,9 +140,12 @@ export function verifyBalances(chain: Chain, json: unknown): Balances {
   return balances;
 }
 
-function checkInState(state: Header["state"], { account, number, path }: Balances["accounts"][number]): void {
+function checkInState(
+  state: Header["state"],
+  { account, settings, number, path }: Balances["accounts"][number],
+): void {
   ensure(
-    climb(encode(Account, account), number, state.accounts, path) === state.root,
+    climb(encode(Leaf, { account, settings }), number, state.accounts, path) === state.root,
     "the state has no such account",
   );
 }
@@ -162,9 +158,11 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
   ensure(id === transferId(transfer), "the proof is about another transfer");
   checkVersion(proof, (reason.kind === "expired" ? reason.sender : reason.rival).finality.header);
   if (reason.kind === "expired") {
-    const { account, finality } = verifyAccount(chain, reason.sender);
+    const { account, settings, finality } = verifyAccount(chain, reason.sender);
     ensure(account.address === transfer.from, "the account is not the sender's");
-    ensure(BigInt(account.nonce) <= BigInt(transfer.nonce), "the transfer's nonce was used");
+    const isUsed = hasUsed({ account, settings }, transfer);
+    ensure(isUsed !== undefined, "an order does not fail by expiring, since it can be signed again");
+    ensure(!isUsed, "the transfer's nonce was used");
     const closed = slotClosedBy(chain.epoch.parameters, finality.header.beat);
     ensure(closed >= transfer.last_valid_slot, "the transfer had not expired");
   } else {

@@ -10,8 +10,9 @@ import { type Transfer, transferId } from "./formats.js";
 import { type Steps, finish } from "./steps.js";
 
 const HASHES_PER_STEP = 512;
-/** What is hashed: a byte that tells a leaf from a parent, and up to two hashes. */
-const input = new Uint8Array(65);
+/** What is hashed: a byte that tells a leaf from a parent, and then at most an account with all its settings. */
+const input = new Uint8Array(1 + 48 + 103);
+const parentInput = input.subarray(0, 65);
 
 function leaf(content: Uint8Array): Uint8Array {
   input[0] = 0;
@@ -23,7 +24,7 @@ function parent(left: Uint8Array, right: Uint8Array): Uint8Array {
   input[0] = 1;
   input.set(left, 1);
   input.set(right, 33);
-  return crypto.sha256(input);
+  return crypto.sha256(parentInput);
 }
 
 /** A block from the feed holds all its transfers, so their receipts can be made from it. */

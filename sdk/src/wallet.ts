@@ -7,7 +7,8 @@ import { isAddress, spelled } from "./address.js";
 import type { Chain } from "./chain.js";
 import { devWalletsLike } from "./dev-endings.js";
 import { address as Address, addressOf, encode, ensure, hash, u32 } from "./encoding.js";
-import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
+import { type SignedTransfer, type Transfer } from "./formats.js";
+import { messageOf, serialOf } from "./serial.js";
 
 /** A wallet knows no genesis. This is ten times the fee for a new account, on a chain with the default fees. */
 const MOST_FEE = 110n;
@@ -56,10 +57,14 @@ export interface Signer {
 /** The transfer, and the bytes to sign for it. */
 function prepared(from: string, payment: Payment, { maxFee = MOST_FEE }: Limit): [Transfer, Uint8Array] {
   const transfer = { ...payment, to: payee(payment.to), from };
-  const id = transferId(transfer);
+  const message = messageOf(transfer);
+  ensure(
+    serialOf(transfer).series !== "change",
+    "that nonce would change the account's settings, and is no payment's",
+  );
   if (!(BigInt(transfer.fee) <= maxFee))
     throw new RangeError(`the fee of ${transfer.fee} is over ${maxFee}: if that is meant, give maxFee`);
-  return [transfer, fromHex(id)];
+  return [transfer, fromHex(message)];
 }
 
 /** A secret key. It is held in a private field, which neither JSON nor a log shows. */
@@ -101,7 +106,7 @@ export class Wallet {
   }
 }
 
-/** Makes a plain Ed25519 signature over the 32 bytes of `id`. The transfer comes along for a policy to look at. */
+/** Makes a plain Ed25519 signature over the 32 bytes of `id`, which for an order are a hash of its id. The transfer comes along for a policy to look at. */
 export type SignId = (id: Uint8Array, transfer: Readonly<Transfer>) => Promise<Uint8Array>;
 
 /** A key that is held elsewhere, as by a KMS or an HSM. */

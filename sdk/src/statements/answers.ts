@@ -3,7 +3,7 @@
 import type { Chain } from "../chain.js";
 import { ensure } from "../encoding.js";
 import { loneEnd } from "../evidence.js";
-import type { Account, Cursor, Header } from "../formats.js";
+import type { Cursor, Header, Leaf } from "../formats.js";
 import { withHandovers } from "../handovers.js";
 import { checkpointOf } from "../header.js";
 import type { Ask } from "../nodes.js";
@@ -36,14 +36,17 @@ export async function standingIn(json: any, addresses: string[], ask: Ask): Prom
 export function standingOf(
   chain: Chain,
   header: Header | undefined,
-  proved: { account: Account; number: number }[],
+  proved: (Leaf & { number: number })[],
 ): Standing {
   return {
     height: header?.height ?? 0,
     time: chain.timeOf(header?.beat ?? 0),
     opened: (header ?? chain.genesis).state.accounts,
     accounts: Object.fromEntries(
-      proved.map(({ account, number }) => [account.address, { ...account, number }]),
+      proved.map(({ account, settings, number }) => [
+        account.address,
+        { ...account, number, ...(settings && { settings }) },
+      ]),
     ),
   };
 }

@@ -1,10 +1,11 @@
 // Checks that a list of transfers leads from one proved balance to another. There is no IO here.
 //
-// Nonces leave no room to drop a payment by the account, and the balance then fixes the sum of those to it. Each entry is
-// proved and comes once. So all that a list can lack is transfers to the account of amount 0.
+// Nonces and the count of orders leave no room to drop a payment by the account, and the balance then fixes the sum of
+// those to it. Each entry is proved and comes once. So all that a list can lack is transfers to the account of amount 0.
 
 import { ensure } from "../encoding.js";
-import type { Account, Receipt } from "../formats.js";
+import type { Account, Receipt, Settings } from "../formats.js";
+import { countsOf, serialOf } from "../serial.js";
 
 /** Some accounts after one final block. */
 export interface Standing {
@@ -14,7 +15,7 @@ export interface Standing {
   /** How many accounts the chain had. */
   opened: number;
   /** By address, with the order in which each was opened. That an address has none is the node's word. */
-  accounts: Record<string, Account & { number: number }>;
+  accounts: Record<string, Account & { number: number; settings?: Settings }>;
 }
 
 export interface Entry {
@@ -42,9 +43,9 @@ export function hiddenIn(standing: Standing, other: Standing): string[] {
   return existing.map(({ address }) => address).filter((address) => !standing.accounts[address]);
 }
 
-function sumsOf({ accounts }: Standing, address: string): { balance: bigint; nonce: bigint } {
-  const { balance = 0, nonce = 0 } = accounts[address] ?? {};
-  return { balance: BigInt(balance), nonce: BigInt(nonce) };
+function sumsOf({ accounts }: Standing, address: string): { balance: bigint } & ReturnType<typeof countsOf> {
+  const { balance = "0", nonce = "0", settings } = accounts[address] ?? {};
+  return { balance: BigInt(balance), ...countsOf({ nonce }, settings) };
 }
 
 export class Audit {
@@ -74,12 +75,14 @@ export class Audit {
       const sums = this.#running.get(address)!;
       if (address === transfer.from) {
         sums.balance -= BigInt(transfer.amount) + BigInt(transfer.fee);
-        ensure(BigInt(transfer.nonce) === sums.nonce++ && sums.balance >= 0n, "a transfer is left out");
+        const { series, number } = serialOf(transfer);
+        const isNext = number === sums[series]++ || series === "order";
+        ensure(isNext && sums.balance >= 0n, "a transfer is left out");
       }
       if (address === transfer.to) sums.balance += BigInt(transfer.amount);
       this.postings.push({
         ...entry,
-        account: { address, balance: String(sums.balance), nonce: String(sums.nonce) },
+        account: { address, balance: String(sums.balance), nonce: String(sums.plain) },
       });
     }
   }
@@ -91,9 +94,13 @@ export class Audit {
       hiddenIn(opening, closing).length + hiddenIn(closing, opening).length === 0,
       "an account is left out",
     );
-    for (const [address, { balance, nonce }] of this.#running) {
+    for (const [address, sums] of this.#running) {
       const proved = sumsOf(closing, address);
-      ensure(balance === proved.balance && nonce === proved.nonce, "a transfer is left out");
+      const names = ["balance", "plain", "change", "order"] as const;
+      ensure(
+        names.every((name) => sums[name] === proved[name]),
+        "a transfer is left out",
+      );
     }
     return { opening, postings: this.postings, closing };
   }
