@@ -4,7 +4,15 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import type { EventLog } from "ethers";
-import { Chain, type Evidence, type Header, type Receipt, Wallet, type formats } from "tessel-sdk";
+import {
+  Chain,
+  type Evidence,
+  type Header,
+  type Receipt,
+  Wallet,
+  type formats,
+  nonceOfOrder,
+} from "tessel-sdk";
 
 import { Bridge, creation } from "../src/bridge.js";
 import { acceptArguments, entriesOf, freezeArguments, keyOf } from "../src/calldata.js";
@@ -138,6 +146,19 @@ test("every leaf of every tree up to nine is paid, in full and once", async () =
     [await bridge.read("balanceOf", RECIPIENT), await bridge.read("totalSupply")],
     [total, total],
   );
+});
+
+test("an order is minted once, apart from the plain transfer of its number", async () => {
+  const { bridge, tag } = await Scene.set(evm);
+  const nonces = ["5", nonceOfOrder(5n), nonceOfOrder(2n ** 63n - 1n)];
+  const transfers = nonces.map((nonce) => forge.deposit(tag, { nonce }));
+  const finality = forge.finality([forge.header(undefined, transfers)]);
+  await bridge.accept(finality);
+  await bridge.vouch(finality.header, credulous);
+  for (const expected of ["succeeded", "AlreadyPaid"])
+    for (const index of transfers.keys())
+      assert.equal(await outcome(bridge.pay(forge.receipt(transfers, index, finality))), expected);
+  assert.equal(await bridge.read("balanceOf", RECIPIENT), 15n);
 });
 
 test("any quorum will do, across pages and in the bitmap's last byte", async () => {
