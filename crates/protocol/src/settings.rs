@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Address, ChainId, Fees, Hash, Serial, Slot, Transfer, decimal, encode, merkle};
+use crate::{Address, ChainId, Fees, Hash, Serial, Slot, Transfer, decimal};
 
 const TAKES_ORDERS: u64 = 1;
 const REQUIRES_TAGS: u64 = 2;
@@ -61,9 +61,9 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The leaf of the account with this content. It is longer than any other, so no proof can leave the settings out.
-    pub fn leaf(&self, account: &[u8; 48]) -> Hash {
-        merkle::leaf(&[account, &encode(self)])
+    /// Appends the content of an account's leaf. It is longer than without them, so no proof can leave them out.
+    pub fn write_leaf(&self, account: &[u8; 48], out: &mut Vec<u8>) {
+        BorshSerialize::serialize(&(account, self), out).expect("a vector takes any write");
     }
 }
 

@@ -31,7 +31,10 @@ impl Account {
 
     /// The same for any.
     pub fn leaf_with(&self, settings: Option<&Settings>) -> Hash {
-        settings.map_or_else(|| self.leaf(), |settings| settings.leaf(&self.leaf_content()))
+        let Some(settings) = settings else { return self.leaf() };
+        let mut content = Vec::new();
+        settings.write_leaf(&self.leaf_content(), &mut content);
+        merkle::leaf(&[&content])
     }
 
     #[inline]

@@ -69,11 +69,10 @@ impl Records {
         let firsts = rows
             .take_while(|row| ((row / SEGMENT_ROWS) as usize) < self.0.len())
             .map(|row| row * ROW_ACCOUNTS);
-        let near = firsts
-            .filter(|&first| self.has_any(first, ROW_ACCOUNTS))
-            .flat_map(|first| first..=first + (ROW_ACCOUNTS - 1));
-        near.filter(move |number| numbers.contains(number))
-            .filter_map(|number| Some((number, self.get(number)?)))
+        let in_row =
+            move |first: u32| first.max(numbers.start)..first.saturating_add(ROW_ACCOUNTS).min(numbers.end);
+        let near = firsts.filter(|&first| self.has_any(first, ROW_ACCOUNTS)).flat_map(in_row);
+        near.filter_map(|number| Some((number, self.get(number)?)))
     }
 
     /// Those of so many accounts, each with its place among them.

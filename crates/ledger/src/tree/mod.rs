@@ -79,15 +79,19 @@ pub(crate) fn tree_over(
     accounts: &[Account],
     settings: impl Iterator<Item = (u32, Settings)>,
 ) -> merkle::Tree {
-    tree_of_contents(&Vec::from_iter(accounts.iter().map(Account::leaf_content)), settings)
+    merkle::Tree::new(leaves(&Vec::from_iter(accounts.iter().map(Account::leaf_content)), settings))
 }
 
-fn tree_of_contents(contents: &[[u8; 48]], settings: impl Iterator<Item = (u32, Settings)>) -> merkle::Tree {
-    let mut leaves = merkle::leaves(contents);
+fn leaves(contents: &[[u8; 48]], settings: impl Iterator<Item = (u32, Settings)>) -> Vec<Hash> {
+    let (mut leaves, mut places, mut bytes) = (merkle::leaves(contents), Vec::new(), Vec::new());
     for (place, settings) in settings.take_while(|&(place, _)| (place as usize) < contents.len()) {
-        leaves[place as usize] = settings.leaf(&contents[place as usize]);
+        let start = bytes.len();
+        settings.write_leaf(&contents[place as usize], &mut bytes);
+        places.push((place as usize, start..bytes.len()));
     }
-    merkle::Tree::new(leaves)
+    let longer = merkle::long_leaves(&Vec::from_iter(places.iter().map(|(_, span)| &bytes[span.clone()])));
+    places.into_iter().zip(longer).for_each(|((place, _), leaf)| leaves[place] = leaf);
+    leaves
 }
 
 /// The hash of each group of these accounts' leaves, given the number of each group's first. Only the last may be short.
@@ -96,12 +100,18 @@ fn hash_groups(
     firsts: impl Iterator<Item = AccountNumber>,
     records: &Records,
 ) -> Vec<Hash> {
+    const GROUP: u32 = 1 << GROUP_LEVEL;
     let mut hashes = merkle::subtrees(GROUP_LEVEL, contents);
-    // Leaves of one length are hashed together, so the rare group that has a longer one is done again.
-    for ((hash, group), first) in hashes.iter_mut().zip(contents.chunks(1 << GROUP_LEVEL)).zip(firsts) {
-        if records.has_any(first, 1 << GROUP_LEVEL) {
-            *hash = tree_of_contents(group, records.settings_from(first, 1 << GROUP_LEVEL)).root();
-        }
+    // That takes leaves of one length, so the groups that have a longer one are done again, and together too.
+    let groups = hashes.iter_mut().zip(contents.chunks(GROUP as usize)).zip(firsts);
+    let mixed = Vec::from_iter(groups.filter(|&(_, first)| records.has_any(first, GROUP)));
+    if !mixed.is_empty() {
+        let contents = Vec::from_iter(mixed.iter().flat_map(|((_, group), _)| *group).copied());
+        let settings = (0..).step_by(GROUP as usize).zip(&mixed).flat_map(|(start, &(_, first))| {
+            records.settings_from(first, GROUP).map(move |(place, settings)| (start + place, settings))
+        });
+        let roots = (0..GROUP_LEVEL).fold(leaves(&contents, settings), |level, _| merkle::above(&level));
+        mixed.into_iter().zip(roots).for_each(|(((hash, _), _), root)| *hash = root);
     }
     hashes
 }
