@@ -310,7 +310,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
-| [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
+| [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Built below the lanes |
+| [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost twice as much if every account has settings | Yes |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 | [430](430-a-table-from-every-drill.md) | How does a drill show where its time went, and get slow hosts? | It writes `time.md`. `slow` takes processors away by turns | Yes |

@@ -202,6 +202,7 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [Starting with a hundred million accounts, and joining them](186-a-hundred-million-accounts.md) (186)
 - [What a transfer costs a node](187-waiting-for-memory.md) (187)
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
+- [Building orders, settings and wages](421-building-settings.md) (421)
 
 Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-for-their-leader.md), [B69](B69-a-format-that-is-too-small.md).
 

@@ -32,3 +32,15 @@ So the limit held by the luck of one seed. But the pin left new chains with no s
 **Nor does `count_late`.** Its seeds mean something only on their own chain. Of 160 fresh runs of its rows among 40 validators, 3 were late on version 4, and 2 at bc055182. So few runs could show only a large change.
 
 `audit-starve`, `lost_locks` and the transcripts need one order of leaders, and the rules that they test do not depend on the version. That is by reading. The limit of 430 peers grew less than the count of shards did.
+
+## With version 9 of the rules
+
+These have had no second reader yet.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `protocol/tests/genesis.rs`, `sdk/test/versions.test.ts` | A genesis of rules 8 is refused | One of rules 10 is | They are the first that this release lacks |
+| The planted bug "counting more as burned than was paid" | `self.changes.burned` | `self.burned` | The line moved |
+| The lab's checker | Every unsigned transfer needs an operation, and `burned` is the sum of the fees | Or it is a wage, which `validity/wages.rs` judges, and which is taken off that sum | Wages. Under earlier rules it refuses any |
+| `tessel-lab orders` | Six shapes | A seventh, under rules 9 | The six keep their seeds |
+| `store/tests/statements.rs` | An account | An account and its settings | `accounts_at` gives both |
