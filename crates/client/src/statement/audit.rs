@@ -158,3 +158,46 @@ impl Audit {
         wrong.map_or(Ok(self.opening), |(address, _)| Err(Error::Omitted(address)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+    use tessel_protocol::{AccountProof, BlockPage};
+
+    use super::*;
+
+    fn pinned<T: serde::de::DeserializeOwned>(about: &str) -> T {
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../../docs/vectors-settings.json")).unwrap();
+        let case = vectors["proofs"].as_array().unwrap().iter().find(|case| case["about"] == about);
+        serde_json::from_value(case.unwrap()["proof"].clone()).unwrap()
+    }
+
+    #[test]
+    fn no_order_can_be_hidden_behind_a_deposit_of_its_cost() {
+        let AccountProof { account, settings, number, path, finality, .. } = pinned("with settings");
+        let proved = vec![ProvedAccount { account, settings, number, path }];
+        let closing = Standing::new(None, Time(0), finality.header.state, proved).unwrap();
+        let closing = Standing { height: finality.header.height, ..closing };
+        let transfers = &pinned::<BlockPage>("transfers of every kind").blocks[0].transfers[..5];
+        for hidden in (0..5).map(Some).chain([None]) {
+            // The opening is lower by what is hidden, as if a deposit had been hidden too.
+            let balance = 1_000 - hidden.map_or(0, |at: u32| transfers[at as usize].cost().unwrap());
+            let first = Account { balance, nonce: 0, ..account };
+            let proved = vec![ProvedAccount { account: first, settings: None, number, path: Vec::new() }];
+            let state = StateSummary { root: first.leaf(), accounts: 1, burned: 0 };
+            let mut audit =
+                Audit::new(&[account.address], Standing::new(None, Time(0), state, proved).unwrap());
+            let added = (0..).zip(transfers).filter(|&(index, _)| Some(index) != hidden).try_for_each(
+                |(index, &transfer)| {
+                    audit.add(Time(0), Receipt { transfer, index, ..pinned("a change") }, drop)
+                },
+            );
+            let outcome = added.and_then(|()| audit.close(&closing));
+            assert_eq!(
+                (outcome.is_ok(), matches!(outcome, Err(Error::Omitted(_)))),
+                (hidden.is_none(), hidden.is_some())
+            );
+        }
+    }
+}
