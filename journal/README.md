@@ -16,12 +16,14 @@ Those that changed with the forwarding are in [changed-tests/forwarding.md](chan
 Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md), and as the bridge learned of handovers in [changed-tests/bridge-handovers.md](changed-tests/bridge-handovers.md).
 Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
 The check of statements has [one](changed-tests/a-beats-time.md).
+[Tests that changed with the API's readers](changed-tests/readers.md) are listed apart.
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
 The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidence.md](changed-tests/keepers-and-evidence.md).
 The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 [Tests that changed with the journal of payments](changed-tests/paying-once.md) are listed apart.
+[Tests that changed with lanes](changed-tests/lanes.md) are listed apart.
 [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
 [Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
 [Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
@@ -42,6 +44,7 @@ So are these: [Tests that changed with the rule for ids that count up](changed-t
 So are these: [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md).
 So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
 So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
+So are these: [Tests that changed with entries 445 to 448](changed-tests/signatures-and-trains.md).
 So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
 So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
 So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
@@ -308,11 +311,17 @@ and [the last verdict on each promise](runs/promises.md).
 | [390](390-searching-what-was-set-aside.md) | Where does a node look for a body that no peer gives? | In every file that it has set aside, and it changes none | Yes |
 | [391](391-going-back-to-bf61214a.md) | Is an earlier release kept from a newer store? | Yes, since it would prune last copies | Yes |
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
+| [401](401-lanes.md) | How do transfers leave the rounds? | In 16 lanes of signed batches, relayed by region. A leader cites them, and the header still names a body | Yes |
+| [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | See its tables | Yes |
+| [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Built below the lanes |
 | [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost twice as much if every account has settings | Yes |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
+| [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |
+| [436](436-receipts-from-a-guide.md) | How is an old receipt found without its whole block? | By a guide of four bytes a transfer. Readers are shared by kind | Yes |
+| [437](437-crowds-at-the-api.md) | How does a node serve crowds of watchers, wallets and forgers? | It wakes only those concerned, holds 24,000 connections, and checks suspects apart | Yes |
 | [455](455-names-upstreams-and-stopping.md) | Which of a name's addresses, and which upstream, does a node use? | One that answers, and the nearest to a validator | Yes |
 | [430](430-a-table-from-every-drill.md) | How does a drill show where its time went, and get slow hosts? | It writes `time.md`. `slow` takes processors away by turns | Yes |
 | [431](431-records-that-come-home.md) | How do the records of 5.4 million transfers come home from 240 hosts? | In about 200 kB each. Six hosts check each block again | Yes |
@@ -321,6 +330,10 @@ and [the last verdict on each promise](runs/promises.md).
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Designed, and not yet built |
 | [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
+| [445](445-a-block-after-its-signatures.md) | What does a block cost once its signatures are checked? | About 2.5 µs a transfer, mostly for hashing and for copying nodes | Yes |
+| [446](446-signatures-with-lazy-scalars.md) | Can a batch of signatures be cheaper still? | Hashes in lanes, one reduction for each key, and sorted points | 1.7 µs for 2.4 |
+| [447](447-one-hash-for-a-vote-and-its-certificate.md) | What of a certificate's check can be saved? | Its hash, and a part of its pairings | 1.0 ms for 1.3 |
+| [448](448-wake-ups-and-page-faults.md) | What keeps the kernel busy? | Wake-ups, page faults and new threads, which are now fewer | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -920,13 +933,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1162](B1162-a-statement-paid-as-a-payroll.md) | A statement was paid as a payroll | Fixed |
 | [B1163](B1163-a-look-up-that-never-ended.md) | With two nodes, a payroll of many new payees never began | Fixed |
 | [B1164](B1164-the-same-day-a-year-later.md) | An id that is a date was refused a year after the same day | Fixed |
-| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | In part |
+| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | Fixed |
 | [B1181](B1181-a-restore-that-keeps-equal-files.md) | A store that was restored over itself, file by file, was not synced | Fixed |
 | [B1182](B1182-an-index-of-blocks-that-were-given-up.md) | After blocks were given up, the index hid the transfers of those that took their heights | Fixed |
-| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators cannot give up a block whose body alone is lost | Open |
+| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators could not give up a block whose body alone is lost | Fixed |
 | [B1184](B1184-advice-to-delete-the-only-copy.md) | After a move of the eras, the log's advice could delete the only copy of a block | Fixed |
 | [B1200](B1200-operate-hid-the-release.md) | `cargo xtask operate` hid from a story which release it was leaving | Fixed |
-| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers cannot lead a peer to its fork | Open |
+| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers could not lead a peer to its fork | Fixed |
 | [B1156](B1156-a-move-that-was-repeated.md) | Repeating a move set a live signing record aside | Fixed |
 | [B1165](B1165-a-tag-that-has-been-a-float.md) | A tag that had been rounded through a float was paid | In part |
 | [B1185](B1185-a-copy-that-was-judged-by-its-size.md) | The sound copy of a recent file was deleted, since the era's had the same size | Fixed |
@@ -951,3 +964,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
 | [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |
 | [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
+| [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Open |
+| [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |

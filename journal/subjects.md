@@ -136,6 +136,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 
 ## Spreading blocks, and the transport
 
+- [Lanes](401-lanes.md) (401)
 - [Long messages instead of a second transport](09-long-messages.md) (9)
 - [Sealing datagrams with no handshake](10-sealed-datagrams.md) (10)
 - [How a part is cut into shards, and who relays them](11-shard-layout.md) (11)
@@ -149,6 +150,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 - [A body in parts](170-a-body-in-parts.md) (170)
 - [Where a round goes](220-where-a-round-goes.md) (220), [what a lost region costs](270-what-a-lost-region-costs.md) (270) and [small savings](271-small-savings-on-a-blocks-path.md) (271)
 - [The cost of a datagram](138-the-cost-of-a-datagram.md) (138)
+- [Wake-ups, page faults and new threads](448-wake-ups-and-page-faults.md) (448)
 - [A leaner code, and voters who relay](139-a-leaner-code.md) (139)
 - [What larger slots let a leader or a peer cost](140-what-larger-slots-let-a-peer-cost.md) (140)
 
@@ -201,6 +203,9 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [Every node did its upkeep in the same second](185-upkeep-in-lockstep.md) (185)
 - [Starting with a hundred million accounts, and joining them](186-a-hundred-million-accounts.md) (186)
 - [What a transfer costs a node](187-waiting-for-memory.md) (187)
+- [A block after its signatures](445-a-block-after-its-signatures.md) (445)
+- [Wallets' signatures, with lazy scalars](446-signatures-with-lazy-scalars.md) (446)
+- [One hash for a vote and its certificate](447-one-hash-for-a-vote-and-its-certificate.md) (447)
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
 - [Building orders, settings and wages](421-building-settings.md) (421)
 
@@ -306,6 +311,9 @@ Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.m
 - [A transfer's way in, and its receipt's way out](143-the-way-in-and-out.md) (143)
 - [Keeping each account's transfers](149-keeping-each-accounts-transfers.md) (149)
 - [A statement that adds up](150-a-statement-that-adds-up.md) (150)
+- [An old balance from one range of accounts](435-an-old-balance-from-one-range.md) (435)
+- [A receipt from 64 transfers, and readers by kind](436-receipts-from-a-guide.md) (436)
+- [Crowds at the API: watchers, wallets and forgers](437-crowds-at-the-api.md) (437)
 
 Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B36](B36-a-long-stretch-without-finality.md),
 [B65](B65-room-that-a-body-never-uses.md), [B95](B95-an-old-rival.md), [B99](B99-a-short-proof-that-is-abridged.md),
@@ -463,7 +471,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [What limits 10,000 a second among 1,200](130-what-limits-ten-thousand-a-second.md) (130)
 - [The figures among 1,200](131-the-figures-among-1200.md) (131)
 - [What did the fixes since bf61214a cost a transfer?](326-what-the-fixes-cost-a-transfer.md) (326)
-- [Where the time goes among 1,200, before lanes](400-where-the-time-goes.md) (400)
+- [Where the time goes among 1,200, before lanes](400-where-the-time-goes.md) (400), and [with them](402-lanes-among-1200.md) (402)
 
 ## The specification
 
@@ -513,6 +521,7 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 
 ## The shape of the code and the manual
 
+- [What the builds up to 71f73975 brought](403-what-earlier-builds-brought.md) (403)
 - [One core for the node and the simulator](03-one-core-for-node-and-simulator.md) (3)
 - [A replica made of parts](45-a-replica-of-parts.md) (45)
 - [A short manual](205-a-short-manual.md) (205)

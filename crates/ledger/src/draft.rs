@@ -1,8 +1,9 @@
 //! Executing a block. Proposers and voters run the same code, so what one builds the other accepts.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{Choice, Operation, Policy, Rules, Serial, SignedTransfer, Slot, Transfer, TransferId};
 use tessel_protocol::{Verified, WalletSignature};
@@ -194,7 +195,8 @@ impl Draft {
                         .tree
                         .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
                 }
-                let Some((key, message)) = self.execute(&compact)? else { continue };
+                let (Some(key), id) = self.execute(&compact, |transfer| Ok(transfer.id()))? else { continue };
+                let message = compact.nonce().map_or(id, |nonce| Serial::of(nonce).message(id));
                 if claims.len() == batch {
                     hand_in(std::mem::take(&mut claims));
                 }
@@ -208,7 +210,7 @@ impl Draft {
         executed.and_then(|executed| is_signed.then_some(executed).ok_or(InvalidBlock::BadSignature))
     }
 
-    fn reserve(&mut self, transfers: usize) {
+    pub(crate) fn reserve(&mut self, transfers: usize) {
         self.changes.accounts.reserve(2 * transfers);
         self.list.reserve(transfers);
         self.ids.reserve(transfers);
@@ -246,14 +248,32 @@ impl Draft {
         }
     }
 
-    /// Moves the money, or changes nothing. Returns who must have signed what, unless it is a wage.
-    fn execute(&mut self, compact: &Compact) -> Result<Option<(Address, TransferId)>, InvalidBlock> {
+    /// Moves the money, or changes nothing. `id_of` is shown the transfer as voters will read it, and may refuse that.
+    /// Returns the key that must have signed it, unless it is a wage, and its id.
+    fn execute(
+        &mut self,
+        compact: &Compact,
+        id_of: impl FnOnce(&Transfer) -> Result<TransferId, InvalidBlock>,
+    ) -> Result<(Option<Address>, TransferId), InvalidBlock> {
         let (to, recipient) = self.payee(compact.to)?;
-        let (transfer, key) = match compact.is_wage() {
-            true => (self.mint(compact, recipient.address)?, None),
-            false => {
-                self.debit(compact, to, recipient.address).map(|(transfer, key)| (transfer, Some(key)))?
-            }
+        let (transfer, key, id) = if compact.is_wage() {
+            let left = self
+                .burned
+                .checked_sub(compact.amount)
+                .filter(|_| self.may_mint)
+                .ok_or(InvalidBlock::Wages)?;
+            let mint = Account { address: Address::MINT, balance: 0, nonce: 0 };
+            let wage = compact.expand(self.chain, &mint, recipient.address);
+            let id = id_of(&wage)?;
+            self.burned = left;
+            (wage, None, id)
+        } else {
+            let (transfer, sender, key) = self.debit(compact, to, recipient.address)?;
+            let id = id_of(&transfer)?;
+            self.records.post(compact);
+            self.changes.accounts.insert(compact.from, sender);
+            self.burned += transfer.fee;
+            (transfer, Some(key), id)
         };
         // The debit has come first, so that a transfer to oneself is credited on top of it. No sum can
         // overflow: money is conserved, and every state's supply is below 2^64.
@@ -261,28 +281,20 @@ impl Draft {
         if let Recipient::New(address) = compact.to {
             self.changes.opened.insert(address, to);
         }
-        let id = transfer.id();
         self.list.push(transfer);
         self.ids.push(id);
         self.senders.push(compact.from);
-        Ok(key.map(|key| (key, transfer.serial().message(id))))
+        Ok((key, id))
     }
 
-    /// Takes a wage from what has been burned.
-    fn mint(&mut self, compact: &Compact, to: Address) -> Result<Transfer, InvalidBlock> {
-        let left = self.burned.checked_sub(compact.amount).filter(|_| self.may_mint);
-        self.burned = left.ok_or(InvalidBlock::Wages)?;
-        Ok(compact.expand(self.chain, &Account { address: Address::MINT, balance: 0, nonce: 0 }, to))
-    }
-
-    /// Charges the sender, if every rule allows the transfer. Also returns the key that must have signed it.
+    /// If every rule allows the transfer: that, its sender's account after it, and the key that must have signed it.
     #[inline]
     fn debit(
-        &mut self,
+        &self,
         compact: &Compact,
         to: AccountNumber,
         payee: Address,
-    ) -> Result<(Transfer, Address), InvalidBlock> {
+    ) -> Result<(Transfer, Account, Address), InvalidBlock> {
         let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
         let least_fee = match compact.to {
             Recipient::Known(_) => self.fees.least,
@@ -301,16 +313,14 @@ impl Draft {
         check_tag(&transfer, self.slot, || self.records.get(to))?;
         let signer = match compact.kind {
             Kind::Plain { by_key: false } => None,
-            _ => self.note(compact, &transfer, (least_fee, balance))?,
+            _ => self.check_record(compact, &transfer, (least_fee, balance))?,
         };
-        self.changes.accounts.insert(compact.from, Account { balance, nonce, ..sender });
-        self.burned += transfer.fee;
-        Ok((transfer, signer.unwrap_or(sender.address)))
+        Ok((transfer, Account { balance, nonce, ..sender }, signer.unwrap_or(sender.address)))
     }
 
-    /// Enters a transfer in its sender's record, if that allows it. Returns the spending key, if that must have signed.
-    fn note(
-        &mut self,
+    /// Whether its sender's record allows a transfer. Returns the spending key, if that must have signed.
+    fn check_record(
+        &self,
         compact: &Compact,
         transfer: &Transfer,
         sums: (u64, u64),
@@ -323,7 +333,6 @@ impl Draft {
         {
             return Err(InvalidBlock::Malformed);
         }
-        self.records.post(compact);
         Ok(signer)
     }
 
@@ -352,36 +361,62 @@ impl Draft {
         body: &mut Vec<u8>,
         limit: usize,
     ) -> Option<AccountNumber> {
-        let SignedTransfer { transfer, signature, signer } = *signed;
-        let Transfer { to, amount, fee, last_valid_slot, tag, .. } = transfer;
-        let (recipient, by_key) = (self.recipient(to), signer.is_some());
+        let to = self.number_of(&signed.transfer.to);
+        self.append((from, to), signed, || signed.transfer.id(), body, limit).ok()?;
+        to.or_else(|| self.number_of(&signed.transfer.to))
+    }
+
+    /// The same, given the recipient's number if it has an account.
+    pub(crate) fn append(
+        &mut self,
+        (from, to): (AccountNumber, Option<AccountNumber>),
+        signed: &SignedTransfer,
+        id: impl FnOnce() -> TransferId,
+        body: &mut Vec<u8>,
+        limit: usize,
+    ) -> Result<(), InvalidBlock> {
+        let SignedTransfer { ref transfer, signature, signer } = *signed;
+        let (Transfer { amount, fee, last_valid_slot, tag, .. }, by_key) = (*transfer, signer.is_some());
+        if last_valid_slot < self.slot {
+            return Err(InvalidBlock::Malformed);
+        }
+        // Voters will check the signature under the key that the state names.
+        if by_key && signer != self.policy(from).spending_key {
+            return Err(Refusal::NotSpendingKey.into());
+        }
         let kind = match transfer.serial() {
             Serial::Plain(_) => Kind::Plain { by_key },
             Serial::Order(number) => Kind::Order { number, by_key },
             Serial::Settings(number) => {
-                Kind::Settings(self.step(from, &transfer, number).filter(|_| !by_key)?.into())
+                let step = self.step(from, transfer, number).filter(|_| !by_key);
+                Kind::Settings(step.ok_or(Refusal::MalformedChange)?.into())
             }
         };
-        let compact = Compact { kind, from, to: recipient, amount, fee, last_valid_slot, tag, signature };
-        // What voters will read must be what was signed: the right chain, sender, nonce and key.
-        let reads_back = compact.expand(self.chain, &self.account(from)?, to) == transfer
-            && (!by_key || signer == self.policy(from).spending_key);
-        (reads_back && last_valid_slot >= self.slot).then(|| self.write(&compact, body, limit))??;
-        match recipient {
-            Recipient::Known(number) => Some(number),
-            Recipient::New(address) => self.number_of(&address),
-        }
+        let to = to.map_or(Recipient::New(transfer.to), Recipient::Known);
+        let compact = Compact { kind, from, to, amount, fee, last_valid_slot, tag, signature };
+        self.write(&compact, transfer, id, body, limit)
     }
 
-    /// Executes it and writes it to `body`, or does neither.
-    pub(crate) fn write(&mut self, compact: &Compact, body: &mut Vec<u8>, limit: usize) -> Option<()> {
+    /// Executes a spelling of `transfer` and writes it to `body`, or does neither.
+    pub(crate) fn write(
+        &mut self,
+        compact: &Compact,
+        transfer: &Transfer,
+        id: impl FnOnce() -> TransferId,
+        body: &mut Vec<u8>,
+        limit: usize,
+    ) -> Result<(), InvalidBlock> {
         let start = body.len();
         compact.write(self.slot, body);
-        if body.len() > limit || self.execute(compact).is_err() {
-            body.truncate(start);
-            return None;
-        }
+        // What voters will read must be what was signed: the right chain, accounts and nonce. The length is judged
+        // last, so that a transfer which could not run anyway never ends a block.
+        let executed = self.execute(compact, |read| match (read == transfer, body.len() <= limit) {
+            (true, true) => Ok(id()),
+            (true, false) => Err(InvalidBlock::TooLong),
+            (false, _) => Err(InvalidBlock::BadSignature),
+        });
+        executed.inspect_err(|_| body.truncate(start))?;
         self.bytes += body.len() - start;
-        Some(())
+        Ok(())
     }
 }

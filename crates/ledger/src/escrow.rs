@@ -12,11 +12,8 @@ impl Draft {
         self.may_mint = true;
         for &transfer in payments {
             if let (Address::MINT, Serial::Order(number)) = (transfer.from, transfer.serial()) {
-                self.write(
-                    &Compact::wage(self.recipient(transfer.to), transfer.amount, number),
-                    &mut bytes,
-                    usize::MAX,
-                );
+                let wage = Compact::wage(self.recipient(transfer.to), transfer.amount, number);
+                _ = self.write(&wage, &transfer, || transfer.id(), &mut bytes, usize::MAX);
                 continue;
             }
             let unsigned = SignedTransfer::new(transfer, WalletSignature([0; 64]));

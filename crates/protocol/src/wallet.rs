@@ -128,7 +128,11 @@ impl Wallet {
 
     /// Signs a transfer of this wallet's own account.
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        SignedTransfer::new(transfer, WalletSignature(self.0.sign(&transfer.message().0).to_bytes()))
+        SignedTransfer::new(transfer, self.sign_hash(&transfer.message().0))
+    }
+
+    pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> WalletSignature {
+        WalletSignature(self.0.sign(hash).to_bytes())
     }
 
     /// The same for any account: as its spending key, unless it is this wallet's own.
@@ -149,6 +153,6 @@ impl Wallet {
     }
 
     pub fn sign_order(&self, order: SeatOrder) -> SeatRequest {
-        SeatRequest::Order { signature: WalletSignature(self.0.sign(&order.id().0).to_bytes()), order }
+        SeatRequest::Order { signature: self.sign_hash(&order.id().0), order }
     }
 }

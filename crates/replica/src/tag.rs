@@ -73,6 +73,7 @@ impl Message {
                 best: None,
             } => false,
             Self::Transfers { .. } | Self::Received { .. } | Self::Trail(_) | Self::Seat(_) => false,
+            Self::Lane(_) => false,
             Self::Ask(request) => request.is_of_an_epoch(),
             Self::Pieces(pieces) => {
                 pieces.iter().any(|it| matches!(it, Piece::Best(_) | Piece::Block(_) | Piece::Terms(_)))
@@ -86,7 +87,9 @@ impl Request {
     pub(crate) fn is_of_an_epoch(&self) -> bool {
         match self {
             Self::Pieces { source, .. } => matches!(source, Source::Headers { .. } | Source::Bodies),
-            Self::Challenges(_) | Self::Holding { .. } | Self::Transfers { .. } => false,
+            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } | Self::Transfers { .. } => {
+                false
+            }
             _ => true,
         }
     }
