@@ -39,7 +39,7 @@ These have had no second reader yet.
 
 | Test | Old | New | Why |
 |---|---|---|---|
-| `protocol/tests/genesis.rs`, `sdk/test/versions.test.ts` | A genesis of rules 8 is refused | One of rules 10 is | They are the first that this release lacks |
+| `sdk/test/versions.test.ts` | A genesis of rules 9 is refused | One of rules 10 is | They are the first that this release lacks |
 | The planted bug "counting more as burned than was paid" | `self.changes.burned` | `self.burned` | The line moved |
 | The lab's checker | Every unsigned transfer needs an operation, and `burned` is the sum of the fees | Or it is a wage, which `validity/wages.rs` judges, and which is taken off that sum | Wages. Under earlier rules it refuses any |
 | `tessel-lab orders` | Six shapes | A seventh, under rules 9 | The six keep their seeds |
