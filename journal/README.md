@@ -319,7 +319,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
-| [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Agreed, and not yet built |
+| [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Built below the lanes |
+| [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost twice as much if every account has settings | Yes |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
 | [426](426-attacks-on-terms.md) | Where do the rules of terms fail? | Not in safety. Ten holes are mended, mostly where they meet the lanes, and six are open | No node runs it yet |
 | [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |

@@ -138,7 +138,7 @@ impl Entry {
             last_valid_slot: Slot(read_number(input)?.try_into().ok()?),
             tag: if flags & TAGGED == 0 { None } else { Some(read_number(input)?) },
         };
-        let signed = SignedTransfer { transfer, signature: WalletSignature(read_bytes(input)?) };
+        let signed = SignedTransfer::new(transfer, WalletSignature(read_bytes(input)?));
         Some(Self { signed, id: TransferId([0; 32]), from: from.0, to: to.0 })
     }
 }

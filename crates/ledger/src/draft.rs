@@ -5,12 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
-use tessel_protocol::{Operation, SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
+use tessel_protocol::{Choice, Operation, Policy, Rules, Serial, SignedTransfer, Slot, Transfer, TransferId};
+use tessel_protocol::{Verified, WalletSignature};
 
 use crate::compact::{
     Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, transfers_in, write_operations, write_stamp,
 };
-use crate::{InvalidBlock, State, Threads, Transfers};
+use crate::compact::{Kind, Step};
+use crate::settings::{check_sender, check_tag};
+use crate::{InvalidBlock, Records, Refusal, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
@@ -24,17 +27,22 @@ pub(crate) const PREFETCHED_TRANSFERS: usize = 64;
 struct Changes {
     accounts: HashMap<AccountNumber, Account>,
     opened: HashMap<Address, AccountNumber>,
-    burned: u64,
 }
 
 /// A block being executed or built.
 #[derive(Clone)]
 pub struct Draft {
     chain: ChainId,
+    rules: Rules,
     fees: Fees,
     slot: Slot,
     pub(crate) state: State,
     changes: Changes,
+    /// These two are as the transfers so far have left them.
+    records: Records,
+    burned: u64,
+    /// Only once the caller has said which wages are due, or that the body was checked before.
+    pub(crate) may_mint: bool,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     senders: Vec<AccountNumber>,
@@ -66,10 +74,14 @@ impl Draft {
         let (state, changes) = (parent.clone(), Changes::default());
         Self {
             chain: chain.id(),
+            rules: chain.rules(),
             fees: chain.fees(),
             slot,
             state,
             changes,
+            records: parent.records().clone(),
+            burned: parent.summary().burned,
+            may_mint: false,
             list: Vec::new(),
             ids: Vec::new(),
             senders: Vec::new(),
@@ -103,7 +115,7 @@ impl Draft {
 
     /// Executes a body that this node checked before it stored it. Never use it on what a peer sent.
     pub fn replay(self, body: &[u8]) -> Result<Executed, InvalidBlock> {
-        self.run(body, |_| true)
+        Self { may_mint: true, ..self }.run(body, |_| true)
     }
 
     /// Stamps a block, once, and returns the bytes that its body must begin with.
@@ -141,10 +153,10 @@ impl Draft {
 
     /// Moves the changes so far into the state.
     fn hashed(mut self) -> Self {
-        let Changes { accounts, burned, .. } = std::mem::take(&mut self.changes);
+        let Changes { accounts, .. } = std::mem::take(&mut self.changes);
         let mut changes = Vec::from_iter(accounts);
         changes.sort_unstable_by_key(|&(number, _)| number);
-        self.state = self.state.with(&changes, self.state.summary().burned + burned, self.threads);
+        self.state = self.state.with(&changes, self.records.clone(), self.burned, self.threads);
         self
     }
 
@@ -183,11 +195,12 @@ impl Draft {
                         .tree
                         .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
                 }
-                let (transfer, id) = self.execute(&compact, |transfer| Ok(transfer.id()))?;
+                let (Some(key), id) = self.execute(&compact, |transfer| Ok(transfer.id()))? else { continue };
+                let message = compact.nonce().map_or(id, |nonce| Serial::of(nonce).message(id));
                 if claims.len() == batch {
                     hand_in(std::mem::take(&mut claims));
                 }
-                claims.push((transfer.from, id, compact.signature));
+                claims.push((key, message, compact.signature));
             }
             if !claims.is_empty() {
                 hand_in(claims);
@@ -211,26 +224,78 @@ impl Draft {
         self.changes.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
     }
 
+    pub(crate) fn recipient(&self, address: Address) -> Recipient {
+        self.number_of(&address).map_or(Recipient::New(address), Recipient::Known)
+    }
+
+    /// Its number and its account, either of which may be yet to come.
+    #[inline]
+    fn payee(&self, recipient: Recipient) -> Result<(AccountNumber, Account), InvalidBlock> {
+        match recipient {
+            Recipient::Known(number) => {
+                Ok((number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?))
+            }
+            Recipient::New(address) if self.number_of(&address).is_some() => {
+                Err(InvalidBlock::RepeatedAddress)
+            }
+            // No state holds such an account either, so senders and known recipients need no check.
+            Recipient::New(address) if address.is_weak() => Err(InvalidBlock::WeakAddress),
+            Recipient::New(address) => {
+                let number =
+                    self.state.new_number(self.changes.opened.len()).ok_or(InvalidBlock::Exhausted)?;
+                Ok((number, Account { address, balance: 0, nonce: 0 }))
+            }
+        }
+    }
+
     /// Moves the money, or changes nothing. `id_of` is shown the transfer as voters will read it, and may refuse that.
+    /// Returns the key that must have signed it, unless it is a wage, and its id.
     fn execute(
         &mut self,
         compact: &Compact,
         id_of: impl FnOnce(&Transfer) -> Result<TransferId, InvalidBlock>,
-    ) -> Result<(Transfer, TransferId), InvalidBlock> {
-        let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
-        let (to, recipient) = match compact.to {
-            Recipient::Known(number) => (number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?),
-            Recipient::New(address) if self.number_of(&address).is_some() => {
-                return Err(InvalidBlock::RepeatedAddress);
-            }
-            // No state holds such an account either, so senders and known recipients need no check.
-            Recipient::New(address) if address.is_weak() => return Err(InvalidBlock::WeakAddress),
-            Recipient::New(address) => {
-                let number =
-                    self.state.new_number(self.changes.opened.len()).ok_or(InvalidBlock::Exhausted)?;
-                (number, Account { address, balance: 0, nonce: 0 })
-            }
+    ) -> Result<(Option<Address>, TransferId), InvalidBlock> {
+        let (to, recipient) = self.payee(compact.to)?;
+        let (transfer, key, id) = if compact.is_wage() {
+            let left = self
+                .burned
+                .checked_sub(compact.amount)
+                .filter(|_| self.may_mint)
+                .ok_or(InvalidBlock::Wages)?;
+            let mint = Account { address: Address::MINT, balance: 0, nonce: 0 };
+            let wage = compact.expand(self.chain, &mint, recipient.address);
+            let id = id_of(&wage)?;
+            self.burned = left;
+            (wage, None, id)
+        } else {
+            let (transfer, sender, key) = self.debit(compact, to, recipient.address)?;
+            let id = id_of(&transfer)?;
+            self.records.post(compact);
+            self.changes.accounts.insert(compact.from, sender);
+            self.burned += transfer.fee;
+            (transfer, Some(key), id)
         };
+        // The debit has come first, so that a transfer to oneself is credited on top of it. No sum can
+        // overflow: money is conserved, and every state's supply is below 2^64.
+        self.changes.accounts.entry(to).or_insert(recipient).balance += transfer.amount;
+        if let Recipient::New(address) = compact.to {
+            self.changes.opened.insert(address, to);
+        }
+        self.list.push(transfer);
+        self.ids.push(id);
+        self.senders.push(compact.from);
+        Ok((key, id))
+    }
+
+    /// If every rule allows the transfer: that, its sender's account after it, and the key that must have signed it.
+    #[inline]
+    fn debit(
+        &self,
+        compact: &Compact,
+        to: AccountNumber,
+        payee: Address,
+    ) -> Result<(Transfer, Account, Address), InvalidBlock> {
+        let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
         let least_fee = match compact.to {
             Recipient::Known(_) => self.fees.least,
             Recipient::New(_) => self.fees.with_opening(),
@@ -238,28 +303,57 @@ impl Draft {
         if compact.fee < least_fee {
             return Err(InvalidBlock::FeeTooLow);
         }
-        let transfer = compact.expand(self.chain, &sender, recipient.address);
+        let transfer = compact.expand(self.chain, &sender, payee);
         let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
         let balance = left.ok_or(InvalidBlock::Overdraft)?;
-        let nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
-        let id = id_of(&transfer)?;
-
-        // The debit comes first, so that a transfer to oneself is credited on top of it. No sum can
-        // overflow: money is conserved, and every state's supply is below 2^64.
-        self.changes.accounts.insert(compact.from, Account { balance, nonce, ..sender });
-        self.changes.accounts.entry(to).or_insert(recipient).balance += transfer.amount;
-        self.changes.burned += transfer.fee;
-        if let Recipient::New(address) = compact.to {
-            self.changes.opened.insert(address, to);
-        }
-        self.list.push(transfer);
-        self.ids.push(id);
-        self.senders.push(compact.from);
-        Ok((transfer, id))
+        let nonce = match compact.kind {
+            Kind::Plain { .. } => Serial::Plain(sender.nonce).nonce().ok_or(InvalidBlock::Exhausted)? + 1,
+            _ => sender.nonce,
+        };
+        check_tag(&transfer, self.slot, || self.records.get(to))?;
+        let signer = match compact.kind {
+            Kind::Plain { by_key: false } => None,
+            _ => self.check_record(compact, &transfer, (least_fee, balance))?,
+        };
+        Ok((transfer, Account { balance, nonce, ..sender }, signer.unwrap_or(sender.address)))
     }
 
-    /// Executes a verified transfer of account `from` and writes it to `body`, if it succeeds here
-    /// and leaves the body within `limit` bytes. Returns the number of the account that was paid.
+    /// Whether its sender's record allows a transfer. Returns the spending key, if that must have signed.
+    fn check_record(
+        &self,
+        compact: &Compact,
+        transfer: &Transfer,
+        sums: (u64, u64),
+    ) -> Result<Option<Address>, InvalidBlock> {
+        let key = self.policy(compact.from).spending_key.ok_or(Refusal::NotSpendingKey);
+        let signer = compact.is_by_key().then_some(key).transpose()?;
+        check_sender((self.rules, self.fees), transfer, signer, self.records.get(compact.from), sums)?;
+        if let Kind::Settings(step) = &compact.kind
+            && self.step(compact.from, transfer, step.number).as_ref() != Some(&**step)
+        {
+            return Err(InvalidBlock::Malformed);
+        }
+        Ok(signer)
+    }
+
+    fn policy(&self, account: AccountNumber) -> Policy {
+        self.records.get(account).map(|record| record.policy).unwrap_or_default()
+    }
+
+    /// The one true spelling of a change, at this point of the block.
+    fn step(&self, from: AccountNumber, transfer: &Transfer, number: u64) -> Option<Step> {
+        let before = self.policy(from);
+        Some(Step { number, before, after: before.after(Choice::of(transfer)?, self.slot) })
+    }
+
+    /// Executes a transfer and writes it to `body`, if it can run here and leaves the body within `limit` bytes.
+    pub fn add(&mut self, signed: &Verified<SignedTransfer>, body: &mut Vec<u8>, limit: usize) -> bool {
+        self.number_of(&signed.transfer.from)
+            .and_then(|from| self.include(from, signed, body, limit))
+            .is_some()
+    }
+
+    /// The same for a verified transfer of account `from`. Returns the number of the account that was paid.
     pub(crate) fn include(
         &mut self,
         from: AccountNumber,
@@ -281,17 +375,42 @@ impl Draft {
         body: &mut Vec<u8>,
         limit: usize,
     ) -> Result<(), InvalidBlock> {
-        let Transfer { amount, fee, last_valid_slot, tag, .. } = signed.transfer;
+        let SignedTransfer { ref transfer, signature, signer } = *signed;
+        let (Transfer { amount, fee, last_valid_slot, tag, .. }, by_key) = (*transfer, signer.is_some());
         if last_valid_slot < self.slot {
             return Err(InvalidBlock::Malformed);
         }
-        let to = to.map_or(Recipient::New(signed.transfer.to), Recipient::Known);
-        let compact = Compact { from, to, amount, fee, last_valid_slot, tag, signature: signed.signature };
+        // Voters will check the signature under the key that the state names.
+        if by_key && signer != self.policy(from).spending_key {
+            return Err(Refusal::NotSpendingKey.into());
+        }
+        let kind = match transfer.serial() {
+            Serial::Plain(_) => Kind::Plain { by_key },
+            Serial::Order(number) => Kind::Order { number, by_key },
+            Serial::Settings(number) => {
+                let step = self.step(from, transfer, number).filter(|_| !by_key);
+                Kind::Settings(step.ok_or(Refusal::MalformedChange)?.into())
+            }
+        };
+        let to = to.map_or(Recipient::New(transfer.to), Recipient::Known);
+        let compact = Compact { kind, from, to, amount, fee, last_valid_slot, tag, signature };
+        self.write(&compact, transfer, id, body, limit)
+    }
+
+    /// Executes a spelling of `transfer` and writes it to `body`, or does neither.
+    pub(crate) fn write(
+        &mut self,
+        compact: &Compact,
+        transfer: &Transfer,
+        id: impl FnOnce() -> TransferId,
+        body: &mut Vec<u8>,
+        limit: usize,
+    ) -> Result<(), InvalidBlock> {
         let start = body.len();
         compact.write(self.slot, body);
         // What voters will read must be what was signed: the right chain, accounts and nonce. The length is judged
         // last, so that a transfer which could not run anyway never ends a block.
-        let executed = self.execute(&compact, |read| match (*read == signed.transfer, body.len() <= limit) {
+        let executed = self.execute(compact, |read| match (read == transfer, body.len() <= limit) {
             (true, true) => Ok(id()),
             (true, false) => Err(InvalidBlock::TooLong),
             (false, _) => Err(InvalidBlock::BadSignature),

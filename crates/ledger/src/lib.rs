@@ -23,6 +23,7 @@ mod pool;
 mod refusal;
 mod replay;
 mod rewind;
+mod settings;
 mod state;
 mod taking;
 mod threads;
@@ -42,6 +43,7 @@ pub use pool::{Filled, Forward, Origin, Pool, PoolLimits, Released, Ticket, Turn
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::{RANGE_ACCOUNTS, Ranges, Sums, take_back};
+pub use settings::{Piece, Record, Records, Run, Used};
 pub use state::{State, StateError};
 pub use taking::Taken;
 pub use threads::Threads;

@@ -21,8 +21,10 @@ impl Rules {
     pub const V7: Self = Self(7);
     /// Transfers travel in lanes, and a leader only cites their batches. Nothing that is signed or stored changes.
     pub const V8: Self = Self(8);
+    /// An account can take orders, require tags and name a spending key, and validators are paid.
+    pub const V9: Self = Self(9);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V8;
+    pub const NEWEST: Self = Self::V9;
 
     pub fn has_lanes(self) -> bool {
         self >= Self::V8

@@ -69,7 +69,8 @@ fn proves_balances(store: &Store) -> bool {
     let addresses = Vec::from_iter(tip().1.accounts().map(|account| account.address));
     let mut is_all = true;
     for (height, state) in (0..).map(Height).zip(states) {
-        let wanted = state.accounts().zip(0..).map(|(account, number)| (account, number, state.path(number)));
+        let wanted =
+            state.accounts().zip(0..).map(|(account, number)| ((account, None), number, state.path(number)));
         match store.accounts_at(&addresses, height, tip()) {
             Err(StoreError::Indexing) => is_all = false,
             proved => assert_eq!(proved.expect("the bodies are sound"), Some(wanted.collect())),
