@@ -45,21 +45,25 @@ pub enum Action {
     Resume {
         validators: Group,
     },
+    /// A kill that also loses unsynced writes. A drill can only kill.
     PowerLoss {
         validators: Group,
     },
+    /// The store and the signing record are gone, and a running validator restarts.
     Wipe {
         validators: Group,
     },
+    /// Copies their disks, signing records included.
     SnapshotDisk {
         validators: Group,
     },
+    /// Puts those copies back. See also [`super::Scenario::vouches`].
     RestoreDisk {
         validators: Group,
         #[serde(default, skip_serializing_if = "Restore::is_image")]
         form: Restore,
     },
-    /// Replaces the last partition. A validator that is on no side reaches everyone.
+    /// Replaces the last partition. Clients, and validators on no side, reach everyone.
     Partition {
         sides: Vec<Group>,
     },
@@ -73,6 +77,7 @@ pub enum Action {
     Leave {
         validators: Group,
     },
+    /// Starts a second, honest node for each seat. Later faults strike both, and clients move two epochs later.
     Rotate {
         validators: Group,
     },
@@ -80,16 +85,19 @@ pub enum Action {
     Claim {
         validators: Group,
     },
+    /// A link gets the impairment of its worse end. With no `validators`, every link does.
     Delay {
         #[serde(flatten)]
         impairment: Impairment,
         validators: Option<Group>,
     },
+    /// Their clocks are off by `ms`.
     ClockSkew {
         validators: Group,
         ms: i64,
     },
-    /// Their processors are so many times slower, in bursts as on a crowded host. A factor of 1 ends it.
+    /// Their processors are so many times slower, through pauses of tens of ms and now and then up to a second, as on a
+    /// crowded host. A factor of 1 ends it.
     Slow {
         validators: Group,
         factor: f64,
