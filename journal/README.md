@@ -1,60 +1,114 @@
 # The journal
 
-Why Tessel is as it is. Each entry has a problem, the options with their numbers, the choice, and the wrong guesses. Entries are numbered in the
-order in which they were first committed, and each gives its date. They describe the code of their time: [docs/](../docs) says how it is now.
-[The index by subject](subjects.md) is the quickest way in.
+Why Tessel is as it is. Each entry has a problem, the options with their numbers, the choice, and the wrong guesses. Entries describe the code of their date, and [docs/](../docs) says how it is now.
 
+## Start here
+
+**Safety**
+
+- [What Tessel takes from Casper](01-what-we-take-from-the-papers.md): its offences and its proof, with a separate vote to finalize each block.
+- [Finding a fork](02-finding-forks.md): compare each new certificate with its two neighbours.
+- [The signing record](07-signing-record.md): it survives torn writes, and is given up when in doubt.
+- [The keep vote](84-the-keep-vote.md): one more vote in each round, so that lost disks cause no conflicting votes.
+- [Waiting for witnesses](330-waiting-for-witnesses.md): after a wide reboot, confirmed payments outrank availability.
+
+**Speed**
+
+- [Rounds, and not windows](52-rounds-or-windows.md): a round ends with a certificate, since rounds on the clock lost on real hosts.
+- [Timers](55-timers.md): one deadline, which a Byzantine third cannot steer far.
+- [Where the time goes](400-where-the-time-goes.md): 1,200 validators were waiting for one leader.
+- [Lanes](401-lanes.md): transfers leave the rounds, and a leader only cites batches.
+- [A transfer in 75 bytes](04-body-format.md): account numbers and short integers.
+- [Our own check of signatures](141-signatures-in-eight-lanes.md): 2.5 µs each, where the library takes 18.
+- [The state](157-a-state-in-wide-nodes.md): wide immutable nodes, at 70 bytes an account.
+
+**Data**
+
+- [A log, and no database](89-an-append-only-log.md): one append and one sync for each write.
+- [Keepers](95-keepers.md): 21 validators keep each era, and no vote waits for history.
+- [Orders, settings and pay](420-orders-settings-and-pay.md): the chain itself pays each order once.
+
+**Change**
+
+- [Handovers](111-verifying-handovers.md): a receipt still verifies after its validators have left.
+- [Changing a running chain](145-changes-without-a-registry.md): one block carries five sixths' approvals.
+- [Deposits](190-deposits-as-transfers.md): they lie in ordinary accounts that have no key.
+- [Spent forks](345-spent-forks.md): for how long former validators can halt the chain.
+
+**Knowing that it is right**
+
+- [One core for the node and the simulator](03-one-core-for-node-and-simulator.md): a state machine with no IO.
+- [The code and the spec as one function](62-one-function.md): so that a missing vote fails too.
+- [What the audits found](46-audits.md): and why the tests had missed it.
+
+The rest is listed [by subject](subjects.md), and below: [runs](#runs), [all decisions](#decisions), [bugs](#bugs) and [changed tests](#changed-tests).
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
-[changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
-The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
-[The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
-The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
-So do [those of the black-box check](changed-tests/black-box.md), [those of the store](changed-tests/store.md), [those of seats](changed-tests/seats.md), [those of parts](changed-tests/parts.md) and [those of shards](changed-tests/shards.md).
-Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md), and with deputies and hubs in [changed-tests/deputies-and-hubs.md](changed-tests/deputies-and-hubs.md).
-Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
-Those that changed with the forwarding are in [changed-tests/forwarding.md](changed-tests/forwarding.md).
-Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md), and as the bridge learned of handovers in [changed-tests/bridge-handovers.md](changed-tests/bridge-handovers.md).
-Those that changed with statements and payrolls are in [changed-tests/accounts.md](changed-tests/accounts.md).
-The check of statements has [one](changed-tests/a-beats-time.md).
-[Tests that changed with the API's readers](changed-tests/readers.md) are listed apart.
-Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
-Those that changed with lean timers and seats are in [changed-tests/lean-timers-and-seats.md](changed-tests/lean-timers-and-seats.md).
-The checks of kept blocks and evidence are in [changed-tests/keepers-and-evidence.md](changed-tests/keepers-and-evidence.md).
-The lab's checker and adversaries have a second reading in [changed-tests/checker-and-adversaries.md](changed-tests/checker-and-adversaries.md).
-Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
-[Tests that changed with the journal of payments](changed-tests/paying-once.md) are listed apart.
-[Tests that changed with lanes](changed-tests/lanes.md) are listed apart.
-[Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md) are listed apart.
-[Tests that changed with the operator's tools](changed-tests/tools.md) are listed apart.
-[Tests of lost blocks](changed-tests/lost-blocks.md) are listed apart.
-[Checks that changed with the attacks on terms](changed-tests/attacks-on-terms.md) are listed apart.
-[A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md) are listed apart.
-[A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md) are listed apart.
-[Tests that changed with the Rust client's search for forks](changed-tests/forks.md) are listed apart.
-So are these: [Tests that changed when clients began to compare their nodes' pasts](changed-tests/clients-and-a-second-past.md).
-So are these: [Tests that changed with the fixes for old blocks](changed-tests/last-copies.md).
-So are these: [Tests that changed with rule E13](changed-tests/spent-forks.md).
-So are these: [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md).
-[Tests that changed with the checks of an operator's word](changed-tests/operators-words.md) are listed apart.
-So are these: [Tests that changed with the wait for witnesses](changed-tests/witnesses.md).
-So are these: [Three tests that second readers found narrower](changed-tests/widened-again.md).
-So are these: [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md).
-So are these: [A second reading of the changes from 3d151faf to bb79dd1a](changed-tests/third-reading.md).
-So are these: [Tests that changed when a cursor began to carry a doubt](changed-tests/doubts-in-cursors.md).
-So are these: [Tests that changed with the rule for ids that count up](changed-tests/ids-that-count-up.md).
-So are these: [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md).
-So are these: [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md).
-So are these: [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md).
-So are these: [Tests that changed with entries 445 to 448](changed-tests/signatures-and-trains.md).
-So are these: [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md).
-So are these: [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md).
-So are these: [Tests of the search for bodies](changed-tests/the-search-for-bodies.md).
-So are these: [A test that needed its first payment within 1.8 s](changed-tests/a-first-receipt-after-a-handover.md).
-So are these: [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md).
-So are these: [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md).
-So are these: [Tests that changed when `send` stopped guessing](changed-tests/sends-without-an-id.md).
-So are these: [A test that changed with the trying of a name's other addresses](changed-tests/names.md).
-So are these: [A second reading of the changes from 71f73975 to b34e771b](changed-tests/fourth-reading.md).
+
+## Changed tests
+
+These record each test whose expectations were changed, and who checked the change. [changed-tests.md](changed-tests.md) has the earliest.
+
+<details><summary>By subject</summary>
+
+- [A beat's time, in the check of statements](changed-tests/a-beats-time.md)
+- [A test that needed its first payment within 1.8 s](changed-tests/a-first-receipt-after-a-handover.md)
+- [Tests changed for statements and payrolls](changed-tests/accounts.md)
+- [Tests of archives that changed when eras got keepers](changed-tests/archives.md)
+- [Checks that changed with the attacks on terms](changed-tests/attacks-on-terms.md)
+- [Changed tests of the black-box check](changed-tests/black-box.md)
+- [Tests that changed as the bridge learned of handovers](changed-tests/bridge-handovers.md)
+- [Changed tests of the bridge and the SDK](changed-tests/bridge.md)
+- [Tests of catching up that were changed](changed-tests/catching-up.md)
+- [The checker and the adversaries since 1aeeb25c](changed-tests/checker-and-adversaries.md)
+- [Tests of the command line that were changed](changed-tests/cli.md)
+- [Tests that changed when clients began to compare their nodes' pasts](changed-tests/clients-and-a-second-past.md)
+- [Tests that changed with deputies and hubs](changed-tests/deputies-and-hubs.md)
+- [Tests that changed when a cursor began to carry a doubt](changed-tests/doubts-in-cursors.md)
+- [Changed tests of forwarding and of passing states](changed-tests/fair-forwarding.md)
+- [Tests that changed with the Rust client's search for forks](changed-tests/forks.md)
+- [Tests changed with version 4 of the formats](changed-tests/formats.md)
+- [Tests that changed with the forwarding](changed-tests/forwarding.md)
+- [A second reading of the changes from 71f73975 to b34e771b](changed-tests/fourth-reading.md)
+- [Tests that changed with the keepers](changed-tests/history.md)
+- [Tests that changed with the rule for ids that count up](changed-tests/ids-that-count-up.md)
+- [Checks of kept blocks and evidence, with changes of seat](changed-tests/keepers-and-evidence.md)
+- [Tests that changed with lanes](changed-tests/lanes.md)
+- [Tests that changed with the fixes for old blocks](changed-tests/last-copies.md)
+- [Tests that changed with lean timers and seats](changed-tests/lean-timers-and-seats.md)
+- [Tests that changed when every starter began to listen](changed-tests/listening-on-every-chain.md)
+- [Tests of lost blocks](changed-tests/lost-blocks.md)
+- [A test that changed with the trying of a name's other addresses](changed-tests/names.md)
+- [Tests that changed with the checks of an operator's word](changed-tests/operators-words.md)
+- [Tests that changed when bodies came in parts](changed-tests/parts.md)
+- [Tests that changed with the journal of payments](changed-tests/paying-once.md)
+- [Tests that changed with the API's readers](changed-tests/readers.md)
+- [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md)
+- [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md)
+- [Changed tests of the SDK's feed and the relayer's file](changed-tests/sdk-forks-and-refunds.md)
+- [Tests that changed with the SDK](changed-tests/sdk.md)
+- [Tests that changed when validators could change](changed-tests/seats.md)
+- [A second reading of the clients' changed tests](changed-tests/second-reading-of-the-clients.md)
+- [A second reading of the node's changed tests](changed-tests/second-reading-of-the-node.md)
+- [Tests that changed when `send` stopped guessing](changed-tests/sends-without-an-id.md)
+- [Tests that changed when leaders began to choose their relays](changed-tests/shards.md)
+- [Tests that changed with entries 445 to 448](changed-tests/signatures-and-trains.md)
+- [Tests that changed with rule E13](changed-tests/spent-forks.md)
+- [Tests that changed when starters began to listen](changed-tests/starting.md)
+- [Changed tests of the store](changed-tests/store.md)
+- [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md)
+- [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md)
+- [Tests of the search for bodies](changed-tests/the-search-for-bodies.md)
+- [A second reading of the changes from 3d151faf to bb79dd1a](changed-tests/third-reading.md)
+- [Tests that changed with the operator's tools](changed-tests/tools.md)
+- [Tests and bounds that changed with twenty beats](changed-tests/twenty-beats.md)
+- [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md)
+- [Tests that changed with upgrades](changed-tests/upgrades.md)
+- [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md)
+- [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md)
+- [Three tests that second readers found narrower](changed-tests/widened-again.md)
+- [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
+
+</details>
 
 ## Runs
 

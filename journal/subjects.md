@@ -1,6 +1,6 @@
 # The journal by subject
 
-[The index by number](README.md) sums each entry up, and says whether it still holds.
+[The front page](README.md#start-here) has the main decisions, and [its index by number](README.md#decisions) sums each entry up, and says whether it still holds.
 
 ## Safety, forks and evidence
 
