@@ -26,12 +26,32 @@ fn pages() -> impl Iterator<Item = PathBuf> {
     files_under(&root()).filter(|path| path.extension().is_some_and(|it| it == "md"))
 }
 
-/// The paths that a page links to, outside its blocks of code, and without their fragments.
+/// A page without its blocks of code.
+fn prose(page: &Path) -> String {
+    fs::read_to_string(page).unwrap().split("```").step_by(2).collect()
+}
+
+/// What a page links to within the repository.
+fn targets(page: &Path) -> Vec<String> {
+    let prose = prose(page);
+    let targets = prose.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+    targets.filter(|target| !target.contains("://")).map(String::from).collect()
+}
+
+/// The paths that a page links to, without their fragments.
 fn links(page: &Path) -> BTreeSet<String> {
-    let text = fs::read_to_string(page).unwrap();
-    let prose: String = text.split("```").step_by(2).collect();
-    let paths = prose.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
-    paths.filter(|path| !path.is_empty() && !path.contains("://")).map(String::from).collect()
+    let targets = targets(page);
+    let paths = targets.iter().filter_map(|target| target.split('#').next());
+    paths.filter(|path| !path.is_empty()).map(String::from).collect()
+}
+
+/// The fragments that lead to a page's headings, as GitHub spells them.
+fn fragments(page: &Path) -> BTreeSet<String> {
+    let spell = |heading: &str| {
+        let kept = heading.chars().filter(|it| it.is_alphanumeric() || " -_".contains(*it));
+        kept.collect::<String>().trim().to_lowercase().replace(' ', "-")
+    };
+    prose(page).lines().filter(|line| line.starts_with('#')).map(spell).collect()
 }
 
 fn assert_indexed(folder: &Path, paths: impl Iterator<Item = PathBuf>) {
@@ -56,6 +76,25 @@ fn every_relative_link_leads_to_a_file() {
     }
     assert!(checked > 0);
     assert!(broken.is_empty(), "these links lead nowhere: {broken:#?}");
+}
+
+/// The journal's entries speak of the manual as it was.
+#[test]
+fn every_link_to_a_heading_in_the_manual_finds_it() {
+    let (mut checked, mut broken) = (0, Vec::new());
+    for page in pages().filter(|page| !page.starts_with(root().join("journal"))) {
+        for target in targets(&page) {
+            let Some((path, fragment)) = target.split_once('#') else { continue };
+            let other = if path.is_empty() { page.clone() } else { page.with_file_name(path) };
+            let other = if other.is_dir() { other.join("README.md") } else { other };
+            checked += 1;
+            if !fragments(&other).contains(fragment) {
+                broken.push(format!("{}: {target}", page.display()));
+            }
+        }
+    }
+    assert!(checked > 0);
+    assert!(broken.is_empty(), "these links name no heading: {broken:#?}");
 }
 
 #[test]
