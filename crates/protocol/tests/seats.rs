@@ -332,7 +332,7 @@ fn known_b390_retired_keys_can_halt_or_mislead_whoever_knows_only_the_genesis() 
     let second_past = fixture::handover(first, fixture::header(first, None, 99), first.next_terms(), 0);
     assert!(
         Evidence::of(world.offence(0, &[0, 1, 2]), first).halts(first) && first.after(&second_past).is_ok(),
-        "B390 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+        "B390 is mended: make this an ordinary test, and take it out of the threat model"
     );
 }
 

@@ -192,7 +192,7 @@ fn known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts() {
     unlucky.wait_until(|| says("tessel signer init") || says("\"running\""));
     assert!(
         says("it has no signing record"),
-        "B62 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+        "B62 is mended: make this an ordinary test, and take it out of the threat model"
     );
     unlucky.stop(Signal::SIGTERM);
     let stalled_at = height();
