@@ -124,8 +124,7 @@ Date(s, view) ==
         latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + OwnRest(s, view))
         eve     == EveOf(latest)
         isShort == view.waiting_bytes > RoomAt(s, parent, latest) /\ MostBytes(s) > InlineBytes
-        wantsEve == IF view.drafted = None THEN isShort ELSE view.drafted <= eve
-    IN  IF wantsEve /\ RoomAt(s, parent, eve) >= RoomAt(s, parent, latest) THEN eve ELSE latest
+    IN  IF isShort /\ RoomAt(s, parent, eve) >= RoomAt(s, parent, latest) THEN eve ELSE latest
 
 (* L8. The round's end. Its timer stands still while a block is executed.   *)
 CallDue(s) == s.entered + Min(Hop(s), CallInterval)

@@ -5,8 +5,7 @@
 //! and ends as an [`Executed`] block with a new state that shares all that the block
 //! left alone. A block is valid only if every transfer in it succeeds.
 //!
-//! Until then transfers wait in a [`Pool`], which also forwards those of this node's own clients to
-//! the coming leaders.
+//! Until then a node's clients' transfers wait in its [`Pool`], and travel in each validator's [`Batch`]es.
 
 mod addresses;
 mod balances;
@@ -18,7 +17,6 @@ mod draft;
 mod escrow;
 mod excerpt;
 mod loading;
-mod offers;
 mod pool;
 mod refusal;
 mod replay;
@@ -38,8 +36,7 @@ pub use compact::{STAMP_BYTES, body_lengths, operations, record_length};
 pub use draft::{Draft, Executed};
 pub use excerpt::{GROUP_TRANSFERS, Guide, positions_naming};
 pub use loading::BATCH_ACCOUNTS;
-pub use offers::{Offer, Offers};
-pub use pool::{Filled, Forward, Origin, Pool, PoolLimits, Released, Ticket, Turn};
+pub use pool::{Pool, Released, Ticket};
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::{RANGE_ACCOUNTS, Ranges, Sums, take_back};

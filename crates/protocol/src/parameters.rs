@@ -19,15 +19,16 @@ impl Rules {
     /// A deposit stays frozen for its count of epochs, however their length changes. A newcomer takes over a leaver's turns,
     /// and no order is refused for a network key that a waiting candidate has named.
     pub const V7: Self = Self(7);
-    /// Transfers travel in lanes, and a leader only cites their batches. Nothing that is signed or stored changes.
+    /// Every validator has lanes, so a leader only cites their batches. Nothing that is signed or stored changes.
     pub const V8: Self = Self(8);
     /// An account can take orders, require tags and name a spending key, and validators are paid.
     pub const V9: Self = Self(9);
     /// The latest that this release can validate under. Verifiers follow any.
     pub const NEWEST: Self = Self::V9;
 
-    pub fn has_lanes(self) -> bool {
-        self >= Self::V8
+    /// Whether a leader spreads every body whole, since validators without lanes may be on the chain.
+    pub fn pushes_bodies(self) -> bool {
+        self < Self::V8
     }
 
     /// The version of the formats that these rules use.

@@ -22,7 +22,6 @@ impl Message {
     /// Why this is sent `to` these peers. `heard` is the peer whose message the replica was handling, if any.
     pub fn purpose(&self, chain: &Chain, to: &Recipients, heard: Option<ValidatorId>) -> Purpose {
         match (self.bare(), to) {
-            (Self::Transfers { .. }, _) => Purpose::Forward,
             (Self::Lane(message), _) => message.purpose(),
             // A proposer hands out shards, and a node asks for what it lacks, without being prompted.
             (Self::Shard(_) | Self::Ask(_), Recipients::One(peer)) if heard != Some(*peer) => Purpose::Own,

@@ -72,7 +72,7 @@ impl Message {
                 signal: Signal::Ping(_) | Signal::Pong { .. } | Signal::Ready { .. },
                 best: None,
             } => false,
-            Self::Transfers { .. } | Self::Received { .. } | Self::Trail(_) | Self::Seat(_) => false,
+            Self::Trail(_) | Self::Seat(_) => false,
             Self::Lane(_) => false,
             Self::Ask(request) => request.is_of_an_epoch(),
             Self::Pieces(pieces) => {
@@ -87,7 +87,7 @@ impl Request {
     pub(crate) fn is_of_an_epoch(&self) -> bool {
         match self {
             Self::Pieces { source, .. } => matches!(source, Source::Headers { .. } | Source::Bodies),
-            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } | Self::Transfers { .. } => {
+            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } => {
                 false
             }
             _ => true,

@@ -25,8 +25,6 @@ impl Driver {
     pub fn good_round(&mut self) {
         let round = self.rules.round();
         self.view.waiting_bytes = self.pick(&[0, 0, 512, 498_000, 498_001, 998_000, 5_000_000]);
-        self.view.drafted =
-            self.pick(&[None, None, Some(1), Some(4)]).map(|beats| self.view.head.beat + beats);
         self.call_by(self.rules.leader(round), round);
         self.offer();
         self.pass(1_200);

@@ -80,7 +80,6 @@ impl Driver {
             justified: Vec::new(),
             proposed: None,
             waiting_bytes: 0,
-            drafted: None,
             is_executing: false,
         };
         Self {

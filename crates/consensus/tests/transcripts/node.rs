@@ -24,7 +24,6 @@ pub struct Node {
     pub finalized: Round,
     pub proposed: BTreeMap<Round, Proposed>,
     pub waiting_bytes: usize,
-    pub drafted: Option<Beat>,
     pub is_executing: bool,
     /// While this is set, nothing more is synced.
     pub is_disk_slow: bool,
@@ -49,7 +48,6 @@ impl Node {
             finalized: checkpoint.round,
             proposed: BTreeMap::new(),
             waiting_bytes: 0,
-            drafted: None,
             is_executing: false,
             is_disk_slow: false,
             synced_round: checkpoint.round + 1,
@@ -94,7 +92,6 @@ impl Node {
             skipped: Round(0),
             kept: self.kept,
             waiting_bytes: self.waiting_bytes,
-            drafted: self.drafted,
             is_executing: self.is_executing,
         }
     }

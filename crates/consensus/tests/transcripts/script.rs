@@ -56,9 +56,6 @@ impl Stage {
             }
             ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
             ["it", "leads", round] => self.me = self.leader(round),
-            ["parts", "have", "left", "for", "beat", beat] => {
-                self.node.drafted = Some(tessel_protocol::Beat(number(beat)))
-            }
             [count, "bytes", "are", "waiting"] => self.node.waiting_bytes = number(count) as usize,
             ["it", "helps", "in", "this", "beat"] => {
                 self.me = self.roster.helpers(self.chain.beat_at(self.now))[0]

@@ -10,12 +10,11 @@
 //! A higher fee than the one that was left out still gets in, and nothing that was accepted is dropped.
 
 use std::collections::VecDeque;
-use std::ops::Bound;
 
 use tessel_protocol::{AccountNumber, Chain, Slot, Time, Transfer};
 
 use super::rank::{Bid, Rank};
-use super::{Key, Origin, Pool};
+use super::{Key, Pool, is_numbered};
 use crate::{Refusal, compact};
 
 /// The node holds what was paid for it in so many slots, which is about how long a transfer then waits.
@@ -108,7 +107,8 @@ impl Pool {
         let renewed =
             self.overdue_fee().filter(|&fee| self.waiting(fee) > self.backlog.most_held(fee) / part(fee));
         // It outlasts the backlog, since all who were refused are about to try again.
-        let lasting = self.backlog.ration.filter(|it| now <= it.needed_ms + HELD_SLOTS as u64 * self.slot_ms);
+        let lasting =
+            self.backlog.ration.filter(|it| now <= it.needed_ms + HELD_SLOTS as u64 * self.chain.slot_ms());
         let cause = renewed.map(|fee| (fee, now)).or(lasting.map(|it| (it.fee, it.needed_ms)));
         self.backlog.ration = cause.map(|(fee, needed_ms)| Ration {
             fee,
@@ -120,8 +120,8 @@ impl Pool {
     /// How many clients' transfers are due at no more than this fee. The far end of a payroll holds nobody up, and does not count.
     fn waiting(&self, fee: u64) -> usize {
         let waits = |bid: Bid| bid.fee.0 <= fee && self.backlog.now >= { bid.since };
-        let places = self.rooms.of_clients(Bound::Unbounded, false);
-        places.filter(|&(rank, _)| matches!(rank, Rank::Due(bid) if waits(bid))).count()
+        let places = self.room.runnable.iter().chain(&self.room.near);
+        places.filter(|&&(rank, _)| matches!(rank, Rank::Due(bid) if waits(bid))).count()
     }
 
     /// The fee of the best transfer of a client that could run all through a slot, and is still unpaid. But a few high
@@ -129,7 +129,7 @@ impl Pool {
     fn overdue_fee(&self) -> Option<u64> {
         let slot = self.backlog.slots.get(OVERDUE_SLOTS)?;
         let bids = || {
-            self.rooms.of_clients(Bound::Unbounded, true).filter_map(|(rank, key)| match rank {
+            self.room.runnable.iter().filter_map(|&(rank, key)| match rank {
                 Rank::Due(bid) => Some((bid, key)),
                 _ => None,
             })
@@ -144,34 +144,37 @@ impl Pool {
     fn is_behind_long_run(&self, sender: AccountNumber, transfer: &Transfer) -> bool {
         let run_ms = self.senders.get(&sender).map_or(0, |it| it.run_ms(self.spacing_us));
         let first = || self.entries.range(Key::all_of(sender)).find(|(_, entry)| entry.runnable);
-        run_ms >= HELD_SLOTS as u64 * self.slot_ms
+        run_ms >= HELD_SLOTS as u64 * self.chain.slot_ms()
             && first().zip(self.backlog.slots.get(OVERDUE_SLOTS)).is_some_and(|((_, first), slot)| {
                 first.runs_from < slot.after && transfer.fee <= first.signed.transfer.fee
             })
     }
 
-    /// Takes a client's new transfer out of the ration, if one applies to it.
+    /// Takes a client's new transfer out of the ration, if one applies to it. Its sender's next nonce in the final state is given.
     pub(super) fn take_from_ration(
         &mut self,
         sender: AccountNumber,
-        gap: u64,
+        final_nonce: u64,
         transfer: &Transfer,
         now: Time,
     ) -> Result<(), Refusal> {
         self.backlog.now = now;
         // It replaces a transfer that was accepted, or one of those waits for it.
-        let later = || self.entries.range(Key::span(sender, transfer.nonce, u64::MAX));
-        let is_owed = || later().any(|(_, entry)| entry.origin == Origin::Client);
+        let is_owed = || {
+            let next = self.entries.range(Key::span(sender, transfer.nonce, u64::MAX)).next();
+            next.is_some_and(|(key, _)| key.nonce == transfer.nonce || !is_numbered(key.nonce))
+        };
+        let after =
+            |nonce| if is_numbered(transfer.nonce) { 0 } else { transfer.nonce.saturating_sub(nonce) };
         if self.is_behind_long_run(sender, transfer) && !is_owed() {
             return Err(Refusal::Busy);
         }
-        let is_earned = self.backlog.ration.is_some() && self.is_earned(sender, gap, transfer);
+        let is_earned = self.backlog.ration.is_some() && self.is_earned(sender, after(final_nonce), transfer);
         let Some(ration) = self.backlog.ration.as_mut().filter(|it| transfer.fee <= it.fee) else {
             return Ok(());
         };
         // To take one behind a gap is to promise all the nonces in that gap.
-        let missing =
-            self.senders.get(&sender).map_or(gap, |it| transfer.nonce.saturating_sub(it.ahead.nonce));
+        let missing = after(self.senders.get(&sender).map_or(final_nonce, |it| it.ahead.nonce));
         let has_room = missing < ration.left as u64 && (missing == 0 || is_earned);
         if !has_room && !is_owed() {
             return Err(Refusal::Busy);

@@ -3,15 +3,11 @@
 //! A wallet can void all its transfers with one rival that empties it, so only the fee of its next nonce
 //! is sure. Its *credit* is how many nonces beyond that are taken at their word: twice as many as it
 //! has lately paid for. A transfer within that is *earned*. Credit is read from final blocks, so a
-//! leader knows a busy wallet that it has never met, and all wallets together have no more than blocks can hold.
-//!
-//! Credit in nonces can be bought at the least fee, and then used for any claim. So forwarding also goes by the fees that a
-//! wallet has paid, which give each transfer its [`Backing`].
+//! node knows a busy wallet that it has never met, and all wallets together have no more than blocks can hold.
 
 use foldhash::HashMap;
 use tessel_protocol::{AccountNumber, Transfer};
 
-use super::rank::Rank;
 use super::{Key, Pool};
 use crate::Transfers;
 
@@ -19,23 +15,18 @@ use crate::Transfers;
 #[derive(Clone, Copy)]
 pub(super) struct Credit {
     transfers: u32,
-    fees: u64,
     pub least_fee: u64,
 }
 
 impl Credit {
-    const NONE: Self = Self { transfers: 0, fees: 0, least_fee: u64::MAX };
+    const NONE: Self = Self { transfers: 0, least_fee: u64::MAX };
 
     fn and(self, other: Self) -> Self {
-        Self {
-            transfers: self.transfers + other.transfers,
-            fees: self.fees.saturating_add(other.fees),
-            least_fee: self.least_fee.min(other.least_fee),
-        }
+        Self { transfers: self.transfers + other.transfers, least_fee: self.least_fee.min(other.least_fee) }
     }
 
     /// Twice, so that a wallet which starts, or speeds up, is believed in step with what it pays.
-    fn nonces(self) -> u64 {
+    pub fn nonces(self) -> u64 {
         2 * u64::from(self.transfers)
     }
 
@@ -43,16 +34,6 @@ impl Credit {
     pub fn until(self, nonce: u64) -> u64 {
         nonce.saturating_add(self.nonces())
     }
-}
-
-/// How sure it is that a transfer's fee will be paid. The surest comes first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Backing {
-    /// It can run, and has its sender's next nonce. To void it costs a fee of its own.
-    Next,
-    /// It can run, and at its rank the nonces before it would cost no more than twice what its sender has lately paid.
-    Paid,
-    Claimed,
 }
 
 /// The senders of the latest slot's final blocks, and of the one before.
@@ -71,7 +52,7 @@ impl Credits {
     pub fn paid(&mut self, transfers: &Transfers) {
         for (&sender, &Transfer { fee, .. }) in transfers.senders.iter().zip(transfers.list()) {
             let credit = self.latest.entry(sender).or_insert(Credit::NONE);
-            *credit = credit.and(Credit { transfers: 1, fees: fee, least_fee: fee });
+            *credit = credit.and(Credit { transfers: 1, least_fee: fee });
         }
     }
 
@@ -86,18 +67,5 @@ impl Pool {
     pub fn is_earned(&self, sender: AccountNumber, gap: u64, transfer: &Transfer) -> bool {
         (gap == 0 || gap <= self.credits.of(sender).nonces())
             && self.entries.range(Key::rivals(sender, transfer.nonce)).next().is_none()
-    }
-
-    pub(super) fn backing(&self, key: Key, rank: Rank, is_runnable: bool) -> Backing {
-        let (Rank::Due(bid), Some(sender), true) = (rank, self.senders.get(&key.sender), is_runnable) else {
-            return Backing::Claimed;
-        };
-        match key.nonce.saturating_sub(sender.account.nonce) {
-            // It would be paid if it got in, but it will not.
-            _ if self.market.leaves_out(bid.fee.0) => Backing::Claimed,
-            0 => Backing::Next,
-            gap if gap.saturating_mul(bid.fee.0) <= sender.credit.fees.saturating_mul(2) => Backing::Paid,
-            _ => Backing::Claimed,
-        }
     }
 }

@@ -2,23 +2,20 @@
 
 use tessel_protocol::{Chain, TransferId};
 
-use super::{Allowance, Market, Pool};
+use super::{Market, Pool, rank};
 use crate::Refusal;
 
 impl Pool {
-    /// Goes by this epoch from now on, and returns the clients' transfers whose fees no longer do. Every block before it
+    /// Goes by this epoch from now on, and returns the transfers whose fees no longer do. Every block before it
     /// must be settled, since one of those may have paid them.
     pub fn follow(&mut self, chain: &Chain) -> Vec<(TransferId, Refusal)> {
-        if std::mem::replace(&mut self.parameters, *chain.parameters()) == self.parameters {
+        if self.chain.parameters() == chain.parameters() {
             return Vec::new();
         }
-        (self.fees, self.market, self.allowance) = (chain.fees(), Market::new(chain), Allowance::new(chain));
-        self.fit(chain);
-        let short = Vec::from_iter(self.entries.iter().filter_map(|(&key, entry)| {
-            let refusal = self.screen(&entry.signed.transfer).err()?;
-            matches!(refusal, Refusal::FeeTooLow { .. } | Refusal::OpeningFeeMissing { .. })
-                .then_some((key, refusal))
-        }));
-        self.fail_all(short)
+        (self.chain, self.market, self.spacing_us) =
+            (chain.clone(), Market::new(chain), rank::spacing_us(chain));
+        self.limit = Self::limit_on(chain, self.given_limit).max(self.len());
+        let short = self.entries.iter().filter_map(|(&key, entry)| Some((key, self.bar(&entry.signed)?)));
+        self.fail_all(short.collect())
     }
 }

@@ -1,7 +1,7 @@
 //! What must be true of the pool between any two calls.
 
 use super::rank::{Means, Rank};
-use super::{Entry, Key, Origin, Pool};
+use super::{Entry, Key, Pool, is_numbered};
 
 /// The most transfers that one check looks at singly. Which they are changes with each arrival and block.
 const CHECKED_TRANSFERS: usize = 32;
@@ -22,39 +22,38 @@ impl Pool {
     }
 
     fn check_counts(&self) -> Result<(), &'static str> {
-        let (clients, peers) = (&self.rooms.clients, &self.rooms.peers);
         require(self.keys.len() == self.len(), "has more or fewer ids than transfers")?;
         require(self.numbers.len() == self.senders.len(), "has more or fewer addresses than senders")?;
         require(self.senders.len() <= self.len(), "keeps a sender that has no transfer")?;
-        require(
-            clients.is_consistent() && peers.is_consistent() && clients.len() + peers.len() == self.len(),
-            "miscounts its clients' or its peers' transfers",
-        )?;
-        require(peers.len() <= self.limits.peers, "is over its limit for peers")?;
-        require(self.client_len() <= self.limits.clients, "is over its limit for clients")?;
-        require(self.outbox.is_consistent(self.len()), "has an outbox whose indices disagree")
+        require(self.room.len() == self.len(), "has filed more or fewer transfers than it holds")?;
+        require(self.len() <= self.limit, "is over its limit")
     }
 
     fn check_entry(&self, key: Key, entry: &Entry) -> Result<(), &'static str> {
-        let (transfer, is_clients) = (&entry.signed.transfer, entry.origin == Origin::Client);
+        let (transfer, is_numbered) = (&entry.signed.transfer, is_numbered(key.nonce));
         let account = self.state.get(key.sender).ok_or("has no account")?;
         let sender = self.senders.get(&key.sender).ok_or("has no sender")?;
-        require(self.find(&entry.id).is_some_and(|(found, _)| found == key), "cannot be found by its id")?;
+        require(self.keys.get(&entry.id) == Some(&key), "cannot be found by its id")?;
         require(
             (account.address, key.nonce) == (transfer.from, transfer.nonce),
             "is filed under another's key",
         )?;
         require(sender.account == Means::from(account), "is judged by an old balance or nonce")?;
-        require(*{ sender.held }.of(entry.origin) > 0, "is not counted as its sender's")?;
+        require(sender.held > 0 && (sender.numbered > 0 || !is_numbered), "is not counted as its sender's")?;
         require(transfer.nonce >= account.nonce, "has a nonce that is used")?;
         require(transfer.last_valid_slot > self.slot, "has expired")?;
         require(
-            !entry.runnable || transfer.nonce < sender.ahead.nonce,
+            !entry.runnable || is_numbered || transfer.nonce < sender.ahead.nonce,
             "is runnable, and not counted as paid",
         )?;
-        require(self.rooms.of(entry.origin).files(key, entry), "is not filed by its origin and rank")?;
-        require(sender.is_stale || entry.earned == sender.has_earned(key.nonce), "is judged by old credit")?;
-        let is_sole = entry.runnable && key.nonce == account.nonce && sender.ahead.nonce == key.nonce + 1;
+        require(self.room.files(key, entry), "is not filed by its rank")?;
+        require(
+            sender.is_stale || is_numbered || entry.earned == sender.has_earned(key.nonce, 0),
+            "is judged by old credit",
+        )?;
+        let is_only_plain =
+            sender.numbered == 0 && key.nonce == account.nonce && sender.ahead.nonce == key.nonce + 1;
+        let is_sole = entry.runnable && (sender.held == 1 || is_only_plain);
         require(
             sender.is_stale
                 || !is_sole
@@ -62,11 +61,10 @@ impl Pool {
             "leaves its sender another balance than the pool thinks",
         )?;
         require(sender.valid_until <= transfer.last_valid_slot, "would outlive its last slot")?;
-        let payable =
-            transfer.nonce == account.nonce && transfer.cost().is_some_and(|cost| cost <= account.balance);
+        let payable = !is_numbered && sender.account.can_pay(transfer);
         require(
-            !(is_clients && payable && matches!(entry.rank, Rank::Resting { .. })),
-            "can be paid, and will not be forwarded again",
+            !(payable && matches!(entry.rank, Rank::Resting { .. })),
+            "can be paid, and is the first to go",
         )
     }
 }

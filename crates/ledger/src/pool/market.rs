@@ -7,7 +7,6 @@ use tessel_protocol::Chain;
 
 use super::Pool;
 use super::rank::Rank;
-use super::rooms::Room;
 use crate::Transfers;
 
 /// The fees that were paid in the latest slot.
@@ -32,11 +31,6 @@ impl Market {
         self.latest.or(self.previous).is_some()
     }
 
-    /// Whether the last whole slot was crowded, and nine tenths of it, and of any such slot since, paid more than this.
-    pub fn leaves_out(&self, fee: u64) -> bool {
-        self.latest.or(self.previous).min(self.previous).is_some_and(|price| fee < price - 1)
-    }
-
     pub fn next_slot(&mut self) {
         self.fees.clear();
         self.bytes = 0;
@@ -59,26 +53,16 @@ impl Pool {
     /// least unless blocks are full, or this pool is full or rationed. A fee for opening an account counts towards it.
     pub fn fee_now(&self) -> u64 {
         let for_blocks = self.market.latest.max(self.market.previous).unwrap_or(0);
-        let is_full = self.rooms.clients.is_full_of_runnable(self.limits.clients);
-        let for_room = if is_full { self.fee_for_room(&self.rooms.clients) } else { 0 };
+        let for_room = match self.room.runnable.last().filter(|_| self.room.is_full_of_runnable(self.limit)) {
+            Some((Rank::Due(bid), _)) => bid.fee.0.saturating_add(1),
+            _ => 0,
+        };
         let for_ration = self.backlog.rationed_fee().map_or(0, |fee| fee.saturating_add(1));
-        self.fees.least.max(for_blocks).max(for_room).max(for_ration)
+        self.chain.fees().least.max(for_blocks).max(for_room).max(for_ration)
     }
 
     /// Whether the final blocks of late were nearly full.
     pub fn is_crowded(&self) -> bool {
         self.market.is_crowded()
-    }
-
-    /// Whether a fee is above what the crowd pays.
-    pub fn is_dear(&self, fee: u64) -> bool {
-        fee > self.fees.least && Some(fee) >= self.market.latest.max(self.market.previous)
-    }
-
-    pub(super) fn fee_for_room(&self, room: &Room) -> u64 {
-        match room.worst_runnable() {
-            Some((Rank::Due(bid), _)) => bid.fee.0.saturating_add(1),
-            _ => self.fees.least,
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! The one order by which blocks are filled, transfers are forwarded, and room is made.
+//! The one order by which transfers are released and room is made.
 //!
 //! The higher fee comes first, and then the longer wait. But a fee is only a claim until it is paid.
 //! So a transfer ranks no higher than the nonces before it, and one that cannot run is taken at its
@@ -10,7 +10,7 @@ use tessel_protocol::{Account, AccountNumber, Chain, Slot, Time, Transfer};
 
 use super::credit::Credit;
 use super::settle::IDLE_SLOTS;
-use super::{Entries, Key, Origin, Pool};
+use super::{Entries, Entry, Key, Pool, is_numbered};
 use crate::compact;
 
 /// Among equal fees, one sender's transfers keep their places as long as they take no more than this part of the blocks.
@@ -58,7 +58,7 @@ pub(super) enum Rank {
     Far {
         gap: Gap,
     },
-    /// It cannot run, it has been here for long, and its sender's account has not changed meanwhile. It is not forwarded again.
+    /// It cannot run, it has been here for long, and its sender's account has not changed meanwhile. It is the first to go.
     Resting {
         gap: Gap,
     },
@@ -79,7 +79,15 @@ impl From<Account> for Means {
 
 impl Means {
     pub fn can_pay(&self, transfer: &Transfer) -> bool {
-        transfer.nonce == self.nonce && self.covers(transfer)
+        (transfer.nonce == self.nonce || is_numbered(transfer.nonce)) && self.covers(transfer)
+    }
+
+    /// Counts a transfer as paid, if it can be.
+    pub fn spend(&mut self, transfer: &Transfer) -> Option<()> {
+        self.can_pay(transfer).then(|| {
+            self.nonce += u64::from(!is_numbered(transfer.nonce));
+            self.balance -= transfer.amount + transfer.fee;
+        })
     }
 
     fn covers(&self, transfer: &Transfer) -> bool {
@@ -87,22 +95,11 @@ impl Means {
     }
 }
 
-/// How many transfers a sender has in the pool. It saves searching for them.
-#[derive(Default, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Held {
-    pub of_clients: u32,
-    pub of_peers: u32,
-}
-
-impl Held {
-    pub fn of(&mut self, origin: Origin) -> &mut u32 {
-        if origin == Origin::Client { &mut self.of_clients } else { &mut self.of_peers }
-    }
-}
-
 /// A sender that has transfers in the pool.
 pub(super) struct Sender {
-    pub held: Held,
+    /// How many it has here, and how many of those are numbered.
+    pub held: u32,
+    pub numbered: u32,
     /// Its account in the final state.
     pub account: Means,
     /// Its account once its runnable transfers are paid, and the worst bid among those.
@@ -123,14 +120,15 @@ pub(super) struct Sender {
     /// It may have a transfer that cannot run, and is not resting.
     pub is_waiting: bool,
     /// Its ranks are out of date. Working them out at once would let one cheap rival cost a walk
-    /// over 80,000 later nonces, so they wait for the next final block or renewal.
+    /// over 80,000 later nonces, so they wait for the next final block.
     pub is_stale: bool,
 }
 
 impl Sender {
     pub fn new(account: Means, moved_ms: u64, credit: Credit) -> Self {
         Self {
-            held: Held::default(),
+            held: 0,
+            numbered: 0,
             account,
             ahead: account,
             floor: Bid::BEST,
@@ -149,7 +147,7 @@ impl Sender {
     /// Since when its newest transfer counts as waiting. A payroll's count as if they had come one by one, so other payers do
     /// not wait for all of it. It still gets all the room that they leave.
     pub fn queue(&mut self, nonce: u64, since: Time, spacing_us: u64, slot_ms: u64) -> Time {
-        let held = u64::from(self.held.of_clients + self.held.of_peers);
+        let held = u64::from(self.held);
         let earlier = nonce.saturating_sub(self.account.nonce).min(held);
         let most_ms = (MOST_DEFERRED_SLOTS * slot_ms).max(earlier * spacing_us / 1_000);
         let [earliest, latest] = [since, since + most_ms].map(|it| it.0.saturating_mul(1_000));
@@ -159,11 +157,18 @@ impl Sender {
 
     /// How long whole blocks would take to pay its runnable transfers.
     pub fn run_ms(&self, spacing_us: u64) -> u64 {
-        self.ahead.nonce.saturating_sub(self.account.nonce) * spacing_us / SENDERS_PART as u64 / 1_000
+        (self.ahead.nonce.saturating_sub(self.account.nonce) + u64::from(self.numbered)) * spacing_us
+            / SENDERS_PART as u64
+            / 1_000
     }
 
-    pub fn has_earned(&self, nonce: u64) -> bool {
-        nonce <= self.earned_until
+    /// A numbered transfer goes by its `place` among those.
+    pub fn has_earned(&self, nonce: u64, place: u32) -> bool {
+        if is_numbered(nonce) {
+            u64::from(place) <= 1 + self.credit.nonces()
+        } else {
+            nonce <= self.earned_until
+        }
     }
 
     /// The rank of a transfer that is not runnable. One that `is_new` does not rest, since it may replace one that others hold.
@@ -174,40 +179,49 @@ impl Sender {
         }
         self.is_waiting = true;
         let bid = Bid { fee: Reverse(transfer.fee.min(self.credit.least_fee)), since };
-        let is_near = transfer.nonce > self.ahead.nonce && self.has_earned(transfer.nonce);
+        let is_near = transfer.nonce > self.ahead.nonce && transfer.nonce <= self.earned_until;
         if is_near && self.ahead.covers(transfer) { Rank::Due(bid) } else { Rank::Far { gap } }
     }
 
-    /// Counts as paid each transfer that can come next, the best of any rivals, and returns their ranks.
-    fn run(&mut self, number: AccountNumber, entries: &Entries) -> Vec<(Key, Rank)> {
-        let mut later = entries.range(Key::span(number, self.ahead.nonce, u64::MAX)).peekable();
-        let next = || {
-            let rivals = std::iter::from_fn(|| later.next_if(|(key, _)| key.nonce == self.ahead.nonce));
+    /// Counts as paid the best of each row of rivals among these that can come next, and returns their ranks. Plain
+    /// transfers end at the first that cannot.
+    fn run<'a>(&mut self, entries: impl Iterator<Item = (&'a Key, &'a Box<Entry>)>) -> Vec<(Key, Rank)> {
+        let (mut later, mut runnable) = (entries.peekable(), Vec::new());
+        while let Some(nonce) = later.peek().map(|(key, _)| key.nonce) {
+            let rivals = std::iter::from_fn(|| later.next_if(|(key, _)| key.nonce == nonce));
             let payable = rivals.filter(|(_, entry)| self.ahead.can_pay(&entry.signed.transfer));
-            let (&key, entry) = payable.min_by_key(|(_, entry)| entry.bid())?;
-            self.ahead.nonce = self.ahead.nonce.checked_add(1)?;
-            self.ahead.balance -= entry.signed.transfer.amount + entry.signed.transfer.fee;
-            self.floor = self.floor.max(entry.bid());
-            Some((key, Rank::Due(self.floor)))
-        };
-        std::iter::from_fn(next).collect()
+            match payable.min_by_key(|(_, entry)| entry.bid()) {
+                Some((&key, entry)) => {
+                    self.ahead.spend(&entry.signed.transfer);
+                    self.floor = if is_numbered(nonce) { self.floor } else { self.floor.max(entry.bid()) };
+                    runnable
+                        .push((key, Rank::Due(if is_numbered(nonce) { entry.bid() } else { self.floor })));
+                }
+                None if is_numbered(nonce) => {}
+                None => break,
+            }
+        }
+        runnable
+    }
+
+    fn run_plain(&mut self, number: AccountNumber, entries: &Entries) -> Vec<(Key, Rank)> {
+        let later = entries.range(Key::span(number, self.ahead.nonce, u64::MAX));
+        self.run(later.take_while(|(key, _)| !is_numbered(key.nonce)))
     }
 
     /// One of its runnable transfers is final. If it was the first, the others run as before.
     pub fn pay(&mut self, transfer: &Transfer) {
-        if self.is_stale || !self.account.can_pay(transfer) {
-            return self.lose(transfer);
+        match !self.is_stale && self.account.spend(transfer).is_some() {
+            true => self.was_paid = true,
+            false => self.lose(transfer),
         }
-        self.was_paid = true;
-        self.account.nonce += 1;
-        self.account.balance -= transfer.amount + transfer.fee;
     }
 
     /// One of its runnable transfers has left the pool.
     pub fn lose(&mut self, transfer: &Transfer) {
         self.is_stale = true;
-        if transfer.nonce + 1 == self.ahead.nonce {
-            self.ahead.nonce = transfer.nonce;
+        if is_numbered(transfer.nonce) || transfer.nonce + 1 == self.ahead.nonce {
+            self.ahead.nonce = self.ahead.nonce.min(transfer.nonce);
             self.ahead.balance += transfer.amount + transfer.fee;
         }
     }
@@ -217,18 +231,20 @@ impl Pool {
     /// Marks the transfers that a new arrival has made runnable.
     pub(super) fn run_ahead(&mut self, number: AccountNumber) {
         let Some(sender) = self.senders.get_mut(&number) else { return };
-        for (key, rank) in sender.run(number, &self.entries) {
+        for (key, rank) in sender.run_plain(number, &self.entries) {
             if let Some(entry) = self.entries.get_mut(&key) {
                 entry.begin_to_run(self.slot);
-                self.rooms.refile(key, entry, rank, true, sender.has_earned(key.nonce));
-                self.release.iter_mut().for_each(|release| release.wake(key, entry));
+                self.room.refile(key, entry, rank, true, sender.has_earned(key.nonce, 0));
+                self.release.wake(key, entry);
             }
         }
     }
 
     /// The worst bid among the runnable transfers that must be paid before the one at `key`.
     pub(super) fn floor_under(&self, key: Key) -> Bid {
-        let Some(nonce) = key.nonce.checked_sub(1) else { return Bid::BEST };
+        let Some(nonce) = key.nonce.checked_sub(1).filter(|_| !is_numbered(key.nonce)) else {
+            return Bid::BEST;
+        };
         let previous = self.entries.range(Key::rivals(key.sender, nonce)).find(|(_, entry)| entry.runnable);
         match previous.map(|(_, entry)| entry.rank) {
             Some(Rank::Due(bid)) => bid,
@@ -249,19 +265,22 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { held, account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
-            *sender = Sender { held, is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
-            let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
+            let Sender { held, numbered, account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
+            *sender = Sender { held, numbered, is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
+            let mut runnable = sender.run_plain(number, &self.entries);
+            let all = self.entries.range(Key::all_of(number)).skip((held - numbered) as usize);
+            runnable.extend(sender.run(all));
+            let (mut runnable, mut place) = (runnable.into_iter().peekable(), 0);
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));
-                let is_new = self.progress_ms - entry.came_ms < IDLE_SLOTS * self.slot_ms;
+                let is_new = self.progress_ms - entry.came_ms < IDLE_SLOTS * self.chain.slot_ms();
                 let rank =
                     runs.map_or_else(|| sender.rank_waiting(transfer, entry.since, is_new), |(_, rank)| rank);
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
                 entry.begin_to_run(self.slot);
-                self.rooms.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce));
+                place += u32::from(is_numbered(key.nonce));
+                self.room.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce, place));
             }
         }
-        self.allowance.admitted(std::mem::take(&mut self.rooms.newly_due));
     }
 }

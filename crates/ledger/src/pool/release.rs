@@ -11,10 +11,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
-use tessel_protocol::{AccountNumber, SignedTransfer, Time, ValidatorId};
+use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, ValidatorId};
 
 use super::rank::{Means, Rank, SENDERS_PART};
-use super::{Entry, Key, Origin, Pool};
+use super::{Entry, Key, Pool, is_numbered};
+use crate::Refusal;
 
 /// How many may be on their way at any fee. It is also no more than the chain pays in [`PACE_MS`], since lanes that
 /// are further apart than that pack a wallet's nonces out of order.
@@ -59,6 +60,13 @@ struct Packed {
     could_run: bool,
 }
 
+impl Packed {
+    /// Once so many `blocks` are final, the last of them of this `time`.
+    fn is_overdue(&self, blocks: u32, time: Time, chain: &Chain) -> bool {
+        self.blocks + UNAWARE_BLOCKS < blocks && self.time + chain.slot_ms() / 2 <= time
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Release {
     /// Each with whether it has been in a batch.
@@ -89,9 +97,10 @@ impl Release {
     /// Whether an honest leader would have paid it by now, had it been in a batch. Liars can make the lanes seem
     /// crowded for nothing, but full blocks cost fees.
     fn was_lost(&self, packed: &Packed, account: Means) -> bool {
-        let was_next = packed.key.nonce == packed.nonce;
-        let had_room = !self.is_crowded || (was_next && packed.blocks + UNAWARE_BLOCKS < self.roomy_blocks);
-        had_room && packed.could_run && packed.key.nonce == account.nonce
+        let is_next = |nonce| packed.key.nonce == nonce || is_numbered(packed.key.nonce);
+        let had_room =
+            !self.is_crowded || (is_next(packed.nonce) && packed.blocks + UNAWARE_BLOCKS < self.roomy_blocks);
+        had_room && packed.could_run && is_next(account.nonce)
     }
 
     pub fn queue(&mut self, key: Key, entry: &Entry, is_again: bool) {
@@ -131,21 +140,15 @@ fn bid_of(rank: Rank) -> Option<u64> {
 }
 
 impl Pool {
-    /// Says whether clients' transfers go to lanes. `time` is that of the last final block.
-    pub fn use_lanes(&mut self, is_on: bool, time: Time) {
-        if is_on != self.release.is_some() {
-            self.release = is_on.then(|| {
-                let mut release = Release { time, ..Release::default() };
-                let of_clients = self.entries.iter().filter(|(_, entry)| entry.origin == Origin::Client);
-                of_clients.for_each(|(&key, entry)| release.queue(key, entry, false));
-                release
-            });
-        }
+    /// Forgets what has been released, so that everything goes again. `time` is that of the last final block.
+    pub fn release_anew(&mut self, time: Time) {
+        self.release = Release { time, ..Release::default() };
+        self.entries.iter().for_each(|(&key, entry)| self.release.queue(key, entry, false));
     }
 
     /// The transfers to hand to the lanes now.
     pub fn release(&mut self, now: Time) -> Vec<Released> {
-        let Some(release) = &mut self.release else { return Vec::new() };
+        let release = &mut self.release;
         while release.pace.pop_front_if(|(at, _)| now.distance_to(*at).as_millis() > PACE_MS.into()).is_some()
         {
         }
@@ -173,7 +176,9 @@ impl Pool {
                 continue;
             };
             let front = release.fronts.entry(key.sender).or_default();
-            if key.nonce <= sender.account.nonce.max(*front) {
+            if is_numbered(key.nonce) {
+                // Nothing waits for it, and it waits for nothing.
+            } else if key.nonce <= sender.account.nonce.max(*front) {
                 let next = key.nonce.saturating_add(1);
                 *front = next.max(*front);
                 let successors = release.parked.range(Key::rivals(key.sender, next));
@@ -193,7 +198,7 @@ impl Pool {
 
     /// The lanes are done with these: each is in a batch of that packer, or can no longer be paid.
     pub fn on_packed(&mut self, now: Time, tickets: &[(Ticket, ValidatorId)], is_crowded: bool) {
-        let Some(release) = &mut self.release else { return };
+        let release = &mut self.release;
         release.crowded_at = (release.is_crowded || is_crowded).then_some(now).or(release.crowded_at);
         release.is_crowded = is_crowded;
         release.pace.extend((!tickets.is_empty()).then_some((now, tickets.len())));
@@ -215,19 +220,27 @@ impl Pool {
         }
     }
 
-    /// Call this after settling a block of this time, which `had_room` for more or was full. Batches last for
-    /// `lifetime` blocks. Returns the packers that seem to have lost a transfer.
+    /// Call this after settling a block of this time. Blocks may be leaving a transfer out because its key has been
+    /// replaced, or its recipient has come to demand a tag. Such ones are returned, and nobody is blamed for them.
+    pub fn drop_barred(&mut self, time: Time) -> Vec<(TransferId, Refusal)> {
+        let Release { packed, blocks, .. } = &self.release;
+        let overdue = packed.iter().take_while(|it| it.is_overdue(blocks + 1, time, &self.chain));
+        let barred = overdue.filter_map(|it| Some((it.key, self.bar(&self.entries.get(&it.key)?.signed)?)));
+        let barred = Vec::from_iter(barred);
+        if barred.is_empty() { Vec::new() } else { self.fail_all(barred) }
+    }
+
+    /// Call this next. The block `had_room` for more or was full, and batches last for `lifetime` blocks.
+    /// Returns the packers that seem to have lost a transfer.
     pub fn review_packed(&mut self, time: Time, had_room: bool, lifetime: u32) -> Vec<ValidatorId> {
-        let Some(release) = &mut self.release else { return Vec::new() };
+        let release = &mut self.release;
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
         release.roomy_blocks = if had_room { release.blocks } else { release.roomy_blocks };
-        let (blocks, patience_ms) = (release.blocks, self.slot_ms / 2);
+        let blocks = release.blocks;
 
-        let is_overdue =
-            |it: &mut Packed| it.blocks + UNAWARE_BLOCKS < blocks && it.time + patience_ms <= time;
-        while let Some(packed) = release.packed.pop_front_if(is_overdue) {
+        while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)) {
             match find(packed.key) {
                 Some((entry, account)) if entry.runnable && release.was_lost(&packed, account) => {
                     blamed.push(packed.packer);

@@ -3,7 +3,7 @@
 use tessel_protocol::{AccountNumber, Slot, TransferId};
 
 use super::rank::{Means, Rank, Sender};
-use super::{Entries, Key, Origin, Pool};
+use super::{Entries, Entry, Key, Pool, is_numbered};
 use crate::{Executed, Refusal, State};
 
 /// A sender is idle once the chain has gone on for the time of this many slots, and not changed its account.
@@ -11,18 +11,17 @@ pub(super) const IDLE_SLOTS: u64 = 4;
 
 impl Pool {
     /// The next block is final. Drops what it paid and what it made impossible, and returns the
-    /// clients' transfers that left unpaid. Several blocks may have one `slot`.
+    /// transfers that left unpaid. Several blocks may have one `slot`.
     pub fn settle(&mut self, slot: Slot, block: &Executed) -> Vec<(TransferId, Refusal)> {
         let is_new_slot = self.enter(slot);
         let mut own_fees = Vec::new();
         for id in block.transfers.ids() {
             if let Some(&key) = self.keys.get(id)
-                && let Some(entry) = self.take_out(key, Sender::pay).filter(|it| it.origin == Origin::Client)
+                && let Some(entry) = self.take_out(key, Sender::pay)
             {
                 own_fees.push(entry.signed.transfer.fee);
             }
         }
-        self.allowance.paid(own_fees.len(), block.transfers.len());
         self.backlog.paid(&own_fees, block.transfers.len());
         self.market.paid(&block.transfers);
         self.credits.paid(&block.transfers);
@@ -35,35 +34,48 @@ impl Pool {
         }
         touched.sort_unstable();
         touched.dedup();
-        self.move_to(block.state.clone(), is_new_slot, &touched, Refusal::NonceUsed)
+        let paid = block.transfers.senders.iter().zip(block.transfers.list());
+        let rivals = paid
+            .filter(|&(sender, transfer)| is_numbered(transfer.nonce) && self.senders.contains_key(sender))
+            .flat_map(|(&sender, transfer)| self.entries.range(Key::rivals(sender, transfer.nonce)));
+        let mut dead = Vec::from_iter(rivals.map(|(&key, _)| (key, Refusal::NonceUsed)));
+        dead.extend(self.move_to(block.state.clone(), is_new_slot, &touched, Refusal::NonceUsed));
+        self.fail_all(dead)
     }
 
     /// The same for a snapshot, which does not tell which transfer used a nonce.
     pub fn skip_to(&mut self, slot: Slot, state: State) -> Vec<(TransferId, Refusal)> {
         self.enter(slot);
-        self.move_to(state, true, &Vec::from_iter(self.senders.keys().copied()), Refusal::HistoryUnavailable)
+        let is_used = |(key, entry): &(&Key, &Box<Entry>)| {
+            is_numbered(key.nonce)
+                && state.check_settings(&self.chain, &entry.signed) == Err(Refusal::NonceUsed)
+        };
+        let unknown = Refusal::HistoryUnavailable;
+        let mut dead = Vec::from_iter(self.entries.iter().filter(is_used).map(|(&key, _)| (key, unknown)));
+        dead.extend(self.move_to(state, true, &Vec::from_iter(self.senders.keys().copied()), unknown));
+        self.fail_all(dead)
     }
 
     /// Says whether it is another slot.
     fn enter(&mut self, slot: Slot) -> bool {
         if slot > self.slot {
-            self.progress_ms += self.slot_ms;
-            self.allowance.next_slot();
+            self.progress_ms += self.chain.slot_ms();
             self.market.next_slot();
             self.credits.next_slot();
-            self.backlog.next_slot(slot, self.slot_ms);
+            self.backlog.next_slot(slot, self.chain.slot_ms());
         }
         std::mem::replace(&mut self.slot, slot) != slot
     }
 
     /// Only the `touched` accounts, which are sorted, may have changed. The other senders change only with the slot.
+    /// Returns the transfers that have expired, and the plain ones whose nonces are used.
     fn move_to(
         &mut self,
         state: State,
         is_new_slot: bool,
         mut touched: &[AccountNumber],
         nonce_used: Refusal,
-    ) -> Vec<(TransferId, Refusal)> {
+    ) -> Vec<(Key, Refusal)> {
         self.state = state;
         self.state.tree.prefetch(touched.iter().copied().filter(|it| self.senders.contains_key(it)));
         let mut dead = Vec::new();
@@ -74,7 +86,7 @@ impl Pool {
                 false if is_new_slot => sender.account,
                 false => continue,
             };
-            let slots = (self.progress_ms - sender.moved_ms) / self.slot_ms;
+            let slots = (self.progress_ms - sender.moved_ms) / self.chain.slot_ms();
             let has_moved = std::mem::take(&mut sender.was_paid) || account != sender.account;
             let expected = std::mem::replace(&mut sender.account, account);
             let was_earned_until = sender.earned_until;
@@ -91,14 +103,19 @@ impl Pool {
             if !has_moved && !is_due && sender.earned_until == was_earned_until {
                 continue;
             }
-            let is_as_expected = account.nonce == expected.nonce && account.balance >= expected.balance;
+            // Other nodes may be paying the same wallet's orders.
+            let left = sender.ahead.balance.saturating_add(account.balance).checked_sub(expected.balance);
             let all_run = !(sender.is_stale || sender.is_waiting || sender.is_idle);
-            if is_as_expected && all_run && !is_due && !was_held_down(&self.entries, number) {
-                sender.ahead.balance += account.balance - expected.balance;
+            if let Some(left) = left.filter(|_| account.nonce == expected.nonce)
+                && all_run
+                && !is_due
+                && !was_held_down(&self.entries, number)
+            {
+                sender.ahead.balance = left;
                 let (low, high) =
                     (was_earned_until.min(sender.earned_until), was_earned_until.max(sender.earned_until));
                 for (&key, entry) in self.entries.range_mut(Key::span(number, low, high)) {
-                    self.rooms.refile(key, entry, entry.rank, entry.runnable, sender.has_earned(key.nonce));
+                    self.room.refile(key, entry, entry.rank, entry.runnable, sender.has_earned(key.nonce, 0));
                 }
             } else {
                 (sender.is_idle, sender.is_stale) = (is_idle, true);
@@ -110,14 +127,12 @@ impl Pool {
                 }));
             }
         }
-        self.fail_all(dead)
+        dead
     }
 
-    /// Removes these, and returns those that were clients'.
+    /// Removes these. One that is named twice gets its first refusal.
     pub(super) fn fail_all(&mut self, dead: Vec<(Key, Refusal)>) -> Vec<(TransferId, Refusal)> {
-        let tell = |(key, refusal)| {
-            self.remove(key).filter(|entry| entry.origin == Origin::Client).map(|entry| (entry.id, refusal))
-        };
+        let tell = |(key, refusal)| self.remove(key).map(|entry| (entry.id, refusal));
         let failed = dead.into_iter().filter_map(tell).collect();
         self.rank_again();
         self.measure_backlog();

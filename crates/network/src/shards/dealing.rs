@@ -66,14 +66,6 @@ pub struct Deal {
     pub reserve: Vec<Duty>,
 }
 
-/// Whether a round waits for a body.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Haste {
-    Urgent,
-    /// It is a part that leaves before the cut. It can wait for slower relays, and so has shards to spare only for losses.
-    Early,
-}
-
 impl Deal {
     /// `present` are peers known to be up, nearest first. If they make no quorum with the proposer, everyone is dealt to at once.
     pub fn new(
@@ -81,12 +73,11 @@ impl Deal {
         proposer: ValidatorId,
         body: &BodyRef,
         present: &[ValidatorId],
-        haste: Haste,
         rng: &mut impl Rng,
     ) -> Self {
         let peers: Vec<_> = chain.validators().filter(|&peer| peer != proposer).collect();
         let (near, up) = match present.get(..least_relays(chain)) {
-            Some(near) => (near, if haste == Haste::Urgent { present.len() } else { peers.len() }),
+            Some(near) => (near, present.len()),
             None => (&peers[..], peers.len().max(1)),
         };
         let is_near = chain.members().set_of(near.iter().copied());
@@ -94,8 +85,7 @@ impl Deal {
 
         let code = layout::code(chain.rules(), body.size());
         let share_of = |relays: &[ValidatorId]| (code.total * relays.len()).div_ceil(up);
-        let spare = if haste == Haste::Urgent { LEAST_SPARE_SHARDS } else { 0 };
-        let count = share_of(near).max(code.needed + spare).min(code.total);
+        let count = share_of(near).max(code.needed + LEAST_SPARE_SHARDS).min(code.total);
         // The proposer sends each shard once for each part, and then a relay sends it to its part.
         let datagrams = |&parts: &u8| count * usize::from(parts) + chain.size() / usize::from(parts);
         let parts = (1..=most_parts(chain)).min_by_key(datagrams).unwrap_or(1);

@@ -165,7 +165,7 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
             status.awaited.len() as u64,
         ),
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
-        ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
+        ("pool_transfers", "Transfers in the pool", api.node.status().pending as u64),
         ("pending_transfers", "Transfers in the pool from this node's clients", status.pending as u64),
         (
             "api_connections",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tessel_client::Upstream;
-use tessel_protocol::{Chain, Offence, ValidatorId};
+use tessel_protocol::{Chain, Offence, SignedTransfer, ValidatorId};
 use tessel_replica::{Lookout, Machine, Message, Recipients, Status};
 use tokio::task::spawn_blocking;
 
@@ -93,7 +93,13 @@ impl Link {
             let order = (to == Recipients::Everyone).then(|| machine.broadcast_order()).flatten();
             peers.send(to, order, message, heard);
         } else if let Some(upstreams) = &self.upstreams {
-            upstreams.send(to, message, machine.renewed_for());
+            upstreams.send(to, message);
+        }
+    }
+
+    pub fn forward(&self, to: ValidatorId, serial: u32, transfers: Vec<SignedTransfer>) {
+        if let Some(upstreams) = &self.upstreams {
+            upstreams.forward(to, serial, transfers);
         }
     }
 

@@ -1,27 +1,25 @@
 //! A follower's link to the nodes that it follows, over their public API.
 
-mod forwarder;
 mod ways;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_client::Upstream;
-use tessel_protocol::{Chain, Evidence, Round, ValidatorId, encode};
-use tessel_replica::{MAX_ANSWER_BYTES, Message, Question, Recipients, Request};
+use tessel_protocol::{Chain, Evidence, SignedTransfer, ValidatorId, encode};
+use tessel_replica::{Input, MAX_ANSWER_BYTES, Message, Question, Recipients, Request};
 use tokio::runtime::Handle;
 
-use self::{forwarder::Forwarder, ways::Ways};
+use self::ways::Ways;
 use super::CoreInbox;
 use super::inbox::Senders;
 use crate::config::FollowerConfig;
 
 /// Calls under way to one upstream, of each of the four kinds. Beyond that a message is lost, as a
-/// datagram might be, and the replica sends it again. Transfers are none of these: see [`Forwarder`].
+/// datagram might be, and the replica sends it again. It bounds its calls with transfers itself.
 const MAX_CALLS: usize = 16;
 
 /// The encoded messages whose calls are under way. The replica repeats a request without waiting for its
@@ -35,7 +33,6 @@ struct Calls {
     states: UnderWay,
     asks: UnderWay,
     offences: UnderWay,
-    forwarder: Arc<Forwarder>,
 }
 
 pub(super) struct Upstreams {
@@ -55,12 +52,11 @@ impl Upstreams {
     ) -> Result<Self> {
         let upstream = |url: &String| {
             let (client, (pieces, states, asks, offences)) = (Upstream::new(url)?, Default::default());
-            let forwarder = Forwarder::new(client.clone(), Arc::clone(&inbox), runtime.clone());
-            Ok(Calls { client, pieces, states, asks, offences, forwarder })
+            Ok(Calls { client, pieces, states, asks, offences })
         };
         Ok(Self {
             upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
-            ways: Ways::new(config.upstreams.len()).into(),
+            ways: Ways::new(config.upstreams.len(), Arc::clone(&inbox)).into(),
             chain,
             inbox,
             runtime,
@@ -83,26 +79,31 @@ impl Upstreams {
         self.chain = chain.into();
     }
 
-    /// `renewed_for` is the replica's [`renewed_for`](tessel_replica::Machine::renewed_for).
-    pub fn send(&self, to: Recipients, message: &Arc<Message>, renewed_for: Round) {
+    /// Carries out an [`Output::Forward`](tessel_replica::Output::Forward).
+    pub fn forward(&self, to: ValidatorId, serial: u32, transfers: Vec<SignedTransfer>) {
+        let Some(upstream) = self.upstreams.get(to.index()) else { return };
+        let (client, inbox) = (upstream.client.clone(), Arc::clone(&self.inbox));
+        self.runtime.spawn(async move {
+            let taken = client.forward(&transfers).await;
+            let taken =
+                taken.inspect_err(|error| tracing::debug!(upstream = client.url(), %error, "no answer"));
+            inbox.push_own(Input::Forwarded { serial, taken: taken.ok() });
+        });
+    }
+
+    pub fn send(&self, to: Recipients, message: &Arc<Message>) {
         match to {
-            Recipients::Everyone => (0..self.upstreams.len() as u16)
-                .for_each(|to| self.call(ValidatorId(to), message, renewed_for)),
-            Recipients::One(to) => self.call(to, message, renewed_for),
-            Recipients::Some(list) => list.into_iter().for_each(|to| self.call(to, message, renewed_for)),
+            Recipients::Everyone => {
+                (0..self.upstreams.len() as u16).for_each(|to| self.call(ValidatorId(to), message))
+            }
+            Recipients::One(to) => self.call(to, message),
+            Recipients::Some(list) => list.into_iter().for_each(|to| self.call(to, message)),
         }
     }
 
-    fn call(&self, to: ValidatorId, message: &Arc<Message>, renewed_for: Round) {
+    fn call(&self, to: ValidatorId, message: &Arc<Message>) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = Arc::clone(match message.bare() {
-            Message::Transfers { batch: Some(batch), offers, .. } => {
-                let transfers = Vec::from_iter(offers.transfers());
-                for place in self.ways.choose(to, renewed_for, Instant::now(), self.chain.slot_duration()) {
-                    self.upstreams[place].forwarder.send(renewed_for, (to, *batch), &transfers);
-                }
-                return;
-            }
             Message::Ask(Request::Pieces { source, .. }) if source.state().is_some() => &upstream.states,
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
             Message::Ask(_) => &upstream.asks,

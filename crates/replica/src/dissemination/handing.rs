@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_network::shards::{self, Audience, Deal, Duty, Haste, Shard};
+use tessel_network::shards::{self, Audience, Deal, Duty, Shard};
 use tessel_protocol::{BodyRef, Round, Time, ValidatorId};
 
 use super::roll::Roll;
@@ -25,8 +25,7 @@ pub(super) fn is_returned(index: u16, audience: Audience) -> bool {
 #[derive(Default)]
 pub(super) struct Handing {
     roll: Option<Roll>,
-    /// One for each part.
-    reserves: Vec<Reserve>,
+    reserve: Option<Reserve>,
     /// When a round last waited for shards that did not come.
     shortage: Option<Time>,
 }
@@ -51,11 +50,11 @@ impl Reserve {
 
 impl Handing {
     pub fn deadline(&self) -> Option<Time> {
-        self.reserves.iter().map(Reserve::due).min()
+        self.reserve.as_ref().map(Reserve::due)
     }
 
     pub fn hear(&mut self, from: ValidatorId, round: Round, body: BodyRef) {
-        for reserve in self.reserves.iter_mut().filter(|it| (it.round, it.body) == (round, body)) {
+        if let Some(reserve) = self.reserve.as_mut().filter(|it| (it.round, it.body) == (round, body)) {
             reserve.unheard.retain(|&(_, relay)| relay != from);
         }
     }
@@ -86,12 +85,12 @@ impl Dissemination {
     }
 
     /// Gives the shards of this validator's own body to their relays.
-    pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard], haste: Haste) {
+    pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard]) {
         let Some(&Shard { round, body, .. }) = shards.first() else { return };
         self.assembler.keep_own(shards);
         let roll = self.handing.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now));
         let Deal { first, reserve } =
-            Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), haste, &mut cx.rng);
+            Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), &mut cx.rng);
         self.send_duties(cx, round, body, &first);
         if self.handing.is_wary(cx) {
             self.send_duties(cx, round, body, &reserve);
@@ -103,17 +102,14 @@ impl Dissemination {
             let (excused, unheard) = (unheard.len() / MISSED_PART, Vec::from_iter(unheard));
             // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
             let ended_by = back_at(farthest) + 2 * hop + shards::spread_time(&cx.chain, &body);
-            self.handing.reserves.retain(|earlier| earlier.round == round);
-            self.handing.reserves.iter_mut().for_each(|earlier| earlier.ended_by = ended_by);
-            self.handing.reserves.push(Reserve { round, body, duties: reserve, unheard, excused, ended_by });
+            self.handing.reserve = Some(Reserve { round, body, duties: reserve, unheard, excused, ended_by });
         }
     }
 
     /// Hands out the reserve once it is due.
     pub(super) fn top_up(&mut self, cx: &mut Context, outlook: Outlook) {
-        let due = Vec::from_iter(self.handing.reserves.extract_if(.., |it| it.due() <= cx.now));
-        for Reserve { round, body, duties, .. } in
-            due.into_iter().filter(|it| it.round >= outlook.blocks.round())
+        if let Some(Reserve { round, body, duties, .. }) = self.handing.reserve.take_if(|it| it.due() <= cx.now)
+            && round >= outlook.blocks.round()
         {
             self.send_duties(cx, round, body, &duties);
         }

@@ -166,7 +166,7 @@ impl Epochs {
             Message::Status(_) => self.poll(cx, blocks, from, chain),
             // These may be answers of a peer that has moved on too, and two such must not go on answering each other.
             Message::Signal { signal: Signal::Certified, .. } | Message::Pieces(_) | Message::Offence(_) => {}
-            Message::Shard(_) | Message::Ahead(_) => {}
+            Message::Shard(_) => {}
             _ if cx.peers.may_answer(from, Answer::Certificates) => {
                 let best = Some(of_tip(&blocks.store().in_epoch(epoch))?.into());
                 let handover = Message::Signal { signal: Signal::Certified, best };

@@ -82,8 +82,9 @@ impl Assembling {
         Some(cx.now.since(since))
     }
 
-    pub fn is_running(&self) -> bool {
-        self.running.is_some()
+    /// The round that a worker has.
+    pub fn running(&self) -> Option<Round> {
+        self.running.map(|(round, _)| round)
     }
 
     pub fn awaits_batches(&self) -> bool {

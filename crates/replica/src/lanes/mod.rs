@@ -1,7 +1,7 @@
 //! The replica's end of the lanes, which are a machine of their own.
 //!
-//! Invariant: that machine knows the latest final state, and is told nothing unless this node is a validator on a chain
-//! with lanes. A node runs it on other threads. Any other host may leave it in here, and then sees only more messages and jobs.
+//! Invariant: that machine knows the latest final state, and is told nothing unless this node is a validator.
+//! A node runs it on other threads. Any other host may leave it in here, and then sees only more messages and jobs.
 //!
 //! `assembling` makes the blocks that leaders outline.
 
@@ -60,7 +60,7 @@ impl LaneLink {
     /// Tells the lanes of the chain, if that has moved. A follower has no `rules`.
     pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, rules: Option<&Consensus>, is_serving: bool) {
         let (head, justified) = (blocks.head(), blocks.certificates().best().justified.as_ref());
-        let seat = rules.zip(cx.peers.me()).filter(|_| cx.chain.rules().has_lanes() && !blocks.is_halted());
+        let seat = rules.zip(cx.peers.me()).filter(|_| !blocks.is_halted());
         let told = seat.map(|(rules, me)| Told {
             epoch: cx.chain.epoch().number,
             me,

@@ -2,12 +2,12 @@
 //!
 //! A node that is behind cannot tell a client anything: the transfer may be final already, or its
 //! sender may have been paid since. But a refusal sends the client away for a while, and every
-//! later nonce of its wallet waits too. So the node forwards what it can at once, and holds back
+//! later nonce of its wallet waits too. So the node sends on what it can at once, and holds back
 //! only its answer, until it has caught up or a slot has passed.
 
 use std::collections::VecDeque;
 
-use tessel_ledger::{Origin, Refusal};
+use tessel_ledger::Refusal;
 use tessel_protocol::{SignedTransfer, Time, Verified};
 
 use super::{Mempool, tell_of_failures};
@@ -66,7 +66,7 @@ impl Mempool {
 
     fn answer(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
         let refused = transfers.iter().filter(|_| phase.refusal().is_some()).map(|it| it.transfer.id());
-        let kept = refused.filter(|id| self.pool.holds_for_client(id)).collect();
+        let kept = refused.filter(|id| self.pool.contains(id)).collect();
         self.pool.prefetch(transfers.iter().map(|it| &**it));
         let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
         let results = transfers.into_iter().map(verdict).collect();
@@ -75,7 +75,7 @@ impl Mempool {
     }
 
     fn admit(&mut self, cx: &Context, transfer: Verified<SignedTransfer>) -> Result<(), Refusal> {
-        self.pool.admit(transfer, Origin::Client, cx.now)
+        self.pool.admit(transfer, cx.now)
     }
 }
 

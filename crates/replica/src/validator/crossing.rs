@@ -56,7 +56,6 @@ impl Validator {
         (self.questions, self.askers) = (Questions::new(cx), Default::default());
         (self.has_rejoined, self.has_started_over) = (false, false);
         // The rounds after the closing block are counted again.
-        self.drafting = Default::default();
         Ok(())
     }
 

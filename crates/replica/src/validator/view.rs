@@ -5,10 +5,8 @@ use tessel_signer::{Assurance, Loss, Signer};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
-/// What a transfer between two known accounts takes in a body.
-const USUAL_TRANSFER_BYTES: usize = 75;
 
-pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
+pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting_bytes: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
@@ -55,8 +53,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         head,
         justified,
         proposed,
-        waiting_bytes: waiting * USUAL_TRANSFER_BYTES,
-        drafted: None,
+        waiting_bytes,
         is_executing,
     }
 }

@@ -8,16 +8,12 @@ impl Job {
     /// Its kind, and the round whose block waits for it.
     pub fn label(&self) -> (&'static str, Option<Round>) {
         match &self.task {
-            Task::Spread { round, .. } | Task::Outline { round, .. } => ("spread", Some(*round)),
-
+            Task::Outline { round, .. } => ("spread", Some(*round)),
             Task::Assemble { outline, .. } => ("assemble", Some(outline.round)),
             Task::Lanes(_) => ("lanes", None),
             Task::Build { round, .. } => ("build", Some(*round)),
             Task::Rebuild { round, .. } => ("rebuild", Some(*round)),
-            Task::Join { round, .. } => ("join", Some(*round)),
-            Task::Begin { prefix, .. } => ("begin", Some(prefix.round)),
             Task::Execute { header, .. } => ("execute", Some(header.round)),
-            Task::CheckTransfers { .. } => ("check_transfers", None),
             Task::Serve { .. } => ("serve", None),
             _ => ("other", None),
         }
