@@ -87,9 +87,7 @@ impl Request {
     pub(crate) fn is_of_an_epoch(&self) -> bool {
         match self {
             Self::Pieces { source, .. } => matches!(source, Source::Headers { .. } | Source::Bodies),
-            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } => {
-                false
-            }
+            Self::Challenges(_) | Self::Holding { .. } | Self::Handover { .. } => false,
             _ => true,
         }
     }

@@ -14,12 +14,12 @@ impl Tactic for Censor {
             return instead(output, hand.propose(hand.emptied(&header)));
         }
         let censored = |message: &Message| match message {
-            Message::Transfers { .. } | Message::Lane(Lane::Parcel(_)) => true,
+            Message::Lane(Lane::Parcel(_)) => true,
             Message::Lane(Lane::Deal(shard) | Lane::Shard(shard) | Lane::Repair(shard)) => {
                 shard.label.id.packer == hand.me
             }
             _ => hand.is_own_block(message),
         };
-        (!sent(&output).is_some_and(censored)).then_some(output)
+        (!matches!(output, Output::Forward { .. }) && !sent(&output).is_some_and(censored)).then_some(output)
     }
 }

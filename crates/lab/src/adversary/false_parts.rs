@@ -1,35 +1,31 @@
-//! Lies about the parts of bodies. It races each honest leader with false lists, and in its own rounds misleads a third of
-//! the validators, the next leader among them. The rest justify its block, which those must then fetch.
+//! Lies about the batches that bodies are made of. It races each honest leader with false outlines, and in its own rounds
+//! misleads a third of the validators, the next leader among them. The rest justify its block, which those must then fetch.
 
 use tessel_protocol::ValidatorId;
-use tessel_replica::{Carriage, Message, Output};
+use tessel_replica::{Message, Output};
 
+use super::lanes::outline_in;
 use super::{Hand, Tactic, sent};
 
 pub struct FalseParts;
 
-/// Of the same length, so that only gathering or joining them shows the lie.
+/// It suits the header and cites only real batches, so that only assembling the body shows the lie.
 fn falsified(hand: &Hand, message: &Message) -> Option<Message> {
     let mut message = message.clone();
-    let (round, parts) = match &mut message {
-        Message::Ahead(ahead) => (ahead.round, &mut ahead.parts),
-        Message::Proposal { proposal, body: Some(Carriage::Parts(outline)) } => {
-            (proposal.header.round, &mut outline.parts)
-        }
-        _ => return None,
-    };
-    match hand.agree("false parts", round, 2) {
-        0 => parts.reverse(),
-        _ => parts.last_mut()?.root.0[0] ^= 1,
+    let outline = outline_in(&mut message)?;
+    let mut ids = Vec::from_iter(outline.batches.ids());
+    ids.first()?;
+    match hand.agree("false parts", outline.round, 2) {
+        0 => _ = ids.pop(),
+        _ => ids.iter_mut().for_each(|id| id.number = id.number.saturating_sub(1)),
     }
+    outline.batches = ids.into_iter().collect();
     Some(message)
 }
 
 impl Tactic for FalseParts {
     fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
-        if matches!(message, Message::Ahead(_) | Message::Proposal { .. })
-            && let Some(lie) = falsified(hand, message).filter(|_| !hand.colludes(from))
-        {
+        if let Some(lie) = falsified(hand, message).filter(|_| !hand.colludes(from)) {
             hand.send(hand.honest(), lie);
         }
     }

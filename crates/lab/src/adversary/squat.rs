@@ -1,27 +1,32 @@
-//! Taking a leader's room, or its checks, with fees that are never paid.
+//! Taking the lanes' room, or their checks, with fees that are never paid.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessel_ledger::{Offers, PoolLimits};
-use tessel_protocol::{Account, Round, SignedTransfer, Slot, Time, Transfer, ValidatorId, Wallet};
+use tessel_lanes::{Bounds, Message as Lane, Parcel, packers};
+use tessel_ledger::Entry;
+use tessel_protocol::{Account, AccountNumber, Round, SignedTransfer, Slot, Time, Transfer, Wallet};
 use tessel_replica::Message;
 
+use super::lanes::PARCEL_BYTES;
 use super::{Hand, Tactic};
 
 const FEE: u64 = 1_000;
 const PAUSE: Duration = Duration::from_millis(20);
-/// At this pace, which is within its budget of datagrams, filling a room takes several rounds.
+/// This pace is within its budget of datagrams.
 const TRANSFERS_AT_ONCE: usize = 280;
+/// A transfer between accounts takes about so much of a lane.
+const TRANSFER_BYTES: usize = 80;
 const ROUNDS_AHEAD: usize = 10;
-/// How long before a proposal the rival is to arrive, to be checked in time.
-const MARGIN_MS: u64 = 120;
+/// How long before a proposal the rival is to be sent, to be spread in time.
+const MARGIN_MS: u64 = 300;
 
-/// Fills each coming leader's room for peers with one wallet's nonces. Just before the proposal it sends a
-/// rival of the first, which empties that wallet into another of its own.
+/// For each coming round, fills an honest packer's window with one wallet's nonces but the first. Just before the
+/// proposal it sends a first, which empties that wallet into another of its own.
 #[derive(Default)]
 pub struct Squat {
     chains: BTreeMap<Round, Chain>,
+    serial: u32,
     next: Time,
 }
 
@@ -31,10 +36,11 @@ struct Chain {
     is_void: bool,
 }
 
-/// Sends the coming leaders the same well-signed rivals again and again, and their pools refuse all but four.
+/// Sends three packers the same well-signed rivals again and again. None can run, since the nonce before theirs never comes.
 #[derive(Default)]
 pub struct Claim {
     rivals: Vec<SignedTransfer>,
+    serial: u32,
     next: Time,
 }
 
@@ -61,12 +67,17 @@ impl Payer {
     }
 }
 
-fn offer(hand: &mut Hand, to: ValidatorId, transfers: &[SignedTransfer]) {
-    for chunk in transfers.chunks(Offers::ALWAYS_FIT) {
-        hand.send(
-            vec![to],
-            Message::Transfers { serial: 0, batch: Some(1), offers: chunk.iter().copied().collect() },
-        );
+/// Sends parcels to the honest packer whose turn it is. Serials count from the top, so as to name none of its replica's.
+fn offer(hand: &mut Hand, turn: Round, serial: &mut u32, transfers: &[SignedTransfer]) {
+    let honest =
+        Vec::from_iter(packers(&hand.chain, hand.slot()).into_iter().filter(|&it| !hand.colludes(it)));
+    let to = (turn.0 as usize).checked_rem(honest.len()).map(|place| honest[place]);
+    let Some((to, last)) = to.zip(hand.last_final.clone()) else { return };
+    let entries = Vec::from_iter(transfers.iter().map(|&it| Entry::new(it, &last.state, AccountNumber::MAX)));
+    for (row, _) in Entry::write_rows(entries.iter(), PARCEL_BYTES) {
+        *serial = serial.wrapping_sub(1);
+        let parcel = Parcel { serial: *serial, bid: Some(FEE), is_again: true, entries: row.into() };
+        hand.send(vec![to], Message::Lane(Lane::Parcel(parcel)));
     }
 }
 
@@ -75,24 +86,25 @@ impl Tactic for Squat {
         if hand.now < self.next {
             return self.next;
         }
-        let (present, room) = (hand.round(), PoolLimits::default().on(&hand.chain).peers as u64 + 500);
+        let (present, room) =
+            (hand.round(), (Bounds::of(&hand.chain).lane_window / TRANSFER_BYTES) as u64 + 500);
         self.chains = self.chains.split_off(&present);
         for round in (0..).map(|ahead| present + ahead).take(ROUNDS_AHEAD) {
             if !self.chains.contains_key(&round) {
                 let payer =
                     Payer::new(hand, round.0 as usize).filter(|it| it.from.balance >= room * (FEE + 1));
-                self.chains.extend(payer.map(|payer| (round, Chain { payer, sent: 0, is_void: false })));
+                self.chains.extend(payer.map(|payer| (round, Chain { payer, sent: 1, is_void: false })));
             }
-            let leader = hand.leader(round);
-            let chain = self.chains.get_mut(&round).filter(|chain| !chain.is_void && leader != hand.me);
+            let chain = self.chains.get_mut(&round).filter(|chain| !chain.is_void);
             let Some(Chain { payer, sent, is_void }) = chain else { continue };
             let mut more: Vec<_> =
                 (*sent..room).take(TRANSFERS_AT_ONCE).map(|gap| payer.sign(hand, gap, 1, FEE)).collect();
             *sent += more.len() as u64;
             let beat = hand.chain.time_of(hand.chain.beat_at(hand.now) + 1);
-            *is_void = round == present && beat.since(hand.now) < hand.link_ms(leader) + MARGIN_MS;
+            *is_void =
+                round == present && beat.since(hand.now) < hand.link_ms(hand.leader(round)) + MARGIN_MS;
             more.extend(is_void.then(|| payer.sign(hand, 0, payer.from.balance - FEE - 1, FEE + 1)));
-            offer(hand, leader, &more);
+            offer(hand, round, &mut self.serial, &more);
         }
         self.next = hand.now + PAUSE;
         self.next
@@ -107,7 +119,7 @@ impl Tactic for Claim {
         if let Some(payer) = self.rivals.is_empty().then(|| Payer::new(hand, 0)).flatten() {
             self.rivals = (0..56).map(|amount| payer.sign(hand, 1, amount, FEE)).collect();
         }
-        (0..3).for_each(|ahead| offer(hand, hand.leader(hand.round() + ahead), &self.rivals));
+        (0..3).for_each(|ahead| offer(hand, hand.round() + ahead, &mut self.serial, &self.rivals));
         self.next = hand.now + PAUSE;
         self.next
     }

@@ -64,11 +64,7 @@ impl Tactic for Usurp {
             // An answer might show what is final.
             let is_harmless = matches!(
                 message,
-                Message::Proposal { .. }
-                    | Message::Shard(_)
-                    | Message::Ahead(_)
-                    | Message::Transfers { .. }
-                    | Message::Received { .. }
+                Message::Proposal { .. } | Message::Shard(_) | Message::Outline(_) | Message::Lane(_)
             );
             return (is_harmless || self.confidant.is_none()).then_some(output);
         };

@@ -187,10 +187,6 @@ impl Machine for Recorded {
         self.inner.payer(sender)
     }
 
-    fn renewed_for(&self) -> Round {
-        self.inner.renewed_for()
-    }
-
     fn check(&self) -> Result<(), String> {
         self.inner.check()
     }

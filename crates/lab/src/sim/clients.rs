@@ -14,6 +14,7 @@ use tessel_protocol::{FeedBlock, FinalityProof, Height, Receipt, Time, Transfer,
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
+use super::forwards::{FIRST_TICKET, Forward};
 use super::{Happening, Place, Simulation, scheme, seats::NOBODYS_TICKET};
 use crate::caller::{Call, Directory};
 use crate::epochs::Epochs;
@@ -69,11 +70,34 @@ pub struct Desk {
     /// As in the API, a row hears of no block until the replica has answered its submission.
     submitted: BTreeSet<u32>,
     waiting: BTreeMap<TransferId, Vec<u32>>,
+    /// Followers' calls that the replica has not answered yet, by ticket.
+    forwards: BTreeMap<u64, Forward>,
 }
 
 impl Desk {
     pub fn new(tip: Tip, store: Store) -> Self {
-        Self { tip, history: History::new(store), submitted: BTreeSet::new(), waiting: BTreeMap::new() }
+        Self {
+            tip,
+            history: History::new(store),
+            submitted: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+            forwards: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the call's ticket.
+    pub(super) fn hold(&mut self, forward: Forward) -> u64 {
+        let ticket = self.forwards.keys().next_back().map_or(FIRST_TICKET, |last| last + 1);
+        self.forwards.insert(ticket, forward);
+        ticket
+    }
+
+    /// What the API says of a transfer that the replica has refused.
+    pub fn answer(&self, transfer: &Transfer, refusal: Refusal) -> api::Answer {
+        match History::must_decide(refusal) {
+            true => self.history.fate(&self.tip, transfer).into(),
+            false => api::Answer::Rejected(refusal.into()),
+        }
     }
 
     pub fn account(&self, address: Address) -> Option<Account> {
@@ -164,6 +188,9 @@ impl Simulation<'_> {
     pub(super) fn turn_away(&mut self, at: Place, ticket: u64) {
         let Some(node) = self.node(at).filter(|_| ticket != NOBODYS_TICKET) else { return };
         let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
+        if let Some(forward) = process.desk.forwards.remove(&ticket) {
+            return self.answer_forward(forward, None);
+        }
         process.desk.submitted.remove(&(ticket as u32));
         self.reply(ticket as u32, me, None);
     }
@@ -172,6 +199,7 @@ impl Simulation<'_> {
     pub(super) fn hang_up(&mut self, node: ValidatorId, desk: &mut Desk) {
         let waiting = std::mem::take(&mut desk.waiting).into_values().flatten();
         waiting.chain(std::mem::take(&mut desk.submitted)).for_each(|row| self.reply(row, node, None));
+        std::mem::take(&mut desk.forwards).into_values().for_each(|it| self.answer_forward(it, None));
     }
 
     /// Passes on whatever in an output concerns clients.
@@ -184,6 +212,11 @@ impl Simulation<'_> {
         }
         match news {
             Output::Admitted { ticket: NOBODYS_TICKET, .. } => {}
+            Output::Admitted { ticket: ticket @ FIRST_TICKET.., results, .. } => desk
+                .forwards
+                .remove(&ticket)
+                .into_iter()
+                .for_each(|it| self.answer_forward(it, Some(&results))),
             Output::Admitted { ticket, results, .. } => self.admitted(at, me, ticket as u32, &results),
             Output::Reported(block) => {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
@@ -209,16 +242,15 @@ impl Simulation<'_> {
         let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else { return };
         let desk = &mut process.desk;
         desk.submitted.remove(&row);
-        let fate = match *results {
-            [Err(refusal)] if History::must_decide(refusal) => desk.history.fate(&desk.tip, &transfer),
-            [Err(refusal)] => Err(refusal.into()),
+        let answer = match *results {
+            [Err(refusal)] => desk.answer(&transfer, refusal),
             _ => {
                 let waiting = desk.waiting.entry(transfer.id()).or_default();
                 waiting.extend((!waiting.contains(&row)).then_some(row));
                 return self.reply(row, me, Some(Reply::Pending));
             }
         };
-        let reply = self.hear(transfer.id(), fate.into());
+        let reply = self.hear(transfer.id(), answer);
         self.reply(row, me, Some(reply));
     }
 

@@ -10,7 +10,6 @@ use crate::scenario::Hosts;
 
 /// On a shared host every validator checks the same certificate at the same moment.
 const SHARED_CORE_PERCENT: u64 = 250;
-const SHARED_CUT_BYTE_NS: u64 = 10;
 /// The mean wait of a datagram for the hosts' tunnels, and for the threads that send and receive it.
 const SHARED_LINK_US: f64 = 5_000.0;
 
@@ -18,19 +17,19 @@ const SHARED_LINK_US: f64 = 5_000.0;
 /// which of these were measured.
 const ADMITTING_NS: usize = 6_000;
 const FORWARDING_NS: usize = 500;
-const RENEWING_NS: usize = 1_000;
 /// One of the node's own clients' transfers costs this much more than any other in a final block.
 const SETTLING_OWN_NS: usize = 2_400;
 const SETTLING_NS: usize = 150;
+/// About what a transfer takes of a parcel.
+const ENTRY_BYTES: usize = 80;
 
 /// How many transfers a step of the core thread dealt with, in each way.
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Handled {
     admitted: usize,
-    /// Forwarded to it.
+    /// In a parcel.
     pub received: usize,
     forwarded: usize,
-    pub renewed: usize,
     settled: usize,
     settled_own: usize,
 }
@@ -39,18 +38,15 @@ impl Handled {
     pub fn of(input: &Input) -> Self {
         match input {
             Input::Submit { transfers, .. } => Self { admitted: transfers.len(), ..Self::default() },
-            Input::Message { message, .. } if let Message::Transfers { offers, .. } = &**message => {
-                Self { received: offers.0.iter().filter(|offer| !offer.is_spare).count(), ..Self::default() }
-            }
+            Input::Message { message, .. } => Self { received: in_parcel(message), ..Self::default() },
             _ => Self::default(),
         }
     }
 
     pub fn add(&mut self, output: &Output, desk: &Desk) {
         match output {
-            Output::Send { message, .. } if let Message::Transfers { offers, .. } = message.bare() => {
-                self.forwarded += offers.0.len()
-            }
+            Output::Send { message, .. } => self.forwarded += in_parcel(message),
+            Output::Forward { transfers, .. } => self.forwarded += transfers.len(),
             Output::Reported(block) => {
                 self.settled += block.proof.header.transfers as usize;
                 self.settled_own +=
@@ -58,6 +54,13 @@ impl Handled {
             }
             _ => {}
         }
+    }
+}
+
+fn in_parcel(message: &Message) -> usize {
+    match message {
+        Message::Lane(tessel_lanes::Message::Parcel(parcel)) => parcel.entries.len().div_ceil(ENTRY_BYTES),
+        _ => 0,
     }
 }
 
@@ -73,8 +76,8 @@ impl Hosts {
 
     /// What a step's transfers take of a core to itself, besides the scenario's `transfer_ns` for each that it received.
     pub(super) fn handling_ns(self, handled: Handled) -> u64 {
-        let Handled { admitted, forwarded, renewed, settled, settled_own, .. } = handled;
-        let own_ns = ADMITTING_NS * admitted + FORWARDING_NS * forwarded + RENEWING_NS * renewed;
+        let Handled { admitted, forwarded, settled, settled_own, .. } = handled;
+        let own_ns = ADMITTING_NS * admitted + FORWARDING_NS * forwarded;
         match self {
             Self::Modest => 0,
             Self::Shared => (own_ns + SETTLING_OWN_NS * settled_own + SETTLING_NS * settled) as u64,
@@ -84,25 +87,25 @@ impl Hosts {
     /// Roughly how long a job takes.
     pub(super) fn job_us(self, job: &Job) -> u64 {
         let work_us = match (self, job.describe()) {
-            (Self::Shared, Description::Cut { bytes }) => bytes / 100,
+            (Self::Shared, Description::Outline { bytes, is_pushed }) => {
+                bytes / if is_pushed { 45 } else { 80 }
+            }
             (Self::Shared, Description::Build { bytes, is_named }) => bytes / if is_named { 80 } else { 45 },
             (Self::Shared, Description::Rebuild { body, .. }) => 2_000 + body.size() / 22,
-            (Self::Shared, Description::Join { bytes, .. }) => bytes / 45,
-            (Self::Shared, Description::Begin { bytes, .. }) => 2_000 + bytes * 14 / 100,
             (Self::Shared, Description::Execute { inputs, bytes, .. }) => {
                 8_000 + bytes / 8 + inputs.body.size() / 100
             }
-            (Self::Shared, Description::CheckTransfers { transfers }) => 150 + 6 * transfers,
+            (Self::Shared, Description::Lanes { transfers }) => 150 + 6 * transfers,
             _ => return super::jobs::cost_us(job),
         };
         50 + work_us as u64
     }
 
-    /// How long a step takes that needs `work_ns` of a core to itself, and cuts a body of so many bytes.
-    pub(super) fn step_ns(self, work_ns: u64, cut_bytes: usize) -> u64 {
+    /// How long a step takes that needs `work_ns` of a core to itself.
+    pub(super) fn step_ns(self, work_ns: u64) -> u64 {
         match self {
             Self::Modest => work_ns,
-            Self::Shared => work_ns * SHARED_CORE_PERCENT / 100 + SHARED_CUT_BYTE_NS * cut_bytes as u64,
+            Self::Shared => work_ns * SHARED_CORE_PERCENT / 100,
         }
     }
 

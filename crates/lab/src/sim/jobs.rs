@@ -5,23 +5,20 @@ use std::sync::{Arc, Weak};
 
 use tessel_network::shards::Coded;
 use tessel_protocol::{BodyRef, Checkpoint, Hash, Round, ValidatorId};
-use tessel_replica::{Description, Done, Inputs, Job, Message, Output};
+use tessel_replica::{Description, Done, Inputs, Job};
 
 const REMEMBERED_JOBS: usize = 64;
 
 /// Roughly how long a job takes on one core.
 pub fn cost_us(job: &Job) -> u64 {
     let work_us = match job.describe() {
-        Description::Cut { bytes } => bytes / 40,
-        Description::Outline { bytes } => bytes / 200,
+        Description::Outline { bytes, is_pushed } => bytes / 200 + if is_pushed { bytes / 40 } else { 0 },
         Description::Assemble { bytes, .. } => bytes / 25,
         Description::Lanes { transfers } => 6 * transfers,
         Description::Rebuild { body, .. } => body.size() / 100,
         Description::Build { is_named: true, .. } => 0,
-        Description::Build { bytes, .. } | Description::Join { bytes, .. } => bytes / 200,
-        Description::Begin { bytes, .. } => bytes / 4,
+        Description::Build { bytes, .. } => bytes / 200,
         Description::Execute { inputs, bytes, .. } => bytes / 4 + (inputs.body.size() - bytes) / 100,
-        Description::CheckTransfers { transfers } => 25 * transfers,
         Description::CheckSegment { certificates, body_bytes } => {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
         }
@@ -31,20 +28,6 @@ pub fn cost_us(job: &Job) -> u64 {
         Description::Restore { accounts } => accounts as usize / 2,
     };
     50 + work_us as u64
-}
-
-/// The size of the body that was cut for this output, if one was. An early part counts twice, since the same step codes it.
-pub fn cut_bytes(output: &Output) -> usize {
-    if let Output::Send { message, .. } = output
-        && let Message::Ahead(ahead) = message.bare()
-    {
-        return ahead.parts.last().map_or(0, |part| 2 * part.size());
-    }
-    let Output::Work(job) = output else { return 0 };
-    match (job.label().0 == "spread").then(|| job.describe()) {
-        Some(Description::Cut { bytes }) => bytes,
-        _ => 0,
-    }
 }
 
 /// The peer whose request a job answers from the store, if that is what it does.
@@ -60,7 +43,7 @@ pub fn asker(job: &Job) -> Option<ValidatorId> {
 enum Subject {
     Body { round: Round, body: BodyRef },
     Block { inputs: Inputs, block: Checkpoint },
-    Parts(Hash),
+    Assembled(Hash),
 }
 
 /// Runs jobs for the replicas of one chain. The newest result is first.
@@ -76,8 +59,7 @@ impl SharedJobs {
         let subject = match job.describe() {
             Description::Rebuild { round, body } => Subject::Body { round, body },
             Description::Execute { inputs, block, .. } => Subject::Block { inputs, block },
-            Description::Join { inputs, .. } | Description::Begin { inputs, .. } => Subject::Parts(inputs),
-            Description::Assemble { inputs, .. } => Subject::Parts(inputs),
+            Description::Assemble { inputs, .. } => Subject::Assembled(inputs),
             Description::Serve { cuts: Some(body), .. } => return self.serve(job, body),
             _ => return job.run(),
         };

@@ -11,7 +11,7 @@ use super::node::Process;
 use super::{Happening, Place, Simulation, scheme};
 use crate::owner::{Owner, Sight, Step};
 
-/// The ticket of an owner's transfer, or of forwarded ones. No client waits for those at this node.
+/// The ticket of an owner's transfer. No client waits for it at this node.
 pub const NOBODYS_TICKET: u64 = u64::MAX;
 const LOOKS_PER_SLOT: u64 = 4;
 const STALE_SLOTS: u32 = 3;
@@ -35,7 +35,7 @@ fn is_current(process: &Process) -> bool {
 
 impl Simulation<'_> {
     /// A node's process, if its API answers.
-    fn serving(&self, at: Place) -> Option<&Process> {
+    pub(super) fn serving(&self, at: Place) -> Option<&Process> {
         self.nodes[at as usize].as_ref()?.process.as_ref().filter(|process| process.backlog.is_none())
     }
 
@@ -189,11 +189,6 @@ impl Simulation<'_> {
         let Some(callee) = self.serving(call.to) else { return };
         match call.message.bare() {
             Message::Seat(request) => self.request_seat(call.to, SeatRequest::clone(request)),
-            &Message::Transfers { batch: Some(batch), ref offers, .. } if is_current(callee) => {
-                let transfers = offers.transfers().filter_map(|it| it.verify(&self.chain).ok()).collect();
-                self.deliver(call.to, Input::Submit { ticket: NOBODYS_TICKET, transfers });
-                self.carry(Call { message: Message::Received { batch }.into(), is_answered: true, ..call });
-            }
             Message::Ask(Request::Challenges(challenges)) => {
                 if let Some(trail) = self.take_challenges(call.to, call.from, challenges) {
                     self.carry(Call { message: Message::Trail(trail).into(), is_answered: true, ..call });

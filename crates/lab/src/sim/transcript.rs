@@ -53,6 +53,9 @@ impl Transcript {
             Output::Send { to, message } => format!("send {to:?} {}", Hash::of("tessel/lab/sent", message)),
             Output::Linked(number) => format!("linked {number:?}"),
             Output::Farewell(message) => format!("farewell {}", Hash::of("tessel/lab/sent", message)),
+            Output::Forward { to, serial, transfers } => {
+                format!("forward {to} {serial} {}", Hash::of("tessel/lab/sent", transfers))
+            }
             Output::Work(job) => format!("work {} {}", job.is_urgent(), jobs::cost_us(job)),
             Output::Lanes(_) => "lanes".into(),
             Output::Write(batch) => format!("{batch:?}"),

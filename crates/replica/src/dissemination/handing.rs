@@ -108,7 +108,8 @@ impl Dissemination {
 
     /// Hands out the reserve once it is due.
     pub(super) fn top_up(&mut self, cx: &mut Context, outlook: Outlook) {
-        if let Some(Reserve { round, body, duties, .. }) = self.handing.reserve.take_if(|it| it.due() <= cx.now)
+        if let Some(Reserve { round, body, duties, .. }) =
+            self.handing.reserve.take_if(|it| it.due() <= cx.now)
             && round >= outlook.blocks.round()
         {
             self.send_duties(cx, round, body, &duties);

@@ -5,7 +5,6 @@ use tessel_signer::{Assurance, Loss, Signer};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
-
 pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting_bytes: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {

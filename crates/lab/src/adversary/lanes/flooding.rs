@@ -2,15 +2,14 @@
 
 use std::collections::VecDeque;
 
-use tessel_lanes::{BatchId, Bounds, MOST_MESSAGE_BYTES, Message as Lane, Parcel, packers};
+use tessel_lanes::{BatchId, Bounds, Message as Lane, Parcel, packers};
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::Message;
 
-use super::{junk, needed, shard_in};
+use super::{PARCEL_BYTES, junk, needed, shard_in};
 use crate::adversary::{Hand, NEVER, Tactic};
 
 const VOLLEY_MS: u64 = 20;
-const PARCEL_BYTES: usize = MOST_MESSAGE_BYTES - 20;
 /// So many of the batches that were last heard of are asked for in each volley.
 const WANTED: usize = 8;
 /// So many honest validators are asked, from among the victims.
@@ -25,9 +24,6 @@ pub struct FloodParcels {
 
 impl Tactic for FloodParcels {
     fn tick(&mut self, hand: &mut Hand) -> Time {
-        if !hand.chain.rules().has_lanes() {
-            return NEVER;
-        }
         let bytes_s = Bounds::of(&hand.chain).lane_bytes_s / 2 / hand.allies().len().max(1);
         self.saved += bytes_s * VOLLEY_MS as usize / 1_000;
         for _ in 0..self.saved / PARCEL_BYTES {

@@ -1,4 +1,4 @@
-//! Tactics against lanes. On a chain without lanes they find nothing to do.
+//! Tactics against lanes.
 //!
 //! `holding` draws clients' transfers and keeps them from the chain, and `splitting` shows validators different batches.
 //! `stuffing` fills a lane with what cannot be paid. `relaying`, `citing` and `flooding` need no lane of their own.
@@ -11,7 +11,7 @@ mod splitting;
 mod stuffing;
 
 use rand::RngExt;
-use tessel_lanes::{Message as Lane, Shard};
+use tessel_lanes::{MOST_MESSAGE_BYTES, Message as Lane, Shard};
 use tessel_ledger::Entry;
 use tessel_protocol::{AccountNumber, Transfer, Wallet};
 use tessel_replica::{Message, Output};
@@ -27,6 +27,7 @@ use super::{Hand, sent};
 /// The bytes of a shard's piece, and the most that a batch holds.
 const PIECE_BYTES: usize = 1_024;
 pub const BATCH_BYTES: usize = 14 * PIECE_BYTES;
+pub const PARCEL_BYTES: usize = MOST_MESSAGE_BYTES - 20;
 /// No transfer of [`junk`] takes more.
 const JUNK_BYTES: usize = 112;
 
@@ -62,7 +63,7 @@ fn junk(hand: &mut Hand, most_bytes: usize) -> Option<Vec<u8>> {
 }
 
 /// The same row with a false signature on its last transfer.
-fn forged(mut row: Vec<u8>) -> Vec<u8> {
+pub fn forged(mut row: Vec<u8>) -> Vec<u8> {
     row.iter_mut().rev().take(64).for_each(|byte| *byte = !*byte);
     row
 }

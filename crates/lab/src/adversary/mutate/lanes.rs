@@ -1,18 +1,19 @@
 //! Messages of the lanes, and outlines: real ones with fields changed, and batches of a lane of its own.
 
-use tessel_lanes::{BatchId, Label, Message as Lane, Shard, Welcome};
+use tessel_lanes::{BatchId, Label, Message as Lane, Parcel, Shard, Welcome};
 use tessel_ledger::Entry;
-use tessel_protocol::{Beat, Height, Round, Time, Wallet};
-use tessel_replica::{Message, Outline};
+use tessel_network::shards::Body;
+use tessel_protocol::{Beat, Header, Height, Round, Time, Wallet};
+use tessel_replica::{Carriage, Message, Outline};
 
 use super::invent::Inventor;
-use crate::adversary::lanes::{BATCH_BYTES, needed, outline_in};
+use crate::adversary::lanes::{BATCH_BYTES, PARCEL_BYTES, needed, outline_in};
 use crate::messages::Kind;
 
 impl Inventor<'_> {
-    /// On a chain with lanes, half of what is invented of their kinds is for them. Others throw no dice here.
+    /// Half of what is invented of their kinds is made from messages of theirs that it has seen.
     pub fn invent_for_lanes(&mut self, kind: Kind) -> Option<Message> {
-        if !self.hand.chain.rules().has_lanes() || self.dice.one_in(2) {
+        if self.dice.one_in(2) {
             return None;
         }
         if kind == Kind::Shard && self.dice.one_in(2) {
@@ -30,6 +31,39 @@ impl Inventor<'_> {
             other => self.disturb_outline(outline_in(other)?),
         }
         Some(message)
+    }
+
+    /// Spreads a body, and outlines it by batches that were lately cited, which do not make it. Returns what goes beside the header.
+    pub fn send_as_batches(&mut self, header: &Header, body: &Body) -> Option<Carriage> {
+        let seen =
+            [Kind::Shard, Kind::Proposal].into_iter().filter_map(|kind| self.memory.messages.get(&kind));
+        let cited = seen.flatten().find_map(|it| Some(outline_in(&mut Message::clone(it))?.batches.clone()));
+        let &Header { round, parent, beat, .. } = header;
+        let (bytes, batches) = (header.body.bytes, cited.unwrap_or_default());
+        let mut outline =
+            Box::new(Outline { round, parent, beat, bytes, preamble: Default::default(), batches });
+        if self.dice.one_in(4) {
+            self.disturb_outline(&mut outline);
+        }
+        if self.dice.one_in(2) {
+            self.before.push(Message::Outline(outline.clone()));
+        }
+        if self.dice.one_in(2) {
+            self.before.extend(self.enough_shards(body, 0));
+        }
+        match self.dice.below(6) {
+            0 => None,
+            1 => Some(Carriage::Inline(body.bytes().clone())),
+            2 => Some(Carriage::Unread(())),
+            _ => Some(Carriage::Outline(outline)),
+        }
+    }
+
+    /// A parcel of its own transfers.
+    pub fn parcel(&mut self) -> Option<Message> {
+        let (serial, entries) = (self.dice.near(self.hand.round().0), self.row(PARCEL_BYTES)?.into());
+        let bid = self.dice.pick(&[None, Some(1), Some(u64::MAX)]);
+        Some(Message::Lane(Lane::Parcel(Parcel { serial, bid, is_again: self.dice.one_in(2), entries })))
     }
 
     /// The last shard of a well signed batch. The lane's key and the other shards go before it.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tessel_consensus::Signal;
-use tessel_ledger::State;
+use tessel_lanes::Message as Lane;
+use tessel_ledger::{Entry, State};
 use tessel_network::shards::Body;
 use tessel_protocol::{
     Certificate, Checkpoint, Hash, Header, Proposal, Round, Share, SignedTransfer, SkipCertificate,
@@ -78,10 +79,12 @@ impl Memory {
                 note(&mut self.proposals, Proposal::clone(proposal));
                 self.headers.insert(proposal.header.checkpoint(), proposal.header.clone());
             }
-            Message::Transfers { offers, .. } if !hand.colludes(from) => offers
-                .transfers()
-                .take(REMEMBERED_OF_EACH_KIND)
-                .for_each(|transfer| note(&mut self.transfers, transfer)),
+            Message::Lane(Lane::Parcel(parcel)) if !hand.colludes(from) => {
+                let addresses = self.states.front().map(|(_, state)| state.as_ref());
+                let entries =
+                    addresses.and_then(|it| Entry::read_row(&parcel.entries, hand.chain.id(), it).ok());
+                entries.iter().flatten().for_each(|entry| note(&mut self.transfers, *entry.signed()));
+            }
             _ => {}
         }
     }

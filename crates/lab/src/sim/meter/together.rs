@@ -10,7 +10,7 @@ use super::bounds::Bound;
 
 /// A peer whose signature fails is ignored for this long.
 const DISTRUST_SLOTS: u64 = 256;
-/// The work on colluders' messages that may begin while an honest peer's shard or transfers wait, or anything else of its.
+/// The work on colluders' messages that may begin while an honest peer's shard or parcel waits, or anything else of its.
 const AHEAD_OF_A_SHARD: Duration = Duration::from_millis(500);
 const AHEAD_OF_THE_REST: Duration = Duration::from_secs(4);
 /// Each peer has room for 50 kB, which is this many of the longest messages.
@@ -29,7 +29,7 @@ impl Together {
     /// An honest peer's message is taken from the inbox. `spent_before` is [`Self::spent`] as it was when that came.
     pub fn on_served(&mut self, lane: Lane, spent_before: Duration, slowdown: u16) -> Option<String> {
         let most = match lane {
-            Lane::Light | Lane::Transfers => AHEAD_OF_A_SHARD,
+            Lane::Light => AHEAD_OF_A_SHARD,
             Lane::Signed | Lane::History => AHEAD_OF_THE_REST,
         };
         let (ahead, most) = (self.spent - spent_before, most * slowdown.into());
