@@ -102,7 +102,7 @@ The nonces that are stored beside a body are those of its plain transfers only.
 
 An entry in a batch takes four of its five free flags. Two bits give the nonce's range: 0 plain, 1 a change and 2 an order. The nonce is spelled less the start of its range, and must lie in it.
 Two give the signer: 0 the sender, 1 a number and 2 the 32 bytes, which follow the tag. The value 3 is invalid in both. So a hot wallet's order takes about 4 bytes more than a plain entry.
-On arrival a validator checks the signature under the key that the entry names, and a change's amount, tag and signer. It needs neither the state nor the rules. Execution leaves out an entry whose signer may not spend, and under rules 8 any with these bits.
+On arrival a validator checks the signature under the key that the entry names. It needs neither the state nor the rules. Execution leaves out a malformed change, an entry whose signer may not spend, and under rules 8 any with these bits.
 **Repeats must be told by id and signer,** since anyone can sign another's transfer with a key of their own.
 
 ### Pay

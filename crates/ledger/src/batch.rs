@@ -5,14 +5,18 @@
 //!
 //! | Field | Written as |
 //! |---|---|
-//! | flags | a byte: 1 if there is a tag, 2 if the sender is an address, and 4 if the recipient is |
+//! | flags | a byte: 1 if there is a tag, 2 if the sender is an address, and 4 if the recipient is; 8 for a change of settings or 16 for an order; 32 if a spending key is named by its number, or 64 if by its address |
 //! | sender, recipient | the number of a final account, or 32 bytes |
-//! | nonce, amount, fee, last valid slot | themselves |
+//! | nonce | its number within its [series](Serial) |
+//! | amount, fee, last valid slot | themselves |
 //! | tag | itself, if there is one |
+//! | spending key | as the sender, if one has signed |
 //! | signature | 64 bytes |
+//!
+//! The signature is checked under the key that the entry names. Only execution decides whether that key may spend.
 
-use tessel_protocol::{AccountNumber, Address, Chain, ChainId, SignedTransfer, Slot, Transfer};
-use tessel_protocol::{TransferId, WalletSignature};
+use tessel_protocol::{AccountNumber, Address, Chain, ChainId, Hash, Serial, SignedTransfer, Slot};
+use tessel_protocol::{Transfer, TransferId, WalletSignature};
 
 use crate::compact::{MIN_BYTES, read_bytes, read_number, write_number};
 use crate::{Addresses, State};
@@ -20,6 +24,10 @@ use crate::{Addresses, State};
 const TAGGED: u8 = 1;
 const SENDER_SPELLED: u8 = 2;
 const RECIPIENT_SPELLED: u8 = 4;
+const CHANGE: u8 = 8;
+const ORDER: u8 = 16;
+const KEY_NUMBERED: u8 = 32;
+const KEY_SPELLED: u8 = 64;
 
 /// One transfer, whose signature may be false. Its id is always its own.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -28,6 +36,7 @@ pub struct Entry {
     id: TransferId,
     from: Option<AccountNumber>,
     to: Option<AccountNumber>,
+    key: Option<AccountNumber>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,11 +51,19 @@ impl Entry {
     pub fn new(signed: SignedTransfer, state: &State, numbered: AccountNumber) -> Self {
         let number = |address| state.find(address).map(|(number, _)| number).filter(|&it| it < numbered);
         let Transfer { from, to, .. } = &signed.transfer;
-        Self { id: signed.transfer.id(), from: number(from), to: number(to), signed }
+        let key = signed.signer.as_ref().and_then(number);
+        Self { id: signed.transfer.id(), from: number(from), to: number(to), key, signed }
     }
 
     pub fn id(&self) -> TransferId {
         self.id
+    }
+
+    /// What a repeat of it has too. The id alone would not do, since anyone can sign another's transfer with a key of
+    /// their own, and so keep the true one out.
+    pub fn fingerprint(&self) -> u64 {
+        let hash = self.signed.signer.map_or(self.id.0, |key| Hash::of("tessel/entry", &(self.id, key)).0);
+        u64::from_le_bytes(hash.as_chunks().0[0])
     }
 
     pub fn signed(&self) -> &SignedTransfer {
@@ -60,24 +77,29 @@ impl Entry {
 
     /// Whether no block after this final state, which has `closed` that slot, can hold it.
     pub fn is_spent(&self, state: &State, closed: Slot) -> bool {
-        let Transfer { from, nonce, last_valid_slot, .. } = &self.signed.transfer;
-        let sender = self.from.map_or_else(|| Some(state.find(from)?.1), |number| state.get(number));
-        *last_valid_slot <= closed || sender.is_some_and(|account| *nonce < account.nonce)
+        let transfer = &self.signed.transfer;
+        let sender = self.from.or_else(|| Some(state.find(&transfer.from)?.0));
+        transfer.last_valid_slot <= closed || sender.is_some_and(|it| state.has_used(it, transfer.serial()))
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         let Transfer { from, to, amount, fee, nonce, last_valid_slot, tag, .. } = self.signed.transfer;
         let flag = |is_set, flag| u8::from(is_set) * flag;
         let spelled = flag(self.from.is_none(), SENDER_SPELLED) | flag(self.to.is_none(), RECIPIENT_SPELLED);
-        out.push(flag(tag.is_some(), TAGGED) | spelled);
-        for (number, address) in [(self.from, from), (self.to, to)] {
-            match number {
-                Some(number) => write_number(number.into(), out),
-                None => out.extend(address.0),
-            }
-        }
+        let (series, nonce) = match Serial::of(nonce) {
+            Serial::Plain(number) => (0, number),
+            Serial::Settings(number) => (CHANGE, number),
+            Serial::Order(number) => (ORDER, number),
+        };
+        let key = flag(self.signed.signer.is_some(), self.key.map_or(KEY_SPELLED, |_| KEY_NUMBERED));
+        out.push(flag(tag.is_some(), TAGGED) | spelled | series | key);
+        write_account(self.from, from, out);
+        write_account(self.to, to, out);
         for number in [nonce, amount, fee, last_valid_slot.0.into()].into_iter().chain(tag) {
             write_number(number, out);
+        }
+        if let Some(signer) = self.signed.signer {
+            write_account(self.key, signer, out);
         }
         out.extend(self.signed.signature.0);
     }
@@ -105,15 +127,16 @@ impl Entry {
         while !row.is_empty() {
             entries.push(Self::read(&mut row, chain).ok_or(Unreadable::Malformed)?);
         }
-        if let Some(highest) = entries.iter().flat_map(Self::numbers).flatten().max()
+        if let Some(highest) = entries.iter().filter_map(|it| it.from.max(it.to).max(it.key)).max()
             && addresses.get(highest).is_none()
         {
             return Err(Unreadable::Unnumbered(highest));
         }
         // In a loop of their own, the look-ups wait for memory side by side.
-        for Self { signed: SignedTransfer { transfer, .. }, from, to, .. } in &mut entries {
+        for Self { signed: SignedTransfer { transfer, signer, .. }, from, to, key, .. } in &mut entries {
             transfer.from = from.and_then(|number| addresses.get(number)).unwrap_or(transfer.from);
             transfer.to = to.and_then(|number| addresses.get(number)).unwrap_or(transfer.to);
+            *signer = key.and_then(|number| addresses.get(number)).or(*signer);
         }
         let ids = Transfer::ids(&Vec::from_iter(entries.iter().map(|entry| entry.signed.transfer)));
         entries.iter_mut().zip(ids).for_each(|(entry, id)| entry.id = id);
@@ -122,24 +145,47 @@ impl Entry {
 
     /// It leaves the id, and the addresses that are named by number, to be filled in.
     fn read(input: &mut &[u8], chain: ChainId) -> Option<Self> {
-        let flags = *input.split_off_first().filter(|&&flags| flags < 2 * RECIPIENT_SPELLED)?;
-        let mut account = |flag: u8| match flags & flag {
-            0 => Some((Some(read_number(input)?.try_into().ok()?), Address([0; 32]))),
-            _ => Some((None, Address(read_bytes(input)?))),
+        let flags = *input.split_off_first().filter(|&&flags| flags < KEY_NUMBERED | KEY_SPELLED)?;
+        let from = read_account(input, flags & SENDER_SPELLED != 0)?;
+        let to = read_account(input, flags & RECIPIENT_SPELLED != 0)?;
+        let serial = match (flags & (CHANGE | ORDER), read_number(input)?) {
+            (0, number) => Serial::Plain(number),
+            (CHANGE, number) => Serial::Settings(number),
+            (ORDER, number) => Serial::Order(number),
+            _ => return None,
         };
-        let (from, to) = (account(SENDER_SPELLED)?, account(RECIPIENT_SPELLED)?);
         let transfer = Transfer {
             chain,
             from: from.1,
             to: to.1,
-            nonce: read_number(input)?,
+            nonce: serial.nonce()?,
             amount: read_number(input)?,
             fee: read_number(input)?,
             last_valid_slot: Slot(read_number(input)?.try_into().ok()?),
             tag: if flags & TAGGED == 0 { None } else { Some(read_number(input)?) },
         };
-        let signed = SignedTransfer::new(transfer, WalletSignature(read_bytes(input)?));
-        Some(Self { signed, id: TransferId([0; 32]), from: from.0, to: to.0 })
+        let (key, signer) = match flags & (KEY_NUMBERED | KEY_SPELLED) {
+            0 => (None, None),
+            flag => read_account(input, flag == KEY_SPELLED).map(|(number, key)| (number, Some(key)))?,
+        };
+        let signed = SignedTransfer { transfer, signature: WalletSignature(read_bytes(input)?), signer };
+        Some(Self { signed, id: TransferId([0; 32]), from: from.0, to: to.0, key })
+    }
+}
+
+fn write_account(number: Option<AccountNumber>, address: Address, out: &mut Vec<u8>) {
+    match number {
+        Some(number) => write_number(number.into(), out),
+        None => out.extend(address.0),
+    }
+}
+
+/// With a number, the address is left to be filled in.
+#[inline]
+fn read_account(input: &mut &[u8], is_spelled: bool) -> Option<(Option<AccountNumber>, Address)> {
+    match is_spelled {
+        false => Some((Some(read_number(input)?.try_into().ok()?), Address([0; 32]))),
+        true => Some((None, Address(read_bytes(input)?))),
     }
 }
 
@@ -151,7 +197,10 @@ impl Batch {
     /// Checks all these rows together. A row with a false signature gives `None`.
     pub fn check_all(rows: Vec<Vec<Entry>>, chain: &Chain) -> Vec<Option<Self>> {
         let are_signed = |rows: &[Vec<Entry>]| {
-            let claim = |it: &Entry| (it.signed.transfer.from, it.id, it.signed.signature);
+            let claim =
+                |&Entry { signed: SignedTransfer { ref transfer, signature, signer }, id, .. }| {
+                    (signer.unwrap_or(transfer.from), transfer.serial().message(id), signature)
+                };
             let mut claims = Vec::with_capacity(rows.iter().map(Vec::len).sum());
             claims.extend(rows.iter().flatten().map(claim));
             claims.is_empty() || chain.scheme().verify_transfers(&claims)

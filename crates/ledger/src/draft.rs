@@ -39,7 +39,7 @@ pub struct Draft {
     pub(crate) state: State,
     changes: Changes,
     /// These two are as the transfers so far have left them.
-    records: Records,
+    pub(crate) records: Records,
     burned: u64,
     /// Only once the caller has said which wages are due, or that the body was checked before.
     pub(crate) may_mint: bool,

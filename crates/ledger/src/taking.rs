@@ -1,13 +1,14 @@
 //! C2: making a block of batches. The leader and its voters all run this, and so come to the same body.
 //!
-//! Entries run in the order given, and whatever cannot run is left out. One whose nonce is ahead waits for its
-//! predecessor in the same block. An entry that is left out changes nothing for any other. So a leader, which tries all
-//! the batches that it holds, need cite only those from which it took something.
+//! Entries run in the order given, and whatever cannot run is left out. A plain transfer whose nonce is ahead waits for
+//! its predecessor in the same block. Orders and changes of settings wait for nothing. An entry that is left out changes
+//! nothing for any other. So a leader, which tries all the batches that it holds, need cite only those from which it took
+//! something.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
-use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Transfer};
+use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Serial, Transfer};
 
 use crate::compact::MIN_BYTES;
 use crate::{Batch, Draft, Entry, InvalidBlock};
@@ -61,11 +62,14 @@ impl Draft {
                     continue;
                 };
                 let Some(mut nonce) = self.account(sender).map(|account| account.nonce) else { continue };
-                let mut next = None;
+                let (mut next, is_plain) = (None, matches!(transfer.serial(), Serial::Plain(_)));
                 match transfer.nonce.cmp(&nonce) {
                     Ordering::Less => taken[place].left -= 1,
-                    Ordering::Equal => next = Some((entry, place)),
-                    Ordering::Greater => ahead.push(sender, (entry, place)),
+                    Ordering::Greater if is_plain => ahead.push(sender, (entry, place)),
+                    _ if !is_plain && self.records.has_used(sender, transfer.serial()) => {
+                        taken[place].left -= 1
+                    }
+                    _ => next = Some((entry, place)),
                 }
                 while let Some((entry, place)) = next {
                     let to = entry.numbers()[1].or_else(|| self.number_of(&entry.signed().transfer.to));
@@ -77,7 +81,7 @@ impl Draft {
                         Err(InvalidBlock::TooLong) => return taken,
                         Err(_) => {}
                     }
-                    next = ahead.pop(sender, nonce);
+                    next = is_plain.then(|| ahead.pop(sender, nonce)).flatten();
                 }
             }
         }

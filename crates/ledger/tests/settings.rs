@@ -66,14 +66,35 @@ impl World {
         let mut body = draft.pay(wages);
         let mut add =
             |signed: &SignedTransfer| draft.add(&signed.verify(&self.chain).unwrap(), &mut body, usize::MAX);
-        let held = transfers.iter().map(&mut add).collect();
+        let held = Vec::from_iter(transfers.iter().map(&mut add));
         let (built, checked) =
             (draft.finish(), self.draft().apply_paying(wages, &body, &self.chain).unwrap());
         assert_eq!(
             (built.state.summary(), built.transfers.list()),
             (checked.state.summary(), checked.transfers.list())
         );
+        let mut taken = self.draft();
+        let mut same = taken.pay(wages);
+        taken.take(&[&self.batch(transfers)], &mut same, usize::MAX);
+        // Only in a batch does a plain transfer wait for its predecessor.
+        let may_wait = |(it, &is_held): (&SignedTransfer, &bool)| {
+            !is_held && matches!(it.transfer.serial(), Serial::Plain(1..))
+        };
+        assert!(same == body || transfers.iter().zip(&held).any(may_wait), "a batch makes the same block");
+        let checked = self.draft().apply_paying(wages, &same, &self.chain).unwrap();
+        assert_eq!(taken.finish().state.summary(), checked.state.summary());
         (body, built, held)
+    }
+
+    /// As a validator reads it from a lane. The last account is named by its address.
+    fn batch(&self, transfers: &[SignedTransfer]) -> Batch {
+        let numbered = self.state.summary().accounts - 1;
+        let entries = Vec::from_iter(transfers.iter().map(|&it| Entry::new(it, &self.state, numbered)));
+        let mut row = Vec::new();
+        entries.iter().for_each(|entry| entry.write(&mut row));
+        let read = Entry::read_row(&row, self.chain.id(), self.state.as_ref()).unwrap();
+        assert_eq!(read, entries);
+        Batch::check_all(vec![read], &self.chain).remove(0).unwrap()
     }
 
     fn block(&mut self, transfers: &[SignedTransfer]) -> Vec<bool> {
@@ -123,6 +144,54 @@ fn orders_are_paid_in_any_order_once_each_and_leave_the_nonce_alone() {
         assert_eq!(world.refusal(world.order(0, number, 7)), Some(Refusal::NonceUsed));
     }
     assert_eq!(world.refusal(world.order(0, 3, 1)), None);
+}
+
+#[test]
+fn a_batch_knows_which_of_its_orders_and_changes_may_yet_run() {
+    let mut world = World::choosing(naming(2), 200);
+    let plain = |nonce| Wallet::dev(2).sign_for(world.transfer(Serial::Plain(nonce)));
+    let (stale, ahead) = (world.change(ORDERS, 0, 1), world.change(ORDERS, 5, 1));
+    let orders = [(2, 7), (0, 7), (3, 8)].map(|(key, number)| world.order(key, number, 1));
+    let batch = world.batch(&[&[plain(1), stale, ahead][..], &orders, &[plain(0)]].concat());
+    let (mut draft, mut body) = (world.draft(), Vec::new());
+    assert_eq!(draft.take(&[&batch], &mut body, usize::MAX), [Taken { is_used: true, left: 2 }]);
+    let executed = world.draft().apply(&body, &world.chain).unwrap();
+    let serials = Vec::from_iter(executed.transfers.list().iter().map(Transfer::serial));
+    assert_eq!(serials, [Serial::Order(7), Serial::Plain(0), Serial::Plain(1)]);
+
+    world.state = executed.state;
+    let mut places = Vec::from_iter(0..7);
+    batch.keep_unspent(&mut places, &world.state, Slot(1));
+    assert_eq!(places, [2, 5]);
+}
+
+#[test]
+fn an_entry_is_checked_under_the_key_that_it_names_and_a_malformed_one_never_runs() {
+    let world = World::choosing(naming(2), 200);
+    let check =
+        |signed| Batch::check_all(vec![vec![Entry::new(signed, &world.state, 4)]], &world.chain).remove(0);
+    let order = world.order(2, 1, 1);
+    assert!(check(SignedTransfer { signer: None, ..order }).is_none());
+    assert!(check(SignedTransfer { signer: Some(address(3)), ..order }).is_none());
+
+    let change = world.change(naming(3), 1, 1).transfer;
+    let own_key = SignedTransfer { signer: Some(address(0)), ..world.order(0, 1, 1) };
+    let paying = Wallet::dev(0).sign(Transfer { amount: 1, ..change });
+    for signed in [Wallet::dev(2).sign_for(change), own_key, paying] {
+        let mut body = Vec::new();
+        world.draft().take(&[&check(signed).unwrap()], &mut body, usize::MAX);
+        assert!(body.is_empty(), "{signed:?}");
+    }
+
+    let mut row = Vec::new();
+    Entry::new(order, &world.state, 4).write(&mut row);
+    assert_eq!(row.len(), 64 + 9);
+    let read = |row: &[u8]| Entry::read_row(row, world.chain.id(), world.state.as_ref());
+    for flag in [8, 64, 128] {
+        assert_eq!(read(&[&[row[0] | flag], &row[1..]].concat()), Err(Unreadable::Malformed));
+    }
+    row[8] = 4;
+    assert_eq!(read(&row), Err(Unreadable::Unnumbered(4)));
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! Bodies under rules 9, and the parts of a snapshot that hold accounts' settings.
+//! Bodies and batches under rules 9, and the parts of a snapshot that hold accounts' settings.
 
 use std::sync::LazyLock;
 
-use tessel_ledger::{Balances, Draft, Executed, Page, Record, Replay, Run, State, Transfers, take_back};
+use tessel_ledger::{Balances, Batch, Draft, Entry, Executed, Page, Record, Replay, Run, State};
+use tessel_ledger::{Transfers, take_back};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Change, Choice, Parameters, Payee, Rules, Serial, ShareChange, SignedTransfer};
 use tessel_protocol::{Slot, Transfer, Wallet, encode};
@@ -62,8 +63,20 @@ pub fn settings(input: &[u8]) -> bool {
         }
         Some((6, bytes)) => binary::<Change>(bytes).map(|it| it.check(chain)).is_some(),
         Some((7, bytes)) => str::from_utf8(bytes).is_ok_and(|text| Payee::entered(text).is_ok()),
+        Some((8, bytes)) => row(bytes),
         _ => false,
     }
+}
+
+/// Whatever is taken from a batch makes a valid block.
+fn row(bytes: &[u8]) -> bool {
+    let Story { chain, before, wage, .. } = &*STORY;
+    let Ok(entries) = Entry::read_row(bytes, chain.id(), before.as_ref()) else { return false };
+    let (batches, mut draft) = (Batch::check_all(vec![entries], chain), Draft::new(before, chain, SLOT));
+    let mut taken = draft.pay(&[*wage]);
+    draft.take(&Vec::from_iter(batches.iter().flatten()), &mut taken, usize::MAX);
+    assert!(body(&taken), "what is taken is valid");
+    draft.transfers() > 1
 }
 
 /// A store also adds up bodies that are damaged, and finds that out only from the result.
@@ -88,10 +101,12 @@ fn body(bytes: &[u8]) -> bool {
 }
 
 pub fn settings_seeds() -> Vec<Vec<u8>> {
-    let Story { chain, signed, body, after, .. } = &*STORY;
+    let Story { chain, before, signed, body, after, .. } = &*STORY;
     let (chunk, record) =
         (after.chunk(0).expect("there are accounts"), after.records().get(PAYER).expect("it has one"));
     let share = Some(ShareChange { from: 50, to: 9 });
+    let entries =
+        Vec::from_iter(signed.iter().zip(0..).map(|(&it, place)| Entry::new(it, before, place % 4)));
     let seeds = [
         body.clone(),
         encode(&chunk.pages()[0]),
@@ -101,6 +116,7 @@ pub fn settings_seeds() -> Vec<Vec<u8>> {
         encode(&signed[3]),
         encode(&Change { share, ..fixture::change(chain, *chain.parameters()) }),
         Payee { address: signed[0].transfer.from, tag: Some(7) }.to_string().into(),
+        Entry::write_rows(entries.iter(), usize::MAX).remove(0).0,
     ];
     (0..).zip(seeds).map(|(kind, seed)| [&[kind][..], &seed].concat()).collect()
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tessel_ledger::{Batch, Entry, Unreadable};
-use tessel_protocol::{Height, Signers, Time, TransferId, ValidatorId, Wallet};
+use tessel_protocol::{Height, Signers, Time, ValidatorId, Wallet};
 
 use self::groups::Groups;
 pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
@@ -62,10 +62,6 @@ pub(crate) struct Packer {
     seen: HashMap<u64, (Height, bool)>,
     /// They have sent a false signature, or bytes that spell no transfer.
     liars: BTreeSet<ValidatorId>,
-}
-
-fn short(id: TransferId) -> u64 {
-    u64::from_le_bytes(id.0.as_chunks().0[0])
 }
 
 impl Packer {
@@ -131,7 +127,7 @@ impl Packer {
 
     pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
         for entry in held.batch.entries() {
-            let seen = self.seen.entry(short(entry.id())).or_insert((held.height, false));
+            let seen = self.seen.entry(entry.fingerprint()).or_insert((held.height, false));
             if !seen.1 || held.id.packer == me {
                 *seen = (held.height, held.id.packer == me);
             }
@@ -241,7 +237,7 @@ impl Packer {
             height + lifetime / 2 > view.head && (is_own || !parcel.is_again)
         };
         entries.retain(|entry| {
-            !self.seen.get(&short(entry.id())).is_some_and(is_in_a_lane)
+            !self.seen.get(&entry.fingerprint()).is_some_and(is_in_a_lane)
                 && !entry.is_spent(&view.state, view.closed)
         });
         Some(entries)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessel_lanes::{Message, packers};
-use tessel_protocol::{Slot, ValidatorId, fixture};
+use tessel_protocol::{Slot, ValidatorId, Wallet, fixture};
 
 use crate::net::Net;
 
@@ -18,6 +18,18 @@ fn everyone_holds_each_transfer_once_however_often_it_is_offered() {
         }
         net.expect_all_to_hold(&transfers);
     }
+}
+
+#[test]
+fn a_strangers_signature_on_a_transfer_does_not_keep_its_owners_out() {
+    let mut net = Net::new(4);
+    let own = net.transfers(0..1)[0];
+    let copies = [Wallet::dev(1).sign_for(own.transfer), Wallet::dev(2).sign_for(own.transfer), own];
+    for copy in copies.iter().chain(&copies) {
+        net.offer(ValidatorId(3), &[*copy]);
+        net.run(200, |_| true);
+    }
+    net.expect_all_to_hold(&copies);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! What the settings of its two accounts demand of a transfer. Blocks and the nodes that admit it share these rules.
 
-use tessel_protocol::{Address, Chain, Fees, Rules, Serial, SignedTransfer, Slot, Transfer};
+use tessel_protocol::{AccountNumber, Address, Chain, Fees, Rules, Serial, SignedTransfer, Slot, Transfer};
 
-use super::Record;
+use super::{Record, Records};
 use crate::{Refusal, State};
 
 /// For a transfer that is not plain, or that a spending key has signed. `needed` is what its fee must be in any case, and
@@ -55,7 +55,27 @@ pub(crate) fn check_tag<'a>(
     if is_missing { Err(Refusal::TagMissing) } else { Ok(()) }
 }
 
+impl Records {
+    /// Whether the account has made this change or paid this order. Its plain nonce is not kept here.
+    pub(crate) fn has_used(&self, account: AccountNumber, serial: Serial) -> bool {
+        self.get(account).is_some_and(|record| match serial {
+            Serial::Plain(_) => false,
+            Serial::Settings(number) => number < record.changes,
+            Serial::Order(number) => record.used.contains(number),
+        })
+    }
+}
+
 impl State {
+    /// Whether a transfer of the account has taken this place in its series, which no other then ever can.
+    #[inline]
+    pub fn has_used(&self, account: AccountNumber, serial: Serial) -> bool {
+        match serial {
+            Serial::Plain(nonce) => self.get(account).is_some_and(|it| nonce < it.nonce),
+            _ => self.records().has_used(account, serial),
+        }
+    }
+
     /// Why accounts' settings keep a node from taking a transfer, if this is the final state. Its slot, a plain nonce,
     /// and whether it covers the least fees are for the caller. A tag is demanded at once, though blocks give notice.
     pub fn check_settings(&self, chain: &Chain, signed: &SignedTransfer) -> Result<(), Refusal> {
