@@ -35,15 +35,15 @@ impl Signer {
 
     /// The witness of a sound record that is still in an earlier epoch.
     pub fn witness_to_carry(&self) -> Option<Checkpoint> {
-        self.witness().filter(|_| self.record_is_earlier())
+        self.view().witness_to_carry()
     }
 
     /// Whether a sound record was left in an earlier epoch, since it had been made by rejoining and had no witness yet.
     pub fn record_lacks_a_witness(&self) -> bool {
-        self.record_is_earlier() && self.witness().is_none()
+        self.view().lacks_a_witness()
     }
 
-    fn record_is_earlier(&self) -> bool {
+    pub(crate) fn record_is_earlier(&self) -> bool {
         self.record.history().is_ok_and(|it| it.epoch_number() < self.chain.epoch().number)
     }
 

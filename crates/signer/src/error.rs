@@ -39,6 +39,10 @@ pub enum SignerError {
     Version(u32),
     #[error("the key is not the one that the genesis lists for validator {0}: check the key file")]
     WrongKey(ValidatorId),
+    #[error("the remote signer has not answered this node")]
+    NoAnswer,
+    #[error("{0}")]
+    Refused(String),
 }
 
 // Not derived: that would make the cause a source too, and a report would quote it twice.
@@ -58,6 +62,8 @@ impl SignerError {
                 | Self::UnsafeVote { .. }
                 | Self::UnsafeProposal { .. }
                 | Self::TooEarly { .. }
+                | Self::NoAnswer
+                | Self::Refused(_)
         )
     }
 }

@@ -1,0 +1,281 @@
+//! A remote signer, against nodes that lie, repeat themselves and overlap.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tessel_protocol::fixture::{self, Credulous, checkpoint, finalize, justify};
+use tessel_protocol::{Chain, Handover, Marks, Parameters, Round, Statement, ValidatorId, Vote};
+use tessel_signer::remote::{Call, Ending, Errand, Order, Pulse, Reply, Served, Service, Session};
+use tessel_signer::{Answer, Assurance, MemoryMedium, Request, Signer};
+
+const ME: ValidatorId = ValidatorId(0);
+
+struct Rig {
+    service: Service,
+    chain: Arc<Chain>,
+    disk: MemoryMedium,
+    run: u64,
+}
+
+fn genesis() -> Arc<Chain> {
+    Chain::new(fixture::genesis_with(4, Parameters::DEFAULT.with_epoch_slots(5))).unwrap().into()
+}
+
+fn open(chain: &Arc<Chain>, disk: &MemoryMedium) -> Signer {
+    Signer::open(chain.at_genesis().clone().into(), ME, Box::new(fixture::key(0)), Box::new(disk.clone()))
+        .unwrap()
+}
+
+fn closing(chain: &Chain, round: u32) -> Handover {
+    fixture::handover(chain, fixture::header(chain, None, round), chain.next_terms(), 0)
+}
+
+impl Rig {
+    fn on(chain: Arc<Chain>, has_record: bool, may_rejoin: bool) -> Self {
+        let disk = MemoryMedium::default();
+        let mut signer = open(&chain, &disk);
+        if has_record {
+            signer.found().unwrap();
+        }
+        Self { service: Service::new(signer, 0, may_rejoin), chain, disk, run: 0 }
+    }
+
+    fn founded() -> Self {
+        Self::on(genesis(), true, false)
+    }
+
+    /// With no mirror, as after a reboot.
+    fn restart(&mut self) {
+        self.run += 1 << 32;
+        self.service = Service::new(open(&self.chain, &self.disk), self.run, false);
+    }
+
+    fn pulse(&mut self, node: u64, pulse: Pulse) -> Option<Session> {
+        let Ok(Reply::Session(session)) = self.service.handle(node, Call::Pulse(pulse)) else { panic!() };
+        session
+    }
+
+    fn seize(&mut self, node: u64) -> Session {
+        (0..100).find_map(|_| self.pulse(node, Pulse::default())).unwrap()
+    }
+
+    fn errand(&self, session: Session, ended: Option<u32>, order: Order) -> Errand {
+        let ending = ended.map(|round| Ending::Certified(fixture::quorum(&self.chain, finalize(round, 0))));
+        Errand { session, epoch: self.chain.epoch().id(), ending, order }
+    }
+
+    fn send(&mut self, node: u64, errand: Errand) -> Option<Served> {
+        match self.service.handle(node, Call::Errand(errand.into())).unwrap() {
+            Reply::Served(served) => Some(*served),
+            _ => None,
+        }
+    }
+
+    fn order(&mut self, ended: Option<u32>, order: Order) -> Result<Answer, String> {
+        let session = self.seize(0);
+        self.send(0, self.errand(session, ended, order)).unwrap().answer
+    }
+
+    fn ask(&mut self, ended: Option<u32>, request: Request) -> Result<Answer, String> {
+        self.order(ended, Order::Ask(request))
+    }
+
+    fn marks(&self) -> Option<Marks> {
+        self.service.signer().marks()
+    }
+}
+
+#[test]
+fn an_errand_of_an_earlier_session_is_not_served_even_if_its_node_is_active_again() {
+    let mut rig = Rig::founded();
+    let first = rig.seize(0);
+    let late = rig.errand(first, None, Order::Ask(Request::SignVote(justify(0, 1, 0))));
+    rig.seize(1);
+    assert_eq!(rig.send(0, late.clone()), None);
+    rig.seize(0);
+    assert_eq!(rig.send(0, late.clone()), None);
+    rig.restart();
+    rig.seize(0);
+    assert_eq!((rig.send(0, late), rig.marks()), (None, Some(Marks::default())));
+}
+
+#[test]
+fn a_standby_takes_over_only_from_a_node_that_is_silent_behind_or_unheard() {
+    let at = |round| Pulse { round: Round(round), ..Pulse::default() };
+    let pulses_until_it_does = |active: &dyn Fn(u32) -> Option<Pulse>, standby: &dyn Fn(u32) -> Pulse| {
+        let mut rig = Rig::founded();
+        rig.seize(0);
+        (1..1_000).find(|&beat| {
+            active(beat).into_iter().for_each(|pulse| _ = rig.pulse(0, pulse));
+            rig.pulse(1, standby(beat)).is_some()
+        })
+    };
+    let unheard = |beat| Some(Pulse { is_unheard: true, ..at(beat) });
+    assert_eq!(pulses_until_it_does(&|beat| Some(at(beat)), &|beat| at(beat + 3)), None);
+    assert_eq!(pulses_until_it_does(&|_| None, &at), Some(10));
+    assert_eq!(pulses_until_it_does(&|beat| Some(at(beat.min(300))), &at), Some(311));
+    assert_eq!(pulses_until_it_does(&unheard, &at), Some(200), "peers need time to move");
+    assert_eq!(pulses_until_it_does(&|_| unheard(5), &|_| at(5)), None, "the whole chain stands");
+}
+
+#[test]
+fn after_a_restart_the_node_that_peers_send_to_goes_first() {
+    let mut rig = Rig::founded();
+    assert_eq!(rig.pulse(1, Pulse::default()), None);
+    assert!(rig.pulse(0, Pulse { was_active: true, ..Pulse::default() }).is_some());
+    assert_eq!(rig.pulse(1, Pulse { was_active: true, ..Pulse::default() }), None);
+}
+
+#[test]
+fn only_a_true_certificate_ends_a_round() {
+    let mut rig = Rig::founded();
+    let (session, vote) = (rig.seize(0), Request::SignVote(justify(0, 6, 0)));
+    let ending = Some(Ending::Certified(fixture::certificate(&rig.chain, finalize(5, 0), [0, 1])));
+    let errand = Errand { ending, ..rig.errand(session, None, Order::Ask(vote)) };
+    assert!(rig.send(0, errand).unwrap().answer.is_err() && rig.ask(None, vote).is_err());
+    assert!(rig.ask(Some(5), vote).is_ok());
+}
+
+#[test]
+fn no_request_takes_the_record_far_beyond_the_last_certificate() {
+    let requests = |round| {
+        let (round, none) = (Round(round), Marks::default());
+        [
+            Request::NoteSkip(round),
+            Request::SignSkip(round),
+            Request::NoteHeld(round),
+            Request::Rejoin { floor: none, kept: round },
+            Request::Rejoin { floor: Marks { source: round.number(), ..none }, kept: Round(0) },
+            Request::MirrorFloor(Marks { target: round.number(), ..none }),
+            Request::MirrorFloor(Marks { proposal: round, ..none }),
+        ]
+    };
+    for (round, is_served) in [(14, true), (15, false), (u32::MAX, false)] {
+        for request in requests(round) {
+            assert_eq!(Rig::founded().ask(Some(5), request).is_ok(), is_served, "{request:?}");
+        }
+    }
+}
+
+#[test]
+fn a_record_is_begun_on_a_nodes_word_only_if_the_operator_allows_it_and_only_once() {
+    let (floor, met) = (Marks::floor(Round(5), Round(5)), checkpoint(4, 0));
+    let rejoin = Request::Rejoin { floor, kept: Round(5) };
+    let mut rig = Rig::on(genesis(), false, false);
+    for request in [rejoin, Request::Raise(floor), Request::Cross(met), Request::StandBy(met)] {
+        assert!(rig.ask(Some(5), request).is_err() && rig.marks().is_none(), "{request:?}");
+    }
+
+    let mut rig = Rig::on(genesis(), false, true);
+    assert!(rig.ask(Some(5), Request::Cross(met)).is_err());
+    rig.ask(None, rejoin).unwrap();
+    rig.ask(None, Request::NoteWitness(met)).unwrap();
+    rig.order(None, Order::GiveUp(fixture::quorum(&rig.chain, finalize(8, 0)))).unwrap();
+    assert!(rig.ask(None, rejoin).is_err() && rig.marks().is_none());
+}
+
+#[test]
+fn a_record_is_given_up_only_for_a_true_signature_that_it_lacks() {
+    let mut rig = Rig::founded();
+    let (chain, lacked) = (Arc::clone(&rig.chain), finalize(8, 0));
+    rig.ask(None, Request::SignVote(justify(0, 1, 0))).unwrap();
+    let others = fixture::certificate(&chain, lacked, [1, 2, 3]);
+    let mut forged = fixture::quorum(&chain, lacked);
+    forged.signature = others.signature;
+    for proof in [others, forged, fixture::quorum(&chain, justify(0, 1, 0))] {
+        assert!(rig.order(None, Order::GiveUp(proof)).is_err() && rig.marks().is_some());
+    }
+    rig.order(None, Order::GiveUp(fixture::quorum(&chain, lacked))).unwrap();
+    assert_eq!(rig.marks(), None);
+}
+
+#[test]
+fn a_node_that_is_an_epoch_behind_has_nothing_signed_in_the_next() {
+    let mut rig = Rig::founded();
+    let (earlier, handover) = (Arc::clone(&rig.chain), closing(&rig.chain, 7));
+    let mut false_one = handover.clone();
+    false_one.terms.left.push(ValidatorId(3));
+    assert!(rig.order(None, Order::Follow(false_one.into())).is_err());
+    rig.order(None, Order::Follow(handover.clone().into())).unwrap();
+    rig.chain = earlier.after(&handover).unwrap().into();
+    rig.order(None, Order::Carry).unwrap();
+
+    // Rounds go on after a closing block, and the next epoch counts them again.
+    let (later, vote) = (std::mem::replace(&mut rig.chain, earlier), Request::SignVote(justify(7, 8, 0)));
+    assert!(rig.ask(None, vote).is_err());
+    rig.chain = later;
+    assert!(rig.ask(None, vote).is_ok());
+}
+
+#[test]
+fn a_nodes_challenge_does_not_make_a_rebooted_signer_sure() {
+    let (mut rig, cross) = (Rig::founded(), Request::Cross(checkpoint(0, 0)));
+    assert!(rig.ask(None, cross).is_ok());
+    rig.restart();
+    assert!(rig.ask(None, cross).is_err());
+    assert_eq!(rig.service.signer().assurance(), Assurance::Unsure);
+}
+
+/// Both nodes are hostile, and any certificate that they show is believed.
+#[test]
+fn no_two_signatures_conflict_whatever_two_nodes_ask_across_restarts_and_handovers() {
+    let founding = fixture::genesis_with(1, Parameters::DEFAULT.with_epoch_slots(5));
+    let mut chains = vec![Arc::new(Chain::with_scheme(founding, Box::new(Credulous)).unwrap())];
+    let mut handovers = Vec::new();
+    for epoch in 0..2 {
+        handovers.push(closing(&chains[epoch], 20 * (epoch as u32 + 1)));
+        chains.push(chains[epoch].after(&handovers[epoch]).unwrap().into());
+    }
+    let mut counts = [0; 3];
+    for seed in 0..20 {
+        let (mut rng, mut rig) = (StdRng::seed_from_u64(seed), Rig::on(Arc::clone(&chains[0]), true, false));
+        let (mut signed, mut sent) = (Vec::<(u32, Statement)>::new(), Vec::<Errand>::new());
+        for step in 0..600u32 {
+            let (node, epoch) = (rng.random_range(0..2), rng.random_range(0..=step as usize / 200));
+            let (round, branch) = (step / 10 + rng.random_range(1..5), rng.random_range(0..2));
+            let (source, met) = (rng.random_range(round.saturating_sub(4)..round), checkpoint(round, branch));
+            let floor = Marks::floor(Round(source / 2), Round(source / 2));
+            let order = match rng.random_range(0..16) {
+                0 if rng.random_bool(0.3) => {
+                    rig.restart();
+                    continue;
+                }
+                1 | 2 if epoch > 0 => Order::Follow(handovers[epoch - 1].clone().into()),
+                3 => Order::Carry,
+                4 => Order::Ask(Request::Rejoin { floor, kept: Round(source) }),
+                5 => Order::Ask(
+                    *[Request::Raise(floor), Request::Cross(met), Request::StandBy(met)]
+                        .choose(&mut rng)
+                        .unwrap(),
+                ),
+                6 | 7 => Order::Ask(Request::SignProposal(met)),
+                8 | 9 => Order::Ask(Request::SignVote(finalize(round, branch))),
+                _ => Order::Ask(Request::SignVote(justify(source, round, branch))),
+            };
+            let session = rig.seize(node);
+            let ending = Some(Ending::Certified(fixture::quorum(&chains[epoch], finalize(round, 0))));
+            sent.push(Errand { session, epoch: chains[epoch].epoch().id(), ending, order });
+            let errand = if rng.random_bool(0.2) { sent.choose(&mut rng) } else { sent.last() }.unwrap();
+            let served = rig.send(node, Errand { session, ..errand.clone() }).unwrap();
+            let statement = match (&errand.order, served.answer) {
+                (&Order::Ask(Request::SignVote(vote)), Ok(_)) => Statement::Vote(vote),
+                (&Order::Ask(Request::SignProposal(block)), Ok(_)) => Statement::Proposal(block),
+                _ => continue,
+            };
+            let same_epoch = signed.iter().filter(|it| it.0 == served.epoch.number);
+            same_epoch
+                .for_each(|(_, earlier)| assert!(!conflict(earlier, &statement), "seed {seed}, step {step}"));
+            signed.push((served.epoch.number, statement));
+            counts[served.epoch.number as usize] += 1;
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 50), "too little was signed: {counts:?}");
+}
+
+fn conflict(a: &Statement, b: &Statement) -> bool {
+    match (a, b) {
+        (Statement::Vote(a), Statement::Vote(b)) => Vote::conflict(a, b).is_some(),
+        (Statement::Proposal(a), Statement::Proposal(b)) => a.round == b.round && a != b,
+        _ => false,
+    }
+}
