@@ -63,7 +63,12 @@ impl Approvals {
     }
 
     /// Time goes by the last final block, on which validators agree whatever their clocks say.
-    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, sign: impl FnOnce(&Approval) -> Share) {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        sign: impl FnOnce(&Approval) -> Option<Share>,
+    ) {
         // A change of the share alone leaves the parameters as they were, so only the registry shows that it was made.
         let is_due = |change: &Change| {
             let registry = || blocks.registry(blocks.root().header.as_deref());
@@ -77,8 +82,8 @@ impl Approvals {
         let slot = blocks.anchor().date(&cx.chain).slot;
         if let Some((approval, me)) = own.map(|change| Approval::new(change, slot)).zip(cx.peers.me())
             && self.told.is_none_or(|(turn, told)| turn != cx.turn() || is_news(cx, slot, told, approval))
+            && let Some(share) = sign(&approval)
         {
-            let share = sign(&approval);
             self.told = Some((cx.turn(), approval));
             self.on_approval(cx, me, approval, share);
             cx.send(Recipients::Everyone, Message::Approval { approval: approval.into(), share });

@@ -32,7 +32,7 @@ impl Rig {
         let Bench { cx, blocks, .. } = &mut self.bench;
         let chain = Arc::clone(&cx.chain);
         cx.now = cx.now + 1_000;
-        self.approvals.review(cx, blocks, |it| fixture::key(0).sign(&chain.message(&it.statement())));
+        self.approvals.review(cx, blocks, |it| Some(fixture::key(0).sign(&chain.message(&it.statement()))));
         let effects = self.bench.effects();
         let sent = effects.sent().len();
         for outcome in effects.run_jobs() {

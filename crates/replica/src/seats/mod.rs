@@ -19,7 +19,7 @@ use tessel_ledger::State;
 use tessel_protocol::{
     Chain, Enactment, Evidence, Operation, Registry, Rules, SeatRequest, Slot, ValidatorId, Verified,
 };
-use tessel_signer::Signer;
+use tessel_signer::Signatory;
 
 use self::fetching::Fetching;
 use self::presence::Presence;
@@ -142,7 +142,7 @@ impl Seats {
         &mut self,
         cx: &mut Context,
         blocks: &Blocks,
-        signer: Option<&Signer>,
+        signer: Option<&Signatory>,
         leaders: impl FnOnce(&Context) -> Vec<ValidatorId>,
     ) {
         let Some(footing) = Footing::of(cx, blocks) else { return };
@@ -164,9 +164,9 @@ impl Seats {
     }
 
     /// E10.
-    fn answer(&mut self, cx: &mut Context, registry: &Registry, signer: &Signer, leaders: &[ValidatorId]) {
+    fn answer(&mut self, cx: &mut Context, registry: &Registry, signer: &Signatory, leaders: &[ValidatorId]) {
         if let Some(me) = cx.peers.me().filter(|me| !registry.present.contains(me)) {
-            let share = signer.sign_presence();
+            let Some(share) = signer.sign_presence() else { return };
             self.presence.on_answer(cx, me, share);
             cx.send(Recipients::Some(leaders.into()), Message::Present(share));
         } else if registry.candidate(&signer.vote_key()).is_some_and(|it| !it.ready)
@@ -187,9 +187,10 @@ impl Seats {
 
 /// E7: a leaver may be the only one to hold the certificates that closed its epoch, and without it the others may have no
 /// quorum there. So it shows them to the new set in every slot, until it has seen that make a block final.
-pub fn bid_farewell(cx: &mut Context, blocks: &Blocks, signer: &Signer) -> Step {
+pub fn bid_farewell(cx: &mut Context, blocks: &Blocks, signer: &Signatory) -> Step {
     let closed = cx.chain.epoch().number.checked_sub(1).and_then(|it| cx.chain.in_epoch(it));
     if let Some(closed) = closed.filter(|_| blocks.anchor().checkpoint == cx.chain.origin())
+        && signer.is_on_duty()
         && signer.seat().is_none()
         && closed.members().number_of(&signer.vote_key()).is_some()
     {

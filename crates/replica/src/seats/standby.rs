@@ -5,11 +5,11 @@
 //! So does the only member of a chain, if its store has lost what it needs.
 
 use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
-use tessel_signer::Signer;
+use tessel_signer::Signatory;
 
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::interface::Step;
+use crate::interface::{Doubt, Step};
 
 /// A member that is behind tries its other link once it has got no further for so long.
 const PATIENCE_SLOTS: u32 = 3;
@@ -18,7 +18,7 @@ const ANSWER_SLOTS: u32 = 1;
 
 pub struct Standby {
     /// `None` while the validator has it, and for a plain follower.
-    pub signer: Option<Signer>,
+    pub signer: Option<Signatory>,
     pub upstreams: u16,
     /// The latest epoch that the host has verified handovers to.
     horizon: u32,
@@ -27,7 +27,7 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(signer: Option<Signer>, upstreams: u16, now: Time) -> Self {
+    pub fn new(signer: Option<Signatory>, upstreams: u16, now: Time) -> Self {
         Self { signer, upstreams, horizon: 0, progress: ([Height(0); 2], now) }
     }
 
@@ -75,6 +75,11 @@ impl Standby {
     /// Whether the key has no seat, and there is nobody to follow.
     pub fn is_stranded(&self) -> bool {
         self.signer.is_some() && self.upstreams == 0
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        let signer = self.signer.as_ref().filter(|_| self.is_stranded())?;
+        Some(if signer.is_on_duty() { Doubt::Unseated } else { Doubt::OffDuty })
     }
 
     /// E6: this final block met a challenge of this run.

@@ -2,7 +2,7 @@
 
 use tessel_consensus::witnesses_needed;
 use tessel_protocol::{Role, Round};
-use tessel_signer::{Assurance, Signer};
+use tessel_signer::{Assurance, Signatory};
 
 use super::{Successors, Validator, unless_refused};
 use crate::chain::Blocks;
@@ -27,7 +27,7 @@ impl Validator {
         Self::vouch_for(&mut self.signer, word)
     }
 
-    pub fn vouch_for(signer: &mut Signer, word: Assurance) -> Step {
+    pub fn vouch_for(signer: &mut Signatory, word: Assurance) -> Step {
         unless_refused(signer.vouch(word)).map(drop)
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tessel_consensus::{Highest, Input};
 use tessel_protocol::{Checkpoint, Marks};
-use tessel_signer::Signer;
+use tessel_signer::Signatory;
 use tessel_store::StoreError;
 
 use super::questions::Questions;
@@ -22,7 +22,7 @@ fn is_witnessed(cx: &Context, blocks: &Blocks, witness: Option<Checkpoint>) -> R
 }
 
 /// Whether the store's headers begin after the witness of a record that has yet to be carried.
-fn lacks_witness(blocks: &Blocks, signer: &Signer) -> Result<bool, Fault> {
+fn lacks_witness(blocks: &Blocks, signer: &Signatory) -> Result<bool, Fault> {
     let Some(witness) = signer.witness_to_carry() else { return Ok(false) };
     Ok(blocks
         .store()
@@ -32,9 +32,9 @@ fn lacks_witness(blocks: &Blocks, signer: &Signer) -> Result<bool, Fault> {
 
 impl Validator {
     /// Takes a signer to the epoch that the store is in. Its record goes with it if its witness is on this branch.
-    pub fn bring(cx: &Context, blocks: &Blocks, signer: &mut Signer) -> Step {
+    pub fn bring(cx: &Context, blocks: &Blocks, signer: &mut Signatory) -> Step {
         let is_witnessed = is_witnessed(cx, blocks, signer.witness())?;
-        Ok(signer.enter(Arc::clone(&cx.chain), is_witnessed)?)
+        Ok(signer.enter(Arc::clone(&cx.chain), is_witnessed, |closed| blocks.store().handover(closed))?)
     }
 
     /// Whether the record's witness, which lay among the headers that a checkpoint left out, has now come and is on this branch.
@@ -60,12 +60,12 @@ impl Validator {
         Ok(())
     }
 
-    pub fn signer(&self) -> &Signer {
+    pub fn signer(&self) -> &Signatory {
         &self.signer
     }
 
     /// The node goes on as a follower.
-    pub fn into_signer(self) -> Signer {
+    pub fn into_signer(self) -> Signatory {
         self.signer
     }
 

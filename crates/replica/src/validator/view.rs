@@ -1,14 +1,14 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_signer::{Assurance, Loss, Signer};
+use tessel_signer::{Assurance, Loss, Signatory};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
 /// What a transfer between two known accounts takes in a body.
 const USUAL_TRANSFER_BYTES: usize = 75;
 
-pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
+pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
