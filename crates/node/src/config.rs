@@ -5,6 +5,7 @@
 //! validator.key         private to its owner
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
+//! data/nodes/           at a remote signer, a file for each node that may use it
 //! data/approval.json    the change that this validator approves, from `tessel upgrade approve`
 //! data/addresses        where peers have moved to, which any that it can reach tells again
 //! data/addresses.last   where each peer has been, since an old image of it may boot there
@@ -25,7 +26,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_client::Endpoint;
 use tessel_ledger::State;
@@ -132,6 +133,10 @@ pub enum LogFormat {
 #[serde(deny_unknown_fields)]
 pub struct ValidatorConfig {
     pub key: PathBuf,
+    /// The `HOST:PORT` of `tessel signer serve`. `key` is then a file from `tessel signer admit`.
+    // It keeps the vote key off this machine, and allows a standby. Off, since it needs a second machine, and each
+    // signature takes a round trip. Set it where the key must not face the internet. See journal/463.
+    pub signer: Option<String>,
     pub peers: PathBuf,
     /// Where datagrams are received.
     pub udp: SocketAddr,
@@ -170,6 +175,7 @@ impl Config {
         let (key, peers) = (KEY_FILE.into(), shared.join(PEERS_FILE));
         let validator = ValidatorConfig {
             key,
+            signer: None,
             peers,
             udp,
             address: None,
@@ -234,6 +240,18 @@ impl Config {
             "an archive starts at the genesis: remove checkpoint"
         );
         if let Some(validator) = &config.validator {
+            if let Some(signer) = &validator.signer {
+                let has_port = signer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+                ensure!(has_port, "signer must be the HOST:PORT of `tessel signer serve`");
+                ensure!(
+                    validator.address.is_none(),
+                    "remove address: with a signer, the node's key file has it"
+                );
+                ensure!(
+                    !validator.never_restored,
+                    "remove never_restored: a signer takes no node's word on its disk"
+                );
+            }
             ensure!(validator.pace_mbit_s >= 10, "pace_mbit_s must be at least 10");
             ensure!((5..=1_000).contains(&validator.fetch_mbit_s), "fetch_mbit_s must be from 5 to 1000");
             ensure!(
@@ -406,7 +424,15 @@ impl Config {
     }
 
     pub fn keys(&self) -> Result<Keys> {
+        self.require_own_signer()?;
         Keys::read(&self.validator.as_ref().context("this node is a follower, and has no keys")?.key)
+    }
+
+    pub fn require_own_signer(&self) -> Result<()> {
+        let remote = self.validator.as_ref().and_then(|it| it.signer.as_ref());
+        remote.map_or(Ok(()), |it| {
+            bail!("this node's key and signing record are at its signer, {it}: run this there")
+        })
     }
 
     /// Locks the signing record. That fails while a node runs on it.

@@ -1,12 +1,14 @@
 //! A validator's key file.
 
-use std::{env, path::Path};
+use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail};
-use tessel_network::NetworkSecret;
+use tessel_network::{NetworkSecret, directory::Announcement};
 use tessel_protocol::{Chain, Hash, ValidatorEntry, ValidatorId, bls};
 
+use crate::config::ValidatorConfig;
 use crate::keystore::{Keystore, Password};
+use crate::remote::NodeKey;
 use crate::{files, password, seed};
 
 /// Names the file that holds the keystore's password. Without it, the password is the empty one.
@@ -93,11 +95,15 @@ impl Keys {
     }
 
     pub fn network_secret(&self) -> NetworkSecret {
+        NetworkSecret::from_seed(&self.network_seed())
+    }
+
+    pub(crate) fn network_seed(&self) -> [u8; 32] {
         let seed = match &self.0 {
             Root::VoteKey(key) => Hash::of("tessel/network-key-of-vote-key", &key.to_bytes()),
             Root::Seed(seed) => Hash::of("tessel/network-key", seed),
         };
-        NetworkSecret::from_seed(&seed.0)
+        seed.0
     }
 
     /// What to publish in order to be included in a genesis.
@@ -120,6 +126,43 @@ impl Keys {
         found
             .map(|(id, _)| id)
             .context("the genesis lists no validator with these keys; is it the right genesis? A key that joins later needs upstreams to follow")
+    }
+}
+
+/// What a node shows to its peers.
+pub(crate) enum Credentials {
+    Own(Keys),
+    Remote(Box<NodeKey>),
+}
+
+impl Credentials {
+    pub fn read(config: &ValidatorConfig, chain: &Chain) -> Result<Self> {
+        match config.signer {
+            None => Keys::read(&config.key).map(Self::Own),
+            Some(_) => Ok(Self::Remote(NodeKey::read(&config.key, chain.id())?.into())),
+        }
+    }
+
+    pub fn vote_key(&self) -> bls::PublicKey {
+        match self {
+            Self::Own(keys) => keys.vote_key().public_key(),
+            Self::Remote(key) => key.vote_key,
+        }
+    }
+
+    pub fn network_secret(&self) -> NetworkSecret {
+        match self {
+            Self::Own(keys) => keys.network_secret(),
+            Self::Remote(key) => key.network_secret(),
+        }
+    }
+
+    /// A node with a remote signer always announces the address that it was admitted with.
+    pub fn announcement(&self, chain: &Chain, address: Option<SocketAddr>) -> Option<Announcement> {
+        match self {
+            Self::Own(keys) => Announcement::sign(chain, &keys.vote_key(), address?),
+            Self::Remote(key) => Some(key.announcement),
+        }
     }
 }
 

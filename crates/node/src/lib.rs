@@ -22,6 +22,7 @@ mod notices;
 pub mod overrides;
 pub mod password;
 mod ports;
+pub mod remote;
 mod retirement;
 mod runtime;
 mod salvage;

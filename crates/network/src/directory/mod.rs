@@ -203,6 +203,11 @@ impl Directory {
         self.announcement = self.announcement.or_else(sign);
     }
 
+    /// Greets every peer as at a start.
+    pub fn greet_everyone(&mut self, now: Instant) {
+        self.peers.iter_mut().for_each(|peer| (peer.greet_at, peer.unsettled) = (Peer::new(now).greet_at, 0));
+    }
+
     /// Another address than its own, if a third or more of the validators send this one's messages there.
     pub fn displaced_to(&self) -> Option<SocketAddr> {
         let me = &self.peers[self.me.index()];

@@ -289,7 +289,7 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
             notice = notices.recv() => notice,
             _ = sweep.tick() => {
                 // With no seat and no upstream, it can neither pass a transfer on nor learn its end.
-                if matches!(api.node.status().doubt, Some(Doubt::Unseated)) {
+                if matches!(api.node.status().doubt, Some(Doubt::Unseated | Doubt::OffDuty)) {
                     desk.dismiss_all(&Refusal::CatchingUp.into());
                 }
                 desk.sweep();

@@ -62,6 +62,7 @@ impl Link {
                 .inbox
                 .ignore(Senders::Validators, self.upstreams.as_ref().map_or(0, |it| it.clients().len())),
         }
+        self.validators().into_iter().for_each(|peers| peers.greet_everyone());
         // Only now, since what the members have sent a newcomer so far waits in its socket.
         if let Some(me) = self.berth.as_ref().and_then(|it| it.number(chain))
             && let Some(berth) = self.berth.take()

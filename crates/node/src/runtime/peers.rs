@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tessel_client::{Upstream, Validators};
-use tessel_network::directory::{Announcement, Directory, Sounded};
+use tessel_network::directory::{Directory, Sounded};
 use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions, bind_udp};
 use tessel_protocol::{Chain, MAX_VALIDATORS, Registry, ValidatorId, encode};
@@ -23,17 +23,17 @@ use super::inbox::{Letter, Senders};
 use super::lanes::Lanes;
 use super::names::resolve;
 use super::porter::Porter;
-use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
 use crate::handle::Handle;
+use crate::keys::Credentials;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// All that the link takes but a number. It is made at the start, so that a mistake shows long before a seat depends on it.
 pub(super) struct Berth {
     config: ValidatorConfig,
-    keys: Keys,
+    keys: Credentials,
     listed: Vec<PeerAddress>,
     socket: Arc<UdpSocket>,
     /// Keeps the addresses that peers have announced.
@@ -58,8 +58,10 @@ impl Berth {
         look_up: LookUp,
         lanes: Option<Arc<Lanes>>,
     ) -> Result<Self> {
-        let (keys, listed) =
-            (Keys::read(&config.key)?, founding::read_peers(&config.peers, node.chain().at_genesis())?);
+        let (keys, listed) = (
+            Credentials::read(&config, &node.chain())?,
+            founding::read_peers(&config.peers, node.chain().at_genesis())?,
+        );
         let socket = bind_udp(config.udp).with_context(|| format!("cannot listen on UDP {}", config.udp))?;
         Ok(Self {
             config,
@@ -102,7 +104,7 @@ impl Berth {
 
     /// The number by which the validators know this key, if they do.
     pub fn number(&self, chain: &Chain) -> Option<ValidatorId> {
-        chain.peers().number_of(&self.keys.vote_key().public_key())
+        chain.peers().number_of(&self.keys.vote_key())
     }
 }
 
@@ -110,7 +112,7 @@ pub(super) struct Peers {
     transport: Arc<Transport>,
     chain: Arc<Chain>,
     me: ValidatorId,
-    keys: Keys,
+    keys: Credentials,
     /// The last whose addresses were taken in this epoch.
     registry: Option<Arc<Registry>>,
     /// The last that the replica was told of.
@@ -156,10 +158,8 @@ impl Peers {
             Arc::new(Transport::start(Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver })?);
         lanes.iter().for_each(|lanes| lanes.send_by(transport.sender()));
 
-        let sign =
-            |address| Announcement::sign(chain, &keys.vote_key(), address).context("cannot sign the address");
         let release = Release { name: env!("CARGO_PKG_VERSION").into(), wire: Versions::OWN };
-        let announcement = config.address.map(sign).transpose()?;
+        let announcement = keys.announcement(chain, config.address);
         let directory = Directory::new(Arc::clone(chain), me, release, announcement, Instant::now());
         let directory = Arc::new(Mutex::new(directory));
         _ = link.set(Arc::downgrade(&directory));
@@ -205,6 +205,11 @@ impl Peers {
         (self.chain, self.registry) = (chain, None);
     }
 
+    /// Its peers may have sent to another node of this seat meanwhile.
+    pub fn greet_everyone(&self) {
+        self.directing.directory.lock().greet_everyone(Instant::now());
+    }
+
     /// What the transport has heard of strangers, if that has changed.
     pub fn news_of_strangers(&mut self) -> Option<Input> {
         let highest = self.transport.highest_stranger();
@@ -220,7 +225,7 @@ impl Peers {
                 directory.list(number, address);
                 // A peer that has only the handovers knows this key, but not where it is.
                 if number == self.me {
-                    directory.announce(|| Announcement::sign(&self.chain, &self.keys.vote_key(), address));
+                    directory.announce(|| self.keys.announcement(&self.chain, Some(address)));
                 }
             }
             self.directing.carry_out();
