@@ -11,7 +11,7 @@ mod host;
 mod sample;
 mod targets;
 
-use targets::{clients, disks, lanes, peers, settings, statements};
+use targets::{clients, disks, lanes, peers, settings, signer, statements};
 
 pub struct Target {
     pub name: &'static str,
@@ -38,5 +38,6 @@ pub static TARGETS: [Target; 17] = [
     Target { name: "spans", run: statements::spans, seeds: statements::span_seeds },
     Target { name: "guide", run: statements::guide, seeds: statements::guide_seeds },
     Target { name: "sums", run: statements::sums, seeds: statements::sum_seeds },
+    Target { name: "signer", run: signer::calls, seeds: signer::call_seeds },
     Target { name: "replica", run: peers::replica, seeds: peers::replica_seeds },
 ];

@@ -7,6 +7,7 @@ mod clocks;
 mod cold;
 mod devnet;
 mod epochs;
+mod failover;
 mod files;
 mod founding;
 mod gateway;

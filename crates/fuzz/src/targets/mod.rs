@@ -5,6 +5,7 @@ pub mod disks;
 pub mod lanes;
 pub mod peers;
 pub mod settings;
+pub mod signer;
 pub mod statements;
 
 use std::fmt::Debug;
