@@ -90,6 +90,9 @@ impl Client {
         request: Request,
         view: &mut RecordView,
     ) -> Result<Answer, SignerError> {
+        if !self.is_in_session() || self.idle == Some(request) {
+            return Err(SignerError::NoAnswer);
+        }
         let (is_repeated, may_help) = match request {
             // A challenge shows that a block is newer than the node's start, and what counts is the signer's.
             Request::NoteWitness(_) | Request::StandBy(_) => {
@@ -99,7 +102,7 @@ impl Client {
             Request::NoteHeld(_) => (true, view.mirrored.is_some()),
             _ => (false, true),
         };
-        if !may_help || self.idle == Some(request) {
+        if !may_help {
             return Err(SignerError::NoAnswer);
         }
         let before = *view;
