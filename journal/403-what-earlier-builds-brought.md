@@ -2,7 +2,7 @@
 
 2027-01-10.
 
-The manual had reached its 40,000 words, and lanes needed a page. These lists of features and fixes told an operator nothing that the manual or the steps for upgrading do not, so they moved here from the changelog, which keeps every step.
+The manual had reached its 40,000 words, and lanes needed a page. These lists of features and fixes told an operator nothing that the manual or the steps for upgrading do not, so they moved here from the changelog, which keeps every step from bf61214a on. The older steps followed when the remote signer needed a page.
 
 ## Since bf61214a
 
@@ -68,3 +68,47 @@ These are all fixes, and [the known issues](../docs/known-issues.md) are still o
 ## A figure of an earlier build
 
 Among 1,200 on slow hosts, the p99 was 1.76 s at 3,000 a second while twelve keys changed at each handover.
+
+## Upgrading nodes
+
+These steps, and those for clients below, are for builds from before bf61214a.
+
+1. Check the disks. Validators now keep [a share of history](../docs/operate/history.md#sizing-the-disk) for ever, and followers and archives keep statements unless `statements = false`.
+2. **Upgrade all validators and their followers together,** since no release reads both version 5 of the wire and an earlier one. Upgrade each home where it has run, since a copied signing record may count as lost.
+3. **The first start migrates the store, and there is no way back.** It needs about as much free disk as the store takes, and 15 s a gigabyte. If it is interrupted, the next start begins again.
+   If an older build is started afterwards, ignore its advice, move the `data/store/fjall` that it made aside, and upgrade again.
+4. Delete `waiting` and `waiting_per_client` from `config.toml`, so that they follow the chain's capacity, and prefer `keep_hours` to `keep_bodies`. Add `data/evidence` to your backups.
+5. In a container, add [the two mounts](../docs/operate/install.md#in-a-container).
+
+A running chain keeps its id, parameters and proofs. New chains have version 4 of the formats, which older clients refuse, a handover each day, and up to five blocks a second, so count time by slots and not by heights.
+
+## Upgrading clients
+
+- Read fees and `blocks_per_slot` from the latest handover, and no longer from the genesis alone. An old block's receipt may now hold 15 or more later headers.
+- The API refuses unknown query parameters.
+- All clients and followers obey `http_proxy` and the like, so list nearby nodes in `no_proxy`. Write an `@` in a URL's path as `%40`.
+- Development wallets work only on a chain named `devnet`.
+
+**Command line**
+
+- Give each scripted payment [an `--id`](../docs/use/cli.md#paying-once).
+- `verify` exits 1 for a failure proof unless given `--kind failure`.
+- A very high `--fee` needs `--max-fee`, a node that has changed chains needs `--trust-chain`, and a passphrase with stray characters needs `--passphrase-verbatim`.
+
+**SDK**
+
+- Upgrade the nodes first, and then all payers of a queue together, since older SDKs refuse its new journal. Run `npm ci` again.
+- The queue now pays a fee for each batch and each cancellation, and fetches old receipts from a node.
+- On a fork, `deposits` yields one more step at the same height, whose cursor stops later feeds.
+- If you restore a journal while an older SDK's transfers may be in flight, open the queue with the largest `validSlots` that it had (30 by default), and call `queue.recover()` first.
+- Calls that cannot go on throw `Unavailable` or `Blocked`. Pass `{ wait: true }` or `onBlocked` to wait instead.
+- `wallet.sign` needs `{ maxFee }` for a fee over 110. Use `client.slotOf` in place of `chain.slotOf`. `client.accountAtEach` is gone.
+
+**Rust client**
+
+- `Feed::next` returns `Error::Stalled` after 15 slots with no block. Call it again to go on waiting. After `Error::Diverged`, stop crediting and save `Feed::cursor`, as after a fork.
+- Make proofs with `Receipt::new` and the like, and give `Cursor::before` the chain. `Nodes::next_nonce` also returns a slot, and neither `Error::Url` nor `Endpoint::url` gives a whole URL.
+
+**Bridge**
+
+- [Deploy a new contract for a new vault](../docs/use/bridge.md#moving-a-vault-over). `deploy` and `check` take `--watchers` and nodes' URLs, `watch` takes `--listen` and `WATCHER_KEY`, `relay` needs `--least`, and it and `redeem` need `WATCHER_URLS`.
