@@ -2,6 +2,7 @@
 
 mod acting;
 mod forgetting;
+mod remote;
 mod starting;
 
 use std::sync::Arc;
