@@ -1,6 +1,6 @@
 # 459. A remote signer and a hot standby
 
-**Not yet built.** This is a design. None of it has been model-checked, and its times are estimates.
+**This is the design as first written,** and its times are estimates. [Entry 463](463-building-the-remote-signer.md) says where it failed, and what was built instead.
 
 **Problem.** The vote key is on the machine that faces the internet. A standby is forbidden, a failover by hand took 15 s, and a restart misses nine rounds.
 Apart from that, each vote's sync holds up the thread that votes: [entry 456](456-why-a-node-is-slow.md) saw it. Both need a replica that asks for a signature and goes on.
