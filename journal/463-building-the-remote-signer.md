@@ -2,7 +2,7 @@
 
 **Problem.** [Entry 459](459-a-remote-signer-and-a-standby.md) designed a remote signer and a standby, and nothing had tested that design. This entry lists what broke when it was read against the code, what was built, and what that measures.
 
-**Result.** The signer and the standby work, and no test has got a conflicting vote out of them. **A failover takes 7 to 10 s, where the aim was 2 s,** and a planned one is no quicker.
+**Result.** The signer and the standby work, and no test has got a conflicting vote out of them. **A failover takes 7 to 11 s, where the aim was 2 s,** and a planned one is no quicker.
 
 ## Where the design failed
 
@@ -32,7 +32,16 @@
 
 ## What it costs
 
-COSTS
+Medians of 500 calls over loopback, in a test build with four validators, on a machine that others were using. `what_a_signature_costs` in `cli/tests/user/failover.rs` repeats it.
+
+| | Record on a tmpfs | On the shared disk |
+|---|---|---|
+| A round trip alone | 0.04 ms | 0.08 ms |
+| A vote, in the node | 0.54 ms | 2.8 ms |
+| A vote, remote | 0.59 ms | 3.6 ms |
+| The same with a certificate to verify, once in a round | 2.06 ms | 4.6 ms |
+
+The disk's figures are noisy: an earlier run gave 4.2, 6.6 and 6.8 ms. Among 1,200 the signer must also add up the certificate's keys, which was not measured.
 
 A signer inside the node does what it did, and then copies a view of about 300 bytes. That was not timed by itself.
 
@@ -41,12 +50,21 @@ A signer inside the node does what it did, and then copies a view of about 300 b
 Four validators with slots of 4 s and epochs of 8 slots, as processes of a test build on five busy cores. One wallet pays without a pause, about four times a second, so this is no heavy load.
 The time is from the fault to the seat's next vote, and for the signer from its restart. `TESSEL_FAILOVERS=48 cargo test -p tessel-cli --test user a_seat_goes_on -- --nocapture` repeats it.
 
-TIMES
+| Fault, 24 times each | Least | Median | Most |
+|---|---|---|---|
+| The node is killed | 7.0 s | 9.1 s | 9.2 s |
+| It is frozen | 7.3 s | 9.6 s | 9.8 s |
+| Its calls to the signer are lost | 7.7 s | 9.7 s | 9.8 s |
+| The signer's replies are lost | 8.1 s | 9.9 s | 10.4 s |
+| It is stopped by SIGTERM | 6.7 s | 9.2 s | 10.5 s |
+| The signer is killed | 0.9 s | 2.0 s | 2.6 s |
+
+That is 144 faults, in three runs of 13 handovers each, and not the thousand that were wanted. None of the 1,372 votes conflict. No cut between a node and its peers was tried, so only unit tests cover a node that is behind or unheard.
 
 Those votes are compared as the nodes traced them. The signatures themselves are judged in another test: two hostile callers take the session from each other 1,000 times over TLS, while the signer's process is killed some 40 times.
 About 500 distinct votes are signed. Each signature is verified, and no two conflict. That test has no chain behind it.
 
-**A wrong guess.** At first a node fell silent only when its call timed out, after 2 s. By then it had answered the peers' contest, which began again, and that failover took 12.9 s. Hence the 0.8 s.
+**A wrong guess.** At first a node fell silent only when its call timed out, after 2 s. One such failover took 12.9 s, probably because the node answered the peers' contest, which then began again. With 0.8 s the slowest of 48 took 10.4 s.
 
 **What stands between this and 2 s.** Noticing takes 0.4 to 1 s, the peers' contest for the address 6 s, and L12's nine rounds about 2 s. Among 1,200, greeting everyone adds up to 12 s, which was not measured.
 

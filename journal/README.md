@@ -387,7 +387,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Built in part, with corrections |
-| [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | A failover takes 7 to 10 s |
+| [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | A failover takes 7 to 11 s |
 | [461](461-trying-the-fixes.md) | Do the fixes since 71f73975 hold for someone who did not write them? | Most do. Two faults of `send` were mended, and a frozen follower still allows a fork | Yes |
 | [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
 | [445](445-a-block-after-its-signatures.md) | What does a block cost once its signatures are checked? | About 2.5 µs a transfer, mostly for hashing and for copying nodes | Yes |
