@@ -21,7 +21,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 17] = [
+pub static TARGETS: [Target; 18] = [
     Target { name: "datagram", run: peers::datagram, seeds: peers::datagram_seeds },
     Target { name: "message", run: peers::message, seeds: peers::message_seeds },
     Target { name: "body", run: peers::body, seeds: peers::body_seeds },
