@@ -4,28 +4,21 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use crate::standard::{INITIAL_STATE, ROUND_CONSTANTS, count_blocks, fill};
 use crate::{Digest, LEAF_PREFIX, PARENT_PREFIX};
 
 pub const LANES: usize = 16;
-/// Fewer messages than this are hashed sooner one by one.
-pub const FEWEST: usize = 6;
+/// Fewer messages than this are hashed sooner in other ways.
+pub const FEWEST: usize = 10;
+
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx512f")
+}
 
 type Words = __m512i;
 type Block = [Words; 16];
 type State = [Words; 8];
 
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
-const ROUND_CONSTANTS: [u32; 64] = [
-    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-];
 /// Truth tables of three inputs.
 const XOR: i32 = 0x96;
 const CHOICE: i32 = 0xca;
@@ -86,15 +79,12 @@ pub fn parents(pairs: &[[u8; 64]], hashes: &mut Vec<Digest>) {
 /// Appends the hashes of up to sixteen messages of any lengths, each with `prefix` before it.
 #[target_feature(enable = "avx512f")]
 pub fn hash(prefix: &[u8], messages: &[&[u8]], hashes: &mut Vec<Digest>) {
-    let blocks = |message: &[u8]| (prefix.len() + message.len() + 9).div_ceil(64);
+    let blocks = |message: &[u8]| count_blocks(prefix, message);
     let (mut state, mut rows) = (initial(), [[0; 64]; LANES]);
     for block in 0..messages.iter().map(|it| blocks(it)).max().unwrap_or(0) {
         let mut unfinished = 0;
         for (lane, (row, message)) in rows.iter_mut().zip(messages).enumerate() {
-            fill(row, 64 * block, prefix, message);
-            if block + 1 == blocks(message) {
-                row[56..].copy_from_slice(&(8 * (prefix.len() + message.len()) as u64).to_be_bytes());
-            }
+            fill(row, block, prefix, message);
             unfinished |= u16::from(block < blocks(message)) << lane;
         }
         let next = compress(&state, &read(&rows, 1));
@@ -103,25 +93,6 @@ pub fn hash(prefix: &[u8], messages: &[&[u8]], hashes: &mut Vec<Digest>) {
         }
     }
     write(state, messages.len(), hashes);
-}
-
-/// The 64 bytes from `start` on of a prefix, a message, the byte 0x80 and zeros.
-#[inline]
-fn fill(row: &mut [u8; 64], start: usize, prefix: &[u8], message: &[u8]) {
-    let rest = message.get(start.saturating_sub(prefix.len())..);
-    let head = prefix.get(start..).unwrap_or_default();
-    match rest.and_then(<[u8]>::first_chunk) {
-        Some(whole) if head.is_empty() => *row = *whole,
-        _ => {
-            *row = [0; 64];
-            let mut room = &mut row[..];
-            for piece in rest.map_or([&[][..]; 3], |rest| [head, rest, &[0x80]]) {
-                let (filled, after) = room.split_at_mut(piece.len().min(room.len()));
-                filled.copy_from_slice(&piece[..filled.len()]);
-                room = after;
-            }
-        }
-    }
 }
 
 /// Each lane's leaves begin `step` after those of the lane before.

@@ -1,10 +1,14 @@
 //! SHA-256 of many messages at once, as in a level of a Merkle tree.
 //!
 //! On a processor with AVX-512, found when the program runs, sixteen are hashed together. Otherwise, and for a few
-//! that are left over, the library hashes them.
+//! that are left over, the instructions for SHA hash two together. The library hashes any others.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod standard;
+#[cfg(target_arch = "x86_64")]
+mod twins;
 
 use sha2::{Digest as _, Sha256};
 
@@ -14,39 +18,44 @@ pub type Digest = [u8; 32];
 pub const LEAF_PREFIX: u8 = 0;
 pub const PARENT_PREFIX: u8 = 1;
 
-/// A hash for each `$each` items. `$in_lanes` appends those of a group to `$hashes`, and `$alone` gives one.
+/// A hash for each `$each` items. Each module's `$many` appends those of a group, and `$alone` gives one.
 macro_rules! hashes {
-    ($items:expr, $each:expr, |$group:ident, $hashes:ident| $in_lanes:expr, $alone:expr) => {{
-        let mut $hashes = Vec::with_capacity($items.len() / $each);
+    ($items:expr, $each:expr, $many:ident($($argument:expr)?), $alone:expr) => {{
+        let mut hashes = Vec::with_capacity($items.len() / $each);
+        hashes!(@in lanes, hashes, $items, $each, $many($($argument)?));
+        hashes!(@in twins, hashes, $items, $each, $many($($argument)?));
+        hashes.extend($items[hashes.len() * $each..].chunks($each).map($alone));
+        hashes
+    }};
+    (@in $module:ident, $hashes:ident, $items:expr, $each:expr, $many:ident($($argument:expr)?)) => {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx512f") {
-            for $group in $items.chunks(lanes::LANES * $each).filter(|it| it.len() >= lanes::FEWEST * $each) {
-                #[allow(unsafe_code, reason = "it is a safe function, and the processor has its feature")]
+        if $module::is_supported() {
+            let groups = $items[$hashes.len() * $each..].chunks($module::LANES * $each);
+            for group in groups.filter(|it| it.len() >= $module::FEWEST * $each) {
+                #[allow(unsafe_code, reason = "it is a safe function, and the processor has its features")]
                 unsafe {
-                    $in_lanes
+                    $module::$many($($argument,)? group, &mut $hashes)
                 };
             }
         }
-        $hashes.extend($items[$hashes.len() * $each..].chunks($each).map($alone));
-        $hashes
-    }};
+    };
 }
 
 /// The hash of each message, with `prefix` before it. It is quickest if neighbours are about as long.
 pub fn hash_each(prefix: &[u8], messages: &[&[u8]]) -> Vec<Digest> {
-    hashes!(messages, 1, |group, hashes| lanes::hash(prefix, group, &mut hashes), |it| hash(prefix, it[0]))
+    hashes!(messages, 1, hash(prefix), |it| hash(prefix, it[0]))
 }
 
 /// The parent of each two hashes.
 pub fn parents(pairs: &[[u8; 64]]) -> Vec<Digest> {
-    hashes!(pairs, 1, |group, hashes| lanes::parents(group, &mut hashes), |it| hash(&[PARENT_PREFIX], &it[0]))
+    hashes!(pairs, 1, parents(), |it| hash(&[PARENT_PREFIX], &it[0]))
 }
 
 /// The root of the tree over each 2^`height` leaves with these contents, of which none may be left over.
 pub fn roots<const BYTES: usize>(height: u32, contents: &[[u8; BYTES]]) -> Vec<Digest> {
     const { assert!(BYTES.is_multiple_of(4) && BYTES <= 52, "a leaf must fit one block") };
     assert!(contents.len().is_multiple_of(1 << height));
-    hashes!(contents, 1 << height, |group, hashes| lanes::roots(height, group, &mut hashes), root)
+    hashes!(contents, 1 << height, roots(height), root)
 }
 
 fn root<const BYTES: usize>(contents: &[[u8; BYTES]]) -> Digest {
@@ -77,7 +86,7 @@ mod tests {
         {
             let (prefix, spread) = (&noise[..prefix], [1, 9, 300][shortest % 3]);
             let message = |place: usize| &noise[place..][..shortest + usize::from(noise[place]) % spread];
-            let messages = Vec::from_iter((shortest..).take(13 + shortest % 23).map(message));
+            let messages = Vec::from_iter((shortest..).take(2 + shortest % 34).map(message));
             let wanted = messages.iter().map(|message| Sha256::digest([prefix, message].concat()).0);
             assert!(wanted.eq(hash_each(prefix, &messages)), "{} and from {shortest} bytes", prefix.len());
         }
