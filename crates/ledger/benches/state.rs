@@ -1,11 +1,16 @@
-//! What a block costs on one thread once its signatures are checked, in microseconds for each transfer.
+//! What a block of batches costs on one thread once its signatures are checked, in microseconds for each transfer.
+//! The caches are emptied before each block, as neighbours on a shared host would do.
 //!
-//! `cargo bench -p tessel-ledger --bench state -- [ACCOUNTS [TRANSFERS]]`
+//! `cargo bench -p tessel-ledger --bench state -- [ACCOUNTS [TRANSFERS [BLOCKS]]]`
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::hint::black_box;
 
-use tessel_ledger::{Draft, State};
-use tessel_protocol::{Account, Address, Hash, Slot, fixture};
+use bytes::Bytes;
+use tessel_ledger::{Batch, Draft, Entry, Guide, State};
+use tessel_network::shards::Body;
+use tessel_protocol::{Account, Address, Chain, Hash, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
+use tessel_protocol::{WalletSignature, fixture};
 
 use self::common::{WALLETS, timed, wallet_among};
 
@@ -15,48 +20,87 @@ mod common;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const BLOCKS: u32 = 200;
 /// A node keeps the states of the blocks that are not final, and the last that is.
 const KEPT_STATES: usize = 4;
+const BATCH_BYTES: usize = 8_000;
+const SWEPT_BYTES: usize = 64 << 20;
 
-fn body(block: u32, transfers: u32, accounts: u32) -> Vec<u8> {
-    let mut body = Vec::new();
-    for place in 0..transfers {
+fn rows(block: u32, transfers: u32, state: &State, chain: &Chain) -> Vec<Vec<u8>> {
+    let (accounts, mut nonces) = (state.summary().accounts, HashMap::new());
+    let entries = Vec::from_iter((0..transfers).map(|place| {
         let [from, to] = ["from", "to"].map(|purpose| wallet_among(accounts, purpose, (block, place)));
-        for mut number in [2 * from, to + 1, 1_000, 1, 9] {
-            while number >= 0x80 {
-                body.push(number as u8 | 0x80);
-                number >>= 7;
-            }
-            body.push(number as u8);
-        }
-        body.extend([0; 64]);
-    }
-    body
+        let [sender, recipient] = [from, to].map(|number| state.get(number).expect("it is in range"));
+        let transfer = Transfer {
+            chain: chain.id(),
+            from: sender.address,
+            to: recipient.address,
+            amount: 1_000,
+            fee: chain.fees().least,
+            nonce: *nonces.entry(from).and_modify(|nonce| *nonce += 1).or_insert(sender.nonce),
+            last_valid_slot: Slot(10),
+            tag: None,
+        };
+        Entry::new(SignedTransfer::new(transfer, WalletSignature([place as u8; 64])), state, accounts)
+    }));
+    Entry::write_rows(entries.iter(), BATCH_BYTES).into_iter().map(|(row, _)| row).collect()
 }
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|word| word.parse().ok());
-    let (accounts, transfers) = (numbers.next().unwrap_or(WALLETS), numbers.next().unwrap_or(7_000));
+    let [accounts, transfers, blocks] = [WALLETS, 7_000, 100].map(|usual| numbers.next().unwrap_or(usual));
     let account = |it| Account { address: Address(Hash::of("bench", &it).0), balance: 1 << 34, nonce: 0 };
     let state = State::load((0..accounts).map(account), 0).expect("the addresses differ");
-    let (chain, mut kept) = (fixture::chain(1), VecDeque::from([state]));
-    let mut times: [Vec<f64>; 4] = Default::default();
-    for block in 0..BLOCKS {
-        let body = body(block, transfers, accounts);
-        let draft = Draft::new(&kept[0], &chain, Slot(1));
-        let executed = timed(&mut times[0], || draft.replay(&body)).expect("every sender has the money");
-        timed(&mut times[1], || executed.transfers.nonces());
-        timed(&mut times[2], || executed.transfers.position(&executed.transfers.ids()[0]));
+    let (chain, mut kept, mut swept) = (fixture::credulous_chain(1), VecDeque::new(), vec![0u8; SWEPT_BYTES]);
+    let mut sweep = || black_box(&mut swept).iter_mut().step_by(64).for_each(|it| *it = it.wrapping_add(1));
+    let (mut times, mut names): ([Vec<f64>; 10], _) = (Default::default(), Vec::new());
+    let [read, take, hash, name, round, nonces, sort, guide, drop, replay] = &mut times;
+    kept.push_front(state);
+    for block in 0..blocks {
+        let rows = rows(block, transfers, &kept[0], &chain);
+        sweep();
+        let batches = timed(read, || {
+            let read =
+                |row: &Vec<u8>| Entry::read_row(row, chain.id(), kept[0].as_ref()).expect("it is whole");
+            Batch::check_all(rows.iter().map(read).collect(), &chain)
+        });
+        let batches = Vec::from_iter(batches.iter().flatten());
+        sweep();
+        let (body, executed) = timed(round, || {
+            let (mut draft, mut body) = (Draft::new(&kept[0], &chain, Slot(1)), Vec::new());
+            timed(take, || draft.take(&batches, &mut body, MAX_BODY_BYTES));
+            (timed(name, || Body::new(chain.rules(), Bytes::from(body))), timed(hash, || draft.finish()))
+        });
+        assert_eq!(executed.transfers.len(), transfers as usize);
+        names.push((body.name(), executed.transfers.root(), executed.state.summary()));
+        timed(nonces, || executed.transfers.nonces());
+        timed(sort, || executed.transfers.position(&executed.transfers.ids()[0]));
+        timed(guide, || Guide::of(body.bytes(), &executed.transfers));
+        if block % 4 == 0 {
+            sweep();
+            let again = timed(replay, || Draft::new(&kept[0], &chain, Slot(1)).replay(body.bytes()));
+            assert_eq!(again.expect("it was made here").state.summary(), executed.state.summary());
+        }
         kept.push_front(executed.state);
-        timed(&mut times[3], || kept.truncate(KEPT_STATES));
+        sweep();
+        timed(drop, || kept.truncate(KEPT_STATES));
     }
-    let steps = ["execute and hash", "list the nonces", "sort the ids", "drop an old state"];
+    let steps = [
+        "before: read the batches",
+        "execute",
+        "hash the state and the transfers",
+        "code and name the body",
+        "all inside the round",
+        "after: list the nonces",
+        "after: sort the ids",
+        "after: make the guide",
+        "after: drop an old state",
+        "instead: execute and hash a fetched body",
+    ];
     for (step, mut times) in steps.into_iter().zip(times) {
         times.sort_by(f64::total_cmp);
         let [median, worse] =
             [5, 9].map(|tenths| times[times.len() * tenths / 10] * 1e3 / f64::from(transfers));
-        println!("{step}: {median:.3}, and {worse:.3} at p90");
+        println!("{median:.3}, and {worse:.3} at p90: {step}");
     }
-    println!("the last root: {}", kept[0].summary().root);
+    println!("all roots: {}", Hash::of("bench", &names));
 }

@@ -20,6 +20,7 @@ mod excerpt;
 mod loading;
 mod offers;
 mod pool;
+mod prefetch;
 mod refusal;
 mod replay;
 mod rewind;

@@ -39,23 +39,6 @@ pub fn subtrees<const BYTES: usize>(height: u32, contents: &[[u8; BYTES]]) -> Ve
     roots
 }
 
-/// Likewise the [`parent`] of each pair, or the node itself if it has no partner.
-pub fn parents(pairs: impl Iterator<Item = (Hash, Option<Hash>)>) -> Vec<Hash> {
-    let count = pairs.size_hint().0;
-    let (mut above, mut places, mut joined) =
-        (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
-    for (left, right) in pairs {
-        if let Some(right) = right {
-            places.push(above.len());
-            joined.push([left.0, right.0]);
-        }
-        above.push(left);
-    }
-    let hashes = tessel_sha256::parents(joined.as_flattened().as_flattened().as_chunks().0);
-    places.into_iter().zip(hashes).for_each(|(place, hash)| above[place] = Hash(hash));
-    above
-}
-
 /// The next level of a tree.
 pub fn above(level: &[Hash]) -> Vec<Hash> {
     let (pairs, alone) = level.split_at(level.len() & !1);

@@ -7,7 +7,6 @@ mod branch;
 mod rehash;
 mod release;
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, Settings, merkle};
@@ -15,6 +14,7 @@ use tessel_protocol::{Account, AccountNumber, Address, Hash, Settings, merkle};
 pub(crate) use self::branch::Branch;
 use self::rehash::{Edit, rehash};
 pub use self::release::free_states_aside;
+use crate::prefetch::{prefetch, prefetch_bytes};
 use crate::{Addresses, Records, Threads};
 
 /// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
@@ -46,7 +46,7 @@ type Leaf = Quartered<[Funds; 1 << LEAF_LEVEL]>;
 type Fork = Quartered<[Node; 4]>;
 
 /// The content comes first, so that it shares a cache line with the count of references.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 #[repr(C)]
 struct Quartered<T> {
     content: T,
@@ -141,10 +141,23 @@ impl Funds {
     }
 }
 
+impl Hashes {
+    const NONE: Self = Self { quarters: [Hash::ZERO; 4], halves: [Hash::ZERO; 2] };
+}
+
 impl Default for Hashes {
     fn default() -> Self {
-        Self { quarters: [Hash::ZERO; 4], halves: [Hash::ZERO; 2] }
+        Self::NONE
     }
+}
+
+/// An `Arc` keeps two counts just before its value. If it did not, this would only be slower.
+fn prefetch_count<T>(node: &Arc<T>) {
+    prefetch_bytes(Arc::as_ptr(node).cast::<u8>().wrapping_sub(2 * size_of::<usize>()), 0);
+}
+
+fn prefetch_node<T>(node: &Arc<T>) {
+    prefetch(&**node);
 }
 
 impl Node {
@@ -156,13 +169,29 @@ impl Node {
         }
     }
 
-    /// Reads its count of references. Plain reads wait for memory all at once, where atomic changes would each wait in turn.
+    #[inline]
+    fn prefetch(&self) {
+        match self {
+            Self::Empty => {}
+            Self::Leaf(leaf) => prefetch_node(leaf),
+            Self::Fork(fork) => prefetch_node(fork),
+        }
+    }
+
+    #[inline]
     fn prefetch_count(&self) {
-        black_box(match self {
-            Self::Empty => 0,
-            Self::Leaf(leaf) => Arc::strong_count(leaf),
-            Self::Fork(fork) => Arc::strong_count(fork),
-        });
+        match self {
+            Self::Empty => {}
+            Self::Leaf(leaf) => prefetch_count(leaf),
+            Self::Fork(fork) => prefetch_count(fork),
+        }
+    }
+
+    #[inline]
+    fn prefetch_children(&self) {
+        if let Self::Fork(fork) = self {
+            prefetch(&fork.content);
+        }
     }
 
     fn child(&self, which: usize) -> &Self {
@@ -235,7 +264,7 @@ impl Tree {
             }));
         }
         let (top, root) =
-            rehash(&[Edit { old: &top, span, changes }], (&addresses, &records), threads).swap_remove(0);
+            rehash(&[Edit::new(&top, span, changes)], (&addresses, &records), threads).swap_remove(0);
         Self { top, root, addresses, records }
     }
 
@@ -281,7 +310,7 @@ impl Tree {
             span = span.quarter(0);
         }
         for (number, leaf) in walks {
-            black_box((leaf.funds(number), self.addresses.starting_at(number).first().copied()));
+            std::hint::black_box((leaf.funds(number), self.addresses.starting_at(number).first().copied()));
         }
     }
 

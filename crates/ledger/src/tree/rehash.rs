@@ -1,47 +1,72 @@
 //! Making the changed copies of nodes, a level at a time.
 //!
-//! The nodes of one level do not depend on each other. So their waits for memory overlap, and they are hashed together.
+//! The nodes of one level do not depend on each other. So they are hashed together, a few dozen at a time, while the next
+//! ones come from memory. Each is written once, where it will stay.
 
 use std::array::from_fn;
-use std::hint::black_box;
 use std::sync::Arc;
 
 use tessel_protocol::{Account, Hash, merkle};
 
+use super::prefetch_node;
 use super::release::{SPARE_FORKS, SPARE_LEAVES, Spares};
 use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, hash_groups};
+use crate::prefetch::prefetch;
 use crate::{Addresses, Records, Threads};
 
 /// Fewer changes than this are not worth a thread.
 const CHANGES_PER_THREAD: usize = 200;
-/// No more than these go down and up the tree together, so that their nodes stay in the processor's cache.
-const CHANGES_AT_ONCE: usize = 256;
+/// No more than these go down and up the tree together, so that their forks stay in the processor's cache.
+const CHANGES_AT_ONCE: usize = 2_048;
+/// So many nodes are made together.
+const NODES_AT_ONCE: usize = 32;
+const GROUP: usize = 1 << GROUP_LEVEL;
 
 /// What leaves cover beside the funds.
 type Tables<'a> = (&'a Addresses, &'a Records);
 
 /// A node, and the changes that fall in it, of which there is at least one.
 pub(super) struct Edit<'a> {
-    pub old: &'a Node,
-    pub span: Span,
-    pub changes: &'a [Change],
+    old: &'a Node,
+    span: Span,
+    changes: &'a [Change],
+    /// A bit for each quarter that changes.
+    stale: u8,
 }
 
 impl<'a> Edit<'a> {
-    /// Those that change, each with its place.
-    fn quarters(&self) -> impl Iterator<Item = (usize, Edit<'a>)> + use<'a> {
-        let Self { old, span, changes } = *self;
-        changes.chunk_by(move |a, b| span.quarter_of(a.0) == span.quarter_of(b.0)).map(move |changes| {
-            let which = span.quarter_of(changes[0].0);
-            (which, Edit { old: old.child(which), span: span.quarter(which), changes })
-        })
+    pub fn new(old: &'a Node, span: Span, changes: &'a [Change]) -> Self {
+        let stale = changes.iter().fold(0, |bits, &(number, _)| bits | 1 << span.quarter_of(number));
+        Self { old, span, changes, stale }
     }
+
+    fn stale_quarters(&self) -> impl Iterator<Item = usize> + use<> {
+        places(self.stale)
+    }
+
+    fn stale_halves(&self) -> impl Iterator<Item = usize> + use<> {
+        places(u8::from(self.stale & 3 != 0) | u8::from(self.stale > 3) << 1)
+    }
+
+    fn old_hashes(&self) -> &'a Hashes {
+        self.old.hashes().unwrap_or(&Hashes::NONE)
+    }
+}
+
+/// The places of the bits that are set.
+fn places(mut bits: u8) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (bits > 0).then(|| bits.trailing_zeros() as usize % 4)?;
+        bits &= bits - 1;
+        Some(place)
+    })
 }
 
 /// A new node and its hash for each edit. There must be some, and all of one level.
 pub(super) fn rehash(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> {
     let size = |edits: &[Edit]| edits.iter().map(|edit| edit.changes.len()).sum::<usize>();
-    if edits.len() > 1 && size(edits) > CHANGES_AT_ONCE {
+    let most = if threads == Threads::ONE { CHANGES_AT_ONCE } else { 2 * CHANGES_PER_THREAD };
+    if edits.len() > 1 && size(edits) > most {
         let job = |edits| (size(edits), move |threads| rehash(edits, tables, threads));
         let (left, right) = edits.split_at(edits.len() / 2);
         let (mut all, rest) = threads.split(CHANGES_PER_THREAD, job(left), job(right));
@@ -54,110 +79,103 @@ pub(super) fn rehash(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(N
     }
 }
 
-/// The quarters that change, and for each the place of its edit and its own place in that.
-fn quarters_of<'a>(edits: &[Edit<'a>]) -> (Vec<Edit<'a>>, Vec<(usize, usize)>) {
-    let (mut quarters, mut places) =
-        (Vec::with_capacity(4 * edits.len()), Vec::with_capacity(4 * edits.len()));
-    for (place, edit) in edits.iter().enumerate() {
-        for (which, quarter) in edit.quarters() {
-            quarters.push(quarter);
-            places.push((place, which));
+fn forks(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> {
+    let mut quarters = Vec::with_capacity(4 * edits.len());
+    for &Edit { old, span, changes, .. } in edits {
+        for changes in changes.chunk_by(|a, b| span.quarter_of(a.0) == span.quarter_of(b.0)) {
+            let which = span.quarter_of(changes[0].0);
+            old.child(which).prefetch_children();
+            quarters.push(Edit::new(old.child(which), span.quarter(which), changes));
         }
     }
-    (quarters, places)
-}
-
-fn forks(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> {
-    edits.iter().for_each(|edit| (0..4).for_each(|which| edit.old.child(which).prefetch_count()));
-    let (quarters, places) = quarters_of(edits);
-    let (mut hashes, mut children) = (old_hashes(edits), Vec::with_capacity(edits.len()));
-    // Each atomic addition also waits for all writes before it, so they come before any write to new memory.
-    let mut changed = places.iter().peekable();
-    for (place, edit) in edits.iter().enumerate() {
-        children.push(from_fn(|which| match changed.next_if_eq(&&(place, which)) {
-            Some(_) => Node::Empty,
-            None => edit.old.child(which).clone(),
-        }));
-    }
-    for (&(place, which), new) in places.iter().zip(rehash(&quarters, tables, threads)) {
-        (children[place][which], hashes[place].quarters[which]) = new;
-    }
-    finish(edits, &places, hashes, children.into_iter(), &SPARE_FORKS, Node::Fork)
+    let mut below = rehash(&quarters, tables, threads).into_iter();
+    let kept = |edit: &Edit| places(edit.stale ^ 15);
+    let foresee = |edit: &Edit| kept(edit).for_each(|which| edit.old.child(which).prefetch_count());
+    renew(edits, &SPARE_FORKS, Node::Fork, foresee, |edits, forks| {
+        for (edit, fork) in edits.iter().zip(forks) {
+            kept(edit).for_each(|which| fork.content[which] = edit.old.child(which).clone());
+            fork.hashes = *edit.old_hashes();
+            for (which, new) in edit.stale_quarters().zip(&mut below) {
+                (fork.content[which], fork.hashes.quarters[which]) = new;
+            }
+        }
+    })
 }
 
 fn leaves(edits: &[Edit], (addresses, records): Tables) -> Vec<(Node, Hash)> {
-    const NO_FUNDS: [Funds; 1 << LEAF_LEVEL] = [Funds { balance: 0, nonce: 0 }; _];
-    fn old<'a>(edit: &Edit<'a>) -> &'a [Funds; 1 << LEAF_LEVEL] {
-        if let Node::Leaf(leaf) = edit.old { &leaf.content } else { &NO_FUNDS }
-    }
-    fn changed<const N: usize>(mut funds: [Funds; N], changes: &[Change]) -> [Funds; N] {
-        for &(number, Account { balance, nonce, .. }) in changes {
-            funds[number as usize % N] = Funds { balance, nonce };
+    let first = |edit: &Edit, which| edit.span.quarter(which).first as u32;
+    let owners = |edit: &Edit, which| {
+        let owners = addresses.starting_at(first(edit, which));
+        &owners[..owners.len().min(GROUP)]
+    };
+    let foresee = |edit: &Edit| edit.stale_quarters().for_each(|which| prefetch(owners(edit, which)));
+    let (mut contents, mut firsts) = (Vec::new(), Vec::new());
+    renew(edits, &SPARE_LEAVES, Node::Leaf, foresee, |edits, leaves| {
+        contents.clear();
+        firsts.clear();
+        for (edit, leaf) in edits.iter().zip(&mut *leaves) {
+            match edit.old {
+                Node::Leaf(old) => **leaf = **old,
+                _ => **leaf = Quartered { content: from_fn(|_| Funds::default()), hashes: Hashes::NONE },
+            }
+            for &(number, Account { balance, nonce, .. }) in edit.changes {
+                leaf.content[number as usize % (4 * GROUP)] = Funds { balance, nonce };
+            }
+            // Only the tree's last group can be short, and that comes last here too.
+            for which in edit.stale_quarters() {
+                let accounts = leaf.content.as_chunks::<GROUP>().0[which].iter().zip(owners(edit, which));
+                contents.extend(accounts.map(|(funds, &address)| funds.of(address).leaf_content()));
+                firsts.push(first(edit, which));
+            }
         }
-        funds
-    }
-    let (groups, places) = quarters_of(edits);
-    let owners = Vec::from_iter(groups.iter().map(|group| addresses.starting_at(group.span.first as u32)));
-    // A byte of each cache line that will be needed, so that the waits overlap.
-    for owners in &owners {
-        black_box(owners.iter().take(1 << GROUP_LEVEL).step_by(2).fold(0, |all, address| all ^ address.0[0]));
-    }
-    for edit in edits {
-        black_box(old(edit).iter().step_by(4).fold(0, |all, funds| all ^ funds.balance));
-    }
-    let (mut hashes, mut contents) = (old_hashes(edits), Vec::with_capacity(groups.len() << GROUP_LEVEL));
-    for ((group, &(place, which)), owners) in groups.iter().zip(&places).zip(owners) {
-        let funds = changed::<{ 1 << GROUP_LEVEL }>(old(&edits[place]).as_chunks().0[which], group.changes);
-        contents.extend(funds.iter().zip(owners).map(|(funds, &address)| funds.of(address).leaf_content()));
-    }
-    // Only the tree's last group can be short, and that comes last here too.
-    let firsts = groups.iter().map(|group| group.span.first as u32);
-    for (&(place, which), hash) in places.iter().zip(hash_groups(&contents, firsts, records)) {
-        hashes[place].quarters[which] = hash;
-    }
-    finish(
-        edits,
-        &places,
-        hashes,
-        edits.iter().map(|edit| changed(*old(edit), edit.changes)),
-        &SPARE_LEAVES,
-        Node::Leaf,
-    )
+        let mut hashes = hash_groups(&contents, firsts.iter().copied(), records).into_iter();
+        for (edit, leaf) in edits.iter().zip(leaves) {
+            edit.stale_quarters().zip(&mut hashes).for_each(|(which, it)| leaf.hashes.quarters[which] = it);
+        }
+    })
 }
 
-fn old_hashes(edits: &[Edit]) -> Vec<Hashes> {
-    edits.iter().map(|edit| edit.old.hashes().copied().unwrap_or_default()).collect()
-}
-
-/// Given each node's new quarters, hashes its halves that have changed and then the whole, and makes the node.
-fn finish<T: Clone>(
+/// Makes the nodes of one level. `fill` writes all of some but the hashes of their halves, and `foresee` asks for the
+/// memory that this will need beside the old node and the new.
+fn renew<T: Clone + Default>(
     edits: &[Edit],
-    changed: &[(usize, usize)],
-    mut hashes: Vec<Hashes>,
-    contents: impl Iterator<Item = T>,
     spares: &Spares<Quartered<T>>,
     wrap: fn(Arc<Quartered<T>>) -> Node,
+    foresee: impl Fn(&Edit),
+    mut fill: impl FnMut(&[Edit], &mut [&mut Quartered<T>]),
 ) -> Vec<(Node, Hash)> {
-    let mut stale = Vec::from_iter(changed.iter().map(|&(place, which)| (place, which / 2)));
-    stale.dedup();
-    let halves = merkle::parents(stale.iter().map(|&(place, half)| {
-        let (quarters, right) = (&hashes[place].quarters, 2 * half + 1);
-        (quarters[right - 1], (!edits[place].span.quarter(right).is_empty()).then_some(quarters[right]))
-    }));
-    for ((place, half), hash) in stale.into_iter().zip(halves) {
-        hashes[place].halves[half] = hash;
+    let (mut nodes, mut wholes, mut pairs) = (spares.take(edits.len()), Vec::new(), Vec::new());
+    nodes.resize_with(edits.len(), Arc::default);
+    let ask_for = |start: usize, nodes: &[Arc<Quartered<T>>]| {
+        for (edit, node) in edits.iter().zip(nodes).skip(start).take(NODES_AT_ONCE) {
+            edit.old.prefetch();
+            prefetch_node(node);
+            foresee(edit);
+        }
+    };
+    ask_for(0, &nodes);
+    for (start, edits) in (0..).step_by(NODES_AT_ONCE).zip(edits.chunks(NODES_AT_ONCE)) {
+        ask_for(start + NODES_AT_ONCE, &nodes);
+        let mut new = Vec::from_iter(nodes[start..][..edits.len()].iter_mut().map(Arc::make_mut));
+        fill(edits, &mut new);
+        // A hash that has no partner moves up as it is.
+        pairs.clear();
+        for (edit, node) in edits.iter().zip(&new) {
+            pairs.extend(edit.stale_halves().map(|half| node.hashes.quarters.as_chunks::<2>().0[half]));
+        }
+        let mut halves = merkle::above(pairs.as_flattened()).into_iter();
+        pairs.clear();
+        for (edit, Quartered { hashes, .. }) in edits.iter().zip(&mut new) {
+            for (half, hash) in edit.stale_halves().zip(&mut halves) {
+                let is_alone = edit.span.quarter(2 * half + 1).is_empty();
+                hashes.halves[half] = if is_alone { hashes.quarters[2 * half] } else { hash };
+            }
+            pairs.push(hashes.halves);
+        }
+        let parents = edits.iter().zip(&pairs).zip(merkle::above(pairs.as_flattened()));
+        wholes.extend(
+            parents.map(|((edit, pair), it)| if edit.span.quarter(2).is_empty() { pair[0] } else { it }),
+        );
     }
-    let wholes = merkle::parents(edits.iter().zip(&hashes).map(|(edit, Hashes { halves, .. })| {
-        (halves[0], (!edit.span.quarter(2).is_empty()).then_some(halves[1]))
-    }));
-    let mut nodes = spares.take(edits.len());
-    nodes.iter().for_each(|spare| _ = black_box(Arc::strong_count(spare)));
-    // Each look at whether a node is unshared is atomic, so these too come before any write to new memory.
-    let places = Vec::from_iter(nodes.iter_mut().map(Arc::make_mut));
-    let mut new = contents.zip(hashes);
-    for (place, (content, hashes)) in places.into_iter().zip(&mut new) {
-        (place.content, place.hashes) = (content, hashes);
-    }
-    nodes.extend(new.map(|(content, hashes)| Arc::new(Quartered { content, hashes })));
     nodes.into_iter().map(wrap).zip(wholes).collect()
 }
