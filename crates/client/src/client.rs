@@ -7,7 +7,8 @@ use futures_util::FutureExt;
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tessel_protocol::{
-    AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Receipt, Slot, Verified,
+    AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Receipt, Serial, Slot,
+    Verified,
 };
 use tessel_protocol::{FinalityProof, Handover, Header, ProofError, SignedTransfer, Transfer, TransferId};
 use tokio::sync::Mutex;
@@ -49,6 +50,11 @@ impl Client {
         let panel = (clients.len() > 1).then(|| Arc::new(Panel::new(&clients)));
         let alone = Arc::default();
         clients.into_iter().map(|it| Self { panel: panel.clone(), alone: Arc::clone(&alone), ..it }).collect()
+    }
+
+    /// The same node over new connections, which a balancer may give to another of its nodes.
+    pub(crate) fn redialled(&self) -> Result<Self, Error> {
+        Ok(Self { endpoint: self.endpoint.dialled_anew()?, ..self.clone() })
     }
 
     /// Takes the genesis from the node itself, and so trusts it to be on the right chain.
@@ -131,6 +137,25 @@ impl Client {
         let status = found(self.call(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
         let Some(status) = status else { return Ok(None) };
         self.check(id, status).await.map(Some)
+    }
+
+    /// The receipt of whatever has used an order's number, which may be its [cancellation](crate::is_cancellation).
+    /// `None` is only the node's word that nothing has. One that has pruned that block says `history_unavailable`.
+    pub async fn order(&self, account: Address, number: u64) -> Result<Option<Receipt>, Error> {
+        let request = self.endpoint.request(Method::GET, &format!("/v1/accounts/{account}/orders/{number}"));
+        let Some(status) = found(self.call::<TransferStatus>(request.timeout(PATIENCE)).await)? else {
+            return self.none().await;
+        };
+        match self.check(status.id, status).await? {
+            Outcome::Finalized { receipt }
+                if (receipt.transfer.from, receipt.transfer.serial()) == (account, Serial::Order(number)) =>
+            {
+                // The node has chosen this transfer, so its last valid slot says nothing of the order's age.
+                let lasting = Transfer { last_valid_slot: Slot(u32::MAX), ..receipt.transfer };
+                self.check_age(&lasting, &receipt.finality.header).await.map(|()| Some(*receipt))
+            }
+            _ => Err(Error::nonsense("it is about another order")),
+        }
     }
 
     /// Whether the node knows a transfer with this id, of which it is told only the start. So this can be asked about

@@ -9,6 +9,7 @@
 //! - A [`Statement`] is an account's transfers between two proved balances. A [`Watch`] brings them as they come.
 //! - [`Nodes`] are several clients, of which any may be down, slow or lying. A [`Failover`], which
 //!   does no IO either, decides when to call another.
+//! - A [`Payer`] pays an account's numbered orders through such nodes, each once and with no journal.
 //! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
 //!
 //! Submitting is idempotent. After any [`Error`], send the same transfer again, to any node.
@@ -30,6 +31,7 @@ mod notes;
 mod pacer;
 mod panel;
 mod parting;
+mod payer;
 mod payment_request;
 mod pipeline;
 mod reader;
@@ -48,6 +50,7 @@ pub use error::Error;
 pub use failover::{Failover, Heard, Patience, Roster};
 pub use feed::Feed;
 pub use nodes::{Nodes, Settlement};
+pub use payer::{Cancellation, Order, Paid, PayError, Payer, default_max_fee, is_cancellation};
 pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use pipeline::{Pipeline, Ticket};
 pub use reader::{FeedReader, Verdict};

@@ -48,7 +48,7 @@ pub struct Settlement {
 
 /// What a node's latest answer is worth, from the least to the most.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Worth {
+pub(crate) enum Worth {
     /// The node is called again, as it is after [`Self::NotYet`].
     Unreachable,
     Refusal,
@@ -58,7 +58,7 @@ enum Worth {
     Conclusive,
 }
 
-type Word<T> = (Worth, Result<T, Error>);
+pub(crate) type Word<T> = (Worth, Result<T, Error>);
 /// A wallet's nonce, and the slot and height of its proof. There is none if the node says that the wallet was never paid.
 type Proved = (u64, Option<Slot>, Option<Height>);
 
@@ -234,7 +234,11 @@ impl Nodes {
     /// Gives turns to nodes until one is conclusive, and otherwise returns the word that is worth most. A
     /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken,
     /// and otherwise within [`FIRST_WORD`].
-    async fn race<'a, T, S>(&'a self, deadline: Instant, turn: impl Fn(&'a Client) -> S) -> Result<T, Error>
+    pub(crate) async fn race<'a, T, S>(
+        &'a self,
+        deadline: Instant,
+        turn: impl Fn(&'a Client) -> S,
+    ) -> Result<T, Error>
     where
         S: Stream<Item = Word<T>>,
     {

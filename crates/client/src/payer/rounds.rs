@@ -1,0 +1,151 @@
+//! Getting the receipt of whichever transfer takes one nonce.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::stream::{self, Stream};
+use tessel_protocol::{FailureReason, Serial, SignedTransfer, Slot, Transfer};
+use tokio::time::{sleep, timeout_at};
+
+use super::fees::{Extra, Offer};
+use super::lines::Call;
+use super::{Paid, PayError, Payer, Shared, is_cancellation};
+use crate::nodes::{Word, Worth};
+use crate::{Client, Error, Outcome, Problem};
+
+/// A transfer's last valid slot is a multiple of this, and at least this far ahead. So payers that are given one order
+/// at about one time sign the same transfer, which nodes need carry only once.
+const LIFE_SLOTS: u32 = 32;
+/// After a round that brings no receipt, the fee is looked at again and the nodes are dialled anew.
+const ROUND_SLOTS: u32 = 2;
+const SHORTEST_ROUND: Duration = Duration::from_secs(4);
+/// Behind a balancer, a refusal may come from a node that has not yet seen a top-up or a change of settings. So it
+/// stands only once it has been given in this many rounds, a tenth of a slot apart.
+const REFUSALS: u32 = 6;
+/// The refusals that nothing but a mistake of the payer's can cause.
+const MISTAKES: [&str; 5] = ["malformed", "bad_signature", "wrong_chain", "overflow", "weak_address"];
+
+impl Payer {
+    /// The draft's fee is left to this, and its last valid slot is added to the usual one.
+    pub(super) async fn settle(&self, draft: Transfer, deadline: Instant) -> Result<Paid, PayError> {
+        let Shared { nodes, key, room, lines, market, window, .. } = &*self.shared;
+        let _room = timeout_at(deadline.into(), room.acquire()).await.map_err(|_| not_final())?;
+        let slot = nodes.chain().slot_duration();
+        let (pause, round) = (slot / 10, SHORTEST_ROUND.max(ROUND_SLOTS * slot));
+        let mut news = market.known(nodes, self.account, deadline).boxed().await;
+        let (mut offer, mut refusals) = (Offer::new(&news), 0);
+        let (mut last, was_pending) = (None::<SignedTransfer>, AtomicBool::new(false));
+        loop {
+            let fee = offer.fee(&nodes.home().verifier().latest(), self.fee, self.max_fee)?;
+            let signed = last.filter(|it| it.transfer.fee == fee).unwrap_or_else(|| {
+                let present = news.present(nodes.chain()).0;
+                let usual = Slot(present - present % LIFE_SLOTS) + 2 * LIFE_SLOTS;
+                key.sign_for(Transfer { fee, last_valid_slot: usual + draft.last_valid_slot.0, ..draft })
+            });
+            last = Some(signed);
+            let (is_busy, can_add) = (window - room.available_permits() > Call::FEW, self.fee.is_none());
+            let adds = |code: &str| Extra::asked_by(code).filter(|&it| can_add && offer.lacks(it));
+            let turn = |node| self.turn(node, &signed, is_busy, &adds, &was_pending);
+            let (code, trouble) = match nodes.race(deadline.min(Instant::now() + round), turn).await {
+                Ok(Outcome::Finalized { receipt }) => {
+                    let is_repeat = receipt.transfer != signed.transfer || !was_pending.load(Relaxed);
+                    return Ok(Paid { receipt: *receipt, is_repeat });
+                }
+                Ok(Outcome::Refused(problem)) => (problem.code.clone(), PayError::Refused(problem)),
+                Ok(Outcome::Expired) => ("expired".into(), not_final()),
+                Ok(Outcome::Pending) => ("pending".into(), not_final()),
+                Err(error @ (Error::Forked(_) | Error::TwoPasts { .. })) => return Err(error.into()),
+                Err(error) if error.is_passing() && !error.is_refusal() => ("silent".into(), error.into()),
+                Err(error) => ("wrong".into(), error.into()),
+            };
+            if Instant::now() >= deadline || MISTAKES.contains(&&*code) {
+                return Err(trouble);
+            }
+            if let Some(extra) = adds(&code) {
+                offer.add(extra, &draft, market, deadline.min(Instant::now() + round)).await;
+                continue;
+            }
+            if !is_passing(&code) {
+                refusals += 1;
+                if refusals == REFUSALS {
+                    return Err(trouble);
+                }
+            }
+            if ["outbid", "busy", "pending", "expired", "fee_too_low"].contains(&&*code) {
+                news = market.fresh(nodes, self.account, deadline).boxed().await;
+                // What is to be cancelled may be waiting at that node, which gives its place only to a higher fee.
+                offer.raise(&news, (code == "outbid" && is_cancellation(&draft)).then_some(fee));
+                last = last.filter(|it| it.transfer.last_valid_slot > news.present(nodes.chain()));
+            }
+            sleep(pause).await;
+            lines.renew_older_than(pause);
+        }
+    }
+
+    /// One node's words in one round. A refusal is conclusive if the payer `adds` to its fee for it.
+    fn turn<'a>(
+        &'a self,
+        node: &'a Client,
+        signed: &'a SignedTransfer,
+        is_busy: bool,
+        adds: &'a (impl Fn(&str) -> Option<Extra> + Sync),
+        was_pending: &'a AtomicBool,
+    ) -> impl Stream<Item = Word<Outcome>> + Send {
+        let call = self.shared.lines.call(node, signed, is_busy);
+        stream::unfold((call, false), move |(mut call, is_used)| async move {
+            let answer = match is_used {
+                true => self.rival(call.node(), signed.transfer).boxed().await,
+                false => call.next().await,
+            };
+            let code = match &answer {
+                Ok(Outcome::Refused(problem)) => &*problem.code,
+                _ => "",
+            };
+            if !is_used && code == "nonce_used" {
+                // The look-up may have to wait behind thousands, which is no fault of the node's.
+                return Some(((Worth::Pending, Ok(Outcome::Pending)), (call, true)));
+            }
+            let worth = match &answer {
+                Ok(Outcome::Finalized { .. }) => Worth::Conclusive,
+                Ok(Outcome::Pending) => Worth::Pending,
+                Ok(Outcome::Refused(_)) if adds(code).is_some() => Worth::Conclusive,
+                // The round ends once each node has failed, since the next one dials them anew.
+                Ok(_) | Err(_) => Worth::Refusal,
+            };
+            was_pending.fetch_or(worth == Worth::Pending, Relaxed);
+            Some(((worth, answer), (call, is_used)))
+        })
+    }
+
+    /// What has used a transfer's nonce, after a node has said that something has.
+    async fn rival(&self, node: &Client, transfer: Transfer) -> Result<Outcome, Error> {
+        let _turn = self.shared.look_ups.acquire().await;
+        let found = match transfer.serial() {
+            Serial::Order(number) => node.order(transfer.from, number).await,
+            _ => node.failure(transfer, None).await.map(|proof| match proof.reason {
+                FailureReason::Replaced { rival } => Some(rival),
+                FailureReason::Expired { .. } => None,
+            }),
+        };
+        Ok(match found {
+            Ok(Some(receipt)) => Outcome::Finalized { receipt: receipt.into() },
+            // Behind a balancer, this request may have reached a node that is not as far on.
+            Ok(None) => {
+                Outcome::Refused(Problem::new("undecided", "no node has shown what used its number", true))
+            }
+            Err(Error::Node(problem)) => Outcome::Refused(problem),
+            Err(error) => return Err(error),
+        })
+    }
+}
+
+/// Whether waiting, or signing again, gets past this answer.
+fn is_passing(code: &str) -> bool {
+    ["silent", "pending", "expired", "outbid", "busy", "stalled", "catching_up", "rate_limited", "undecided"]
+        .contains(&code)
+}
+
+fn not_final() -> PayError {
+    Error::Undecided("it is not final yet, and may still be paid".into()).into()
+}
