@@ -1,7 +1,7 @@
 //! What a voter spends on a block with real signatures, from its body to both roots, and a leader on the roots.
 //! The 400,000 wallets are unevenly busy. Run it under `taskset` to see what it takes on fewer cores.
 
-use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State, Threads};
+use tessel_ledger::{Draft, State, Threads};
 use tessel_protocol::{
     Account, Chain, Genesis, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer, Wallet, fixture,
 };
@@ -38,14 +38,11 @@ fn main() {
                     tag: None,
                 })
             };
-            let mut pool = Pool::new(&leader, PoolLimits::default(), state.clone(), Slot(0));
-            for verified in SignedTransfer::verify_all(&Vec::from_iter((0..size).map(sign)), &leader) {
-                let verified = verified.expect("it was signed here");
-                pool.admit(verified, Origin::Client, Default::default()).expect("the pool has room");
-            }
             let draft = |threads| Draft::new(&state, &leader, slot).on(Threads::new(threads));
-            let mut built = draft(1);
-            let body = pool.fill(&mut built, MAX_BODY_BYTES);
+            let (mut built, mut body) = (draft(1), Vec::new());
+            for verified in SignedTransfer::verify_all(&Vec::from_iter((0..size).map(sign)), &leader) {
+                built.add(&verified.expect("it was signed here"), &mut body, MAX_BODY_BYTES);
+            }
             assert_eq!(built.transfers(), size as usize);
             // Whichever comes first meets cold caches, so they take turns.
             for step in (0..5).map(|step| (step + block as usize) % 5) {

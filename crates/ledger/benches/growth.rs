@@ -10,7 +10,7 @@ mod fixture;
 use std::time::Instant;
 
 use fixture::{Node, RICH_BALANCE, accounts};
-use tessel_ledger::{Origin, State};
+use tessel_ledger::State;
 use tessel_protocol::{MAX_BODY_BYTES, Transfer};
 
 /// Nearly a whole slot's bytes.
@@ -29,9 +29,9 @@ fn main() {
             let from = (u64::from(to) * 104_729 % u64::from(first)) as u32;
             let transfer = node.transfer(from, to, 1, node.state.get(from).expect("it is funded").nonce);
             let fee = node.chain.fees().with_opening();
-            node.admit(Transfer { fee, ..transfer }, Origin::Client).expect("the pool has room");
+            node.admit(Transfer { fee, ..transfer }).expect("the pool has room");
         }
-        let body = node.pool.fill(&mut node.draft(), MAX_BODY_BYTES);
+        let body = node.fill(&mut node.draft(), MAX_BODY_BYTES);
         let began = Instant::now();
         let executed = node.draft().replay(&body).expect("the body was built on this state");
         times.push(began.elapsed());

@@ -8,8 +8,8 @@ mod fixture;
 
 use common::{WALLETS, timed, wallet};
 use fixture::{Node, RICH_BALANCE};
-use tessel_ledger::{Origin, PoolLimits};
-use tessel_protocol::{MAX_BODY_BYTES, Slot, Transfer, ValidatorId};
+use tessel_ledger::Pool;
+use tessel_protocol::{MAX_BODY_BYTES, Slot, Transfer};
 
 const TRANSFERS: u32 = 12_000;
 const BLOCKS: u32 = 21;
@@ -23,24 +23,16 @@ fn resident_mb() -> f64 {
 
 /// The worst case: all the room is taken, each transfer by a different sender.
 fn full_pool(node: &mut Node) {
-    let (limits, before) = (PoolLimits::default(), resident_mb());
-    for wallet in 0..(limits.clients + limits.peers) as u32 {
-        let from_client = (wallet as usize) < limits.clients;
-        let origin = if from_client { Origin::Client } else { Origin::Peer(ValidatorId(wallet as u16 % 16)) };
+    let before = resident_mb();
+    for wallet in 0..Pool::DEFAULT_LIMIT as u32 {
         let nonce = node.state.get(wallet).expect("the wallet exists").nonce;
         node.now = node.now + u64::from(wallet % 8 == 0);
-        node.admit(node.transfer(wallet, 0, 1, nonce), origin).expect("the pool has room");
+        node.admit(node.transfer(wallet, 0, 1, nonce)).expect("the pool has room");
     }
     let (grown, mut times) = (resident_mb() - before, Vec::new());
-    for bytes in [1_000, 250_000, MAX_BODY_BYTES] {
-        timed(&mut times, || node.pool.fill(&mut node.draft(), bytes));
-    }
-    timed(&mut times, || node.settle(&node.draft().finish()));
-    println!(
-        "a full pool: {grown:.0} MB, and in ms, {:.1?} to fill 1 kB, 250 kB and 2 MB, {:.0} to settle",
-        &times[..3],
-        times[3]
-    );
+    timed(&mut times, || node.drain());
+    timed(&mut times, || node.pass());
+    println!("a full pool: {grown:.0} MB, {:.0} ms to release, {:.0} ms to settle", times[0], times[1]);
 }
 
 fn main() {
@@ -59,11 +51,12 @@ fn main() {
         };
         let offers: Vec<_> = (0..TRANSFERS).map(offer).collect();
         timed(admit, || {
-            offers.into_iter().try_for_each(|signed| node.pool.admit(signed, Origin::Client, node.now))
+            offers.into_iter().try_for_each(|signed| node.pool.admit(signed, node.now))
         })
         .expect("the pool has room");
-        let mut draft = node.draft();
-        let body = timed(fill, || node.pool.fill(&mut draft, MAX_BODY_BYTES));
+        let released = node.drain();
+        let (batch, mut draft, mut body) = (node.batch(&released), node.draft(), Vec::new());
+        timed(fill, || draft.take(&[&batch], &mut body, MAX_BODY_BYTES));
         timed(hash, || draft.finish());
         let executed =
             timed(execute, || node.draft().replay(&body)).expect("the body was built on this state");

@@ -1,5 +1,5 @@
 //! What the pool costs the core thread in each round of a chain with 20 beats and 8 MB in a slot.
-//! One node takes every transfer, forwards it, and also cuts every block.
+//! One node takes every transfer, and releases it to the lanes.
 
 mod common;
 #[path = "../tests/ledger/fixture.rs"]
@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use common::{WALLETS, timed, wallet};
 use fixture::Node;
-use tessel_ledger::{Draft, Origin, Turn};
-use tessel_protocol::{Round, Slot, Transfer, ValidatorId};
+use tessel_ledger::{Draft, };
+use tessel_protocol::{Slot, Transfer};
 
 const ROUNDS: u32 = 100;
 const ROUND: Duration = Duration::from_millis(200);
@@ -19,8 +19,8 @@ const ROUND: Duration = Duration::from_millis(200);
 /// `sender` gives that of a round's nth transfer, as long as there are more. With `has_gaps`, the node never sees the
 /// first of each sender's.
 fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
-    let mut times: [Vec<f64>; 6] = Default::default();
-    let [admit, renew, send, cut, top_up, settle] = &mut times;
+    let mut times: [Vec<f64>; 3] = Default::default();
+    let [admit, release, settle] = &mut times;
     let (mut node, mut nonces) = (Node::quick(WALLETS), vec![u64::from(has_gaps); WALLETS as usize]);
     // Freeing a state is not the pool's cost.
     let (mut most, mut states) = (0, Vec::new());
@@ -32,41 +32,23 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
             Some(node.verified(Transfer { last_valid_slot: Slot(900), ..transfer }))
         };
         let offers = Vec::from_iter((0..).map_while(offer));
-        let (early, late) = offers.split_at(offers.len().saturating_sub(200));
-        for chunk in early.chunks(200) {
+        for chunk in offers.chunks(200) {
             timed(admit, || {
-                chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now))
+                chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), node.now))
             });
         }
-        let (mut ahead, mut filled) =
-            (Draft::new(&node.state, &node.chain, Slot(round / 20)), Default::default());
-        node.pool.fill_further(&mut ahead, &mut filled, node.chain.beat_bytes());
-        late.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now));
-        let room = node.chain.beat_bytes() - ahead.bytes();
-        timed(top_up, || node.pool.fill_further(&mut ahead, &mut filled, room));
         most = most.max(node.pool.len());
-        timed(renew, || {
-            node.pool.aim(
-                node.now,
-                Round(round),
-                &[Turn { round: Round(round), leader: ValidatorId(1) }],
-                ROUND,
-            );
-            node.pool.renew(&node.state, |_| None);
-        });
-        for _ in 0..20 {
-            timed(send, || node.pool.forward(node.now));
-            node.now = node.now + ROUND / 20;
-        }
+        timed(release, || node.drain());
+        node.now = node.now + ROUND;
         let mut draft = Draft::new(&node.state, &node.chain, Slot(round / 20));
-        timed(cut, || node.pool.fill(&mut draft, node.chain.beat_bytes()));
+        node.fill(&mut draft, node.chain.beat_bytes());
         let executed = draft.finish();
         timed(settle, || node.pool.settle(Slot((round + 1) / 20 - 1), &executed));
         states.push(std::mem::replace(&mut node.state, executed.state));
     }
     print!("{name}, with up to {most} held. Median and longest, in ms:");
     for (step, mut times) in
-        ["admit 200", "renew", "send", "cut", "add the last 200", "settle"].into_iter().zip(times)
+        ["admit 200", "release", "settle"].into_iter().zip(times)
     {
         times.sort_by(f64::total_cmp);
         print!(" {step} {:.1}, {:.1};", times[times.len() / 2], times[times.len() - 1]);

@@ -18,6 +18,7 @@ mod escrow;
 mod excerpt;
 mod loading;
 mod pool;
+mod prefetch;
 mod refusal;
 mod replay;
 mod rewind;

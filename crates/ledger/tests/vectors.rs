@@ -4,7 +4,7 @@
 //! this test with `TESSEL_WRITE_VECTORS=1`.
 
 use serde_json::{Value, json};
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, State};
 use tessel_protocol::fixture::{self, certificate, finalize, justify, proposal, quorum};
 use tessel_protocol::*;
 
@@ -42,13 +42,11 @@ impl Story {
         ];
         let mut blocks: Vec<(Header, Executed)> = Vec::new();
         for (round, beat, transfers) in rounds {
-            let mut pool = Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0));
+            let (mut draft, mut body) = (Draft::new(&state, &chain, chain.slot_of(beat)), Vec::new());
             for (wallet, transfer) in transfers {
                 let signed = Wallet::dev(wallet).sign(transfer).verify(&chain).unwrap();
-                pool.admit(signed, Origin::Client, Time(0)).unwrap();
+                assert!(draft.add(&signed, &mut body, MAX_BODY_BYTES));
             }
-            let mut draft = Draft::new(&state, &chain, chain.slot_of(beat));
-            let body = pool.fill(&mut draft, MAX_BODY_BYTES);
             let block = draft.finish();
             // A client does not open a body's commitment, so any hash will do for it.
             let body = match body.len() as u32 {

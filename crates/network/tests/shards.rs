@@ -89,7 +89,6 @@ fn relays_share_evenly_and_accept_all_that_an_honest_proposer_deals() {
                     PROPOSER,
                     &body,
                     &present(&chain, down),
-                    shards::Haste::Urgent,
                     &mut rng,
                 );
                 let mut loads = BTreeMap::<_, usize>::new();
@@ -114,7 +113,6 @@ fn a_healthy_chain_gets_two_thirds_of_the_code_by_the_nearest_quorum_and_the_far
         PROPOSER,
         &body,
         &present(&chain, 0),
-        shards::Haste::Urgent,
         &mut StdRng::seed_from_u64(5),
     );
     assert!(
@@ -135,7 +133,7 @@ fn bodies_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
             let mut short = 0;
             for _ in 0..300 {
                 let Deal { first, reserve } =
-                    Deal::new(&chain, PROPOSER, &body, answered, shards::Haste::Urgent, &mut rng);
+                    Deal::new(&chain, PROPOSER, &body, answered, &mut rng);
                 let mut relayed = [first, reserve].concat();
                 relayed.retain(|duty| duty.relay.0 > 399 && rng.random_bool(0.95));
                 let got = |validator| received(relayed.iter().filter(|_| rng.random_bool(0.95)), validator);
@@ -151,7 +149,7 @@ fn a_silent_third_cannot_hold_a_body_back_even_if_it_is_half_of_those_who_answer
     let (chain, mut rng) = (chain("a", 1_200), StdRng::seed_from_u64(6));
     for body in SIZES.map(named) {
         let Deal { first, reserve } =
-            Deal::new(&chain, PROPOSER, &body, &present(&chain, 399), shards::Haste::Urgent, &mut rng);
+            Deal::new(&chain, PROPOSER, &body, &present(&chain, 399), &mut rng);
         let relayed = first.iter().chain(&reserve).filter(|duty| duty.relay.0 > 399);
         assert!(received(relayed, 1_000) >= shards::needed(Rules::V4, &body), "{} bytes", body.bytes);
     }
@@ -250,7 +248,7 @@ fn a_proposer_gets_no_more_relayed_in_many_bodies_than_in_its_largest() {
         assert_eq!([800_000, 150_000].map(|bytes| relayed(bytes, 10).len()), [share; 2]);
         let mut small = relayed(100, 10);
         small.dedup();
-        assert_eq!(small.len(), share.min(shards::MOST_PARTS + 1));
+        assert_eq!(small.len(), 1);
     }
 }
 
@@ -277,17 +275,3 @@ fn invented_bodies_displace_only_their_inventors_shards() {
     assert_eq!(assembler.held(ROUND, &body), 0);
 }
 
-/// Its first deal is the same whoever is down, and the reserve completes the code.
-#[test]
-fn an_early_part_outlasts_losses_by_its_first_deal_and_a_silent_third_by_its_reserve() {
-    let (chain, mut rng) = (chain("a", 1_200), StdRng::seed_from_u64(6));
-    for (bytes, down) in [(32_000, 0), (32_000, 399), (200_000, 0), (200_000, 399)] {
-        let (body, needed) = (named(bytes), shards::needed(Rules::V4, &named(bytes)));
-        let Deal { first, reserve } =
-            Deal::new(&chain, PROPOSER, &body, &present(&chain, down), shards::Haste::Early, &mut rng);
-        assert!(received(&first, 0) < 2 * needed);
-        assert!((0..1_000).all(|to| received(first.iter().filter(|_| rng.random_bool(0.9)), to) >= needed));
-        let heard = || first.iter().chain(&reserve).filter(|duty| duty.relay.0 > 399);
-        assert!((0..4).all(|to| received(heard(), to) >= needed));
-    }
-}

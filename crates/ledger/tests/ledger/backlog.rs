@@ -1,6 +1,6 @@
 //! A node whose leaders pay less than its clients send.
 
-use tessel_ledger::{Origin, Refusal};
+use tessel_ledger::{Refusal};
 use tessel_protocol::{Slot, Transfer};
 
 use crate::fixture::{Node, RICH_BALANCE};
@@ -17,7 +17,7 @@ fn node() -> (Node, Fresh) {
 }
 
 fn offer(node: &mut Node, wallet: u32, nonce: u64, fee: u64) -> Result<(), Refusal> {
-    node.admit(Transfer { fee, ..node.transfer(wallet, 0, 1, nonce) }, Origin::Client)
+    node.admit(Transfer { fee, ..node.transfer(wallet, 0, 1, nonce) })
 }
 
 /// So many wallets each offer one transfer. Returns how many were taken.
@@ -186,7 +186,7 @@ fn a_wallet_is_refused_behind_a_few_slots_of_its_own_transfers_and_nobody_else_i
         assert_eq!(crowd(&mut node, &mut fresh, 1, 1), 1);
         paid = pay(&mut node, SMALL_BYTES);
     }
-    assert!(node.pool.client_len() < 3 * paid, "{} wait, and a block pays {paid}", node.pool.client_len());
+    assert!(node.pool.len() < 3 * paid, "{} wait, and a block pays {paid}", node.pool.len());
     next += (next..).take_while(|&nonce| offer(&mut node, 1, nonce, 1).is_ok()).count() as u64;
     let fee_now = node.pool.fee_now();
     assert_eq!(

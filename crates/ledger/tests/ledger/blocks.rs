@@ -1,5 +1,6 @@
+use bytes::Bytes;
 use proptest::prelude::*;
-use tessel_ledger::{Draft, InvalidBlock, Origin, State, Threads, Transfers};
+use tessel_ledger::{Draft, InvalidBlock, State, Threads, Transfers};
 use tessel_protocol::{Account, Hash, MAX_BODY_BYTES, Slot, Transfer, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address, spell};
@@ -28,11 +29,11 @@ proptest! {
         for offers in offers.chunks(20) {
             for &(from, to, amount, ahead, tag) in offers {
                 let nonce = node.state.find(&address(from)).map_or(0, |(_, account)| account.nonce) + ahead;
-                _ = node.admit(Transfer { tag, ..node.transfer(from, to, amount, nonce) }, Origin::Client);
+                _ = node.admit(Transfer { tag, ..node.transfer(from, to, amount, nonce) });
             }
             let (parent, parent_summary) = (node.state.clone(), node.state.summary());
             let mut proposer = node.draft();
-            let body = node.pool.fill(&mut proposer, body_bytes);
+            let body = node.fill(&mut proposer, body_bytes);
             let checked = node.draft().apply(&body, &node.chain).unwrap();
             prop_assert_eq!(proposer.bytes(), body.len());
             let block = proposer.finish();
@@ -60,9 +61,9 @@ proptest! {
         let mut node = Node::new(4, RICH_BALANCE);
         for wallet in 0..4 {
             let transfer = Transfer { tag: Some(7), ..node.transfer(wallet, wallet + 2, 300, 0) };
-            node.admit(transfer, Origin::Client).unwrap();
+            node.admit(transfer).unwrap();
         }
-        let body = node.pool.fill(&mut node.draft(), MAX_BODY_BYTES);
+        let body = node.fill(&mut node.draft(), MAX_BODY_BYTES);
         let mut altered = body.to_vec();
         altered[place.index(body.len())] ^= flip;
         prop_assert!(node.fault(&altered).is_some());
@@ -127,7 +128,7 @@ fn a_full_block_holds_over_twice_the_peak() {
     let mut node = Node::new(400_000, RICH_BALANCE);
     for i in 0..30_000 {
         let transfer = node.transfer(399_999 - i, 20_000 + 7 * i, 200 + u64::from(i), 0);
-        node.admit(Transfer { last_valid_slot: Slot(900), ..transfer }, Origin::Client).unwrap();
+        node.admit(Transfer { last_valid_slot: Slot(900), ..transfer }).unwrap();
     }
     let count = node.build(usize::MAX).transfers.len();
     assert!((MAX_BODY_BYTES / 76..30_000).contains(&count), "{count} transfers");
@@ -137,7 +138,7 @@ fn a_full_block_holds_over_twice_the_peak() {
 fn a_body_may_begin_with_one_whole_stamp_which_moves_no_money() {
     let (mut node, stamp) = (Node::new(4, RICH_BALANCE), Hash([9; 32]));
     node.submit(1, 0).unwrap();
-    let (mark, transfers) = (node.draft().stamp(stamp), node.pool.fill(&mut node.draft(), MAX_BODY_BYTES));
+    let (mark, transfers) = (node.draft().stamp(stamp), node.fill(&mut node.draft(), MAX_BODY_BYTES));
     assert_eq!(mark, [&[0x80, 0][..], &[9; 32]].concat());
     for rest in [&transfers[..], &[]] {
         let body = [&mark, rest].concat();
@@ -159,11 +160,11 @@ fn any_number_of_threads_gives_one_result_and_finds_a_forgery_in_any_batch() {
     let mut node = Node::new(WALLETS, RICH_BALANCE);
     for from in 0..WALLETS {
         let verified = node.verified(node.transfer(from, from * 7 % (WALLETS + 900), 5, 0));
-        node.pool.admit(verified, Origin::Client, node.now).unwrap();
+        node.pool.admit(verified, node.now).unwrap();
     }
     for bytes in [0, 100, 19_000, 60_000, MAX_BODY_BYTES] {
         let mut built = node.draft();
-        let (body, built) = (node.pool.fill(&mut built, bytes), built.finish());
+        let (body, built) = (node.fill(&mut built, bytes), built.finish());
         for threads in [1, 2, 3, 4, 9].map(Threads::new) {
             let apply = |body: &[u8]| node.draft().on(threads).apply(body, &node.chain);
             let checked = apply(&body).unwrap();
@@ -185,11 +186,11 @@ fn a_body_has_the_same_outcome_in_parts_and_no_part_escapes_a_check() {
     let mut node = Node::new(4, RICH_BALANCE);
     // All pay an account that the first opens.
     (0..6).for_each(|turn| {
-        node.admit(node.transfer(turn % 2, 9, 300, (turn / 2).into()), Origin::Client).unwrap()
+        node.admit(node.transfer(turn % 2, 9, 300, (turn / 2).into())).unwrap()
     });
     let mut leader = node.draft();
     let stamp = leader.stamp(Hash([1; 32]));
-    let parts = [200, 150, 1_000].map(|bytes| node.pool.fill(&mut leader, bytes));
+    let parts = [200, 150, 1_000].map(|bytes| Bytes::from(node.fill(&mut leader, bytes)));
     let (body, whole) = ([stamp, parts.concat()].concat(), leader.finish());
     let after = |count: usize| {
         parts[..count].iter().fold(node.draft(), |draft, part| draft.apply_part(part, &node.chain).unwrap())

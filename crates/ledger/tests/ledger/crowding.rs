@@ -1,14 +1,13 @@
-//! Who comes first when blocks, datagrams or the pool's room are short.
+//! Who comes first when blocks, lanes or the pool's room are short.
 
 use std::collections::HashMap;
 
-use tessel_ledger::{Draft, Executed, Origin, PoolLimits, Refusal};
-use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
+use tessel_ledger::{Draft, Executed, Pool, Refusal};
+use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer};
 
 use crate::fixture::{Node, RICH_BALANCE, address};
 
-const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 100 };
-const PEER: Origin = Origin::Peer(ValidatorId(1));
+const SMALL: usize = 100;
 /// Each of these tests' transfers takes 73 bytes.
 const TEN_TRANSFERS_BYTES: usize = 730;
 
@@ -17,9 +16,9 @@ fn paying(node: &Node, from: u32, nonce: u64, fee: u64) -> Transfer {
 }
 
 /// Offers a transfer, a millisecond after the last.
-fn offer(node: &mut Node, origin: Origin, from: u32, nonce: u64, fee: u64) -> Result<(), Refusal> {
+fn offer(node: &mut Node, from: u32, nonce: u64, fee: u64) -> Result<(), Refusal> {
     node.now = node.now + 1;
-    node.admit(paying(node, from, nonce, fee), origin)
+    node.admit(paying(node, from, nonce, fee))
 }
 
 fn wallets<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Vec<u32> {
@@ -31,67 +30,56 @@ fn senders(block: &Executed) -> Vec<u32> {
     wallets(block.transfers.list())
 }
 
-/// What is forwarded for `slot`, in order.
-fn forwarded(node: &mut Node, slot: u32) -> Vec<Transfer> {
-    node.aim(slot, &[ValidatorId(1)]);
-    node.drain().iter().flat_map(|forward| forward.offers.transfers()).map(|signed| signed.transfer).collect()
+/// All that the pool holds, in the order in which it hands that on.
+fn released(node: &mut Node) -> Vec<Transfer> {
+    node.in_order().iter().map(|signed| signed.transfer).collect()
 }
 
 #[test]
 fn a_block_takes_the_highest_fees_and_then_the_oldest_however_many_one_wallet_has() {
     let mut node = Node::new(50, RICH_BALANCE);
-    (0..6).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 1).unwrap());
-    (10..50).for_each(|wallet| offer(&mut node, PEER, wallet, 0, 1).unwrap());
-    (0..3).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 2).unwrap());
+    (0..6).for_each(|nonce| offer(&mut node, 1, nonce, 1).unwrap());
+    (10..50).for_each(|wallet| offer(&mut node, wallet, 0, 1).unwrap());
+    (0..3).for_each(|nonce| offer(&mut node, 2, nonce, 2).unwrap());
     assert_eq!(senders(&node.build(TEN_TRANSFERS_BYTES)), [2, 2, 2, 1, 1, 1, 1, 1, 1, 10]);
 }
 
-#[test]
-fn a_peers_transfer_is_as_old_as_the_oldest_word_of_it() {
-    let mut node = Node::new(4, RICH_BALANCE);
-    let [first, second, third] = [1, 2, 3].map(|wallet| paying(&node, wallet, 0, 1));
-    for (transfer, since) in [(first, 900), (second, 800), (third, 950), (third, 700), (second, 1_000)] {
-        node.pool.admit_since(node.verified(transfer), PEER, Time(since), node.now).unwrap();
-    }
-    assert_eq!(senders(&node.build(MAX_BODY_BYTES)), [3, 2, 1]);
-}
-
-/// The leader was never sent the wallet's earlier nonces, so it holds only transfers that cannot run.
+/// This node was never sent the wallet's earlier nonces, so it holds only transfers that cannot run.
 #[test]
 fn a_busy_wallet_that_pays_more_is_first_on_a_parent_that_is_not_final() {
-    let (mut before, mut node) = (Node::new(500, RICH_BALANCE), Node::with_limits(500, RICH_BALANCE, SMALL));
-    (0..5).for_each(|nonce| offer(&mut before, PEER, 1, nonce, 2).unwrap());
-    (10..250).for_each(|wallet| _ = offer(&mut node, PEER, wallet, 0, 1));
-    (5..13).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 2).unwrap());
-    (250..500).for_each(|wallet| _ = offer(&mut node, PEER, wallet, 0, 1));
+    let (mut before, mut node) = (Node::new(500, RICH_BALANCE), Node::with_limit(500, RICH_BALANCE, SMALL));
+    (0..5).for_each(|nonce| offer(&mut before, 1, nonce, 2).unwrap());
+    (10..250).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
+    (5..13).for_each(|nonce| offer(&mut node, 1, nonce, 2).unwrap());
+    (250..500).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
     let mut draft = Draft::new(&before.step().0.state, &node.chain, Slot(2));
-    node.pool.fill(&mut draft, TEN_TRANSFERS_BYTES);
+    node.fill(&mut draft, TEN_TRANSFERS_BYTES);
     assert_eq!(senders(&draft.finish()), [1, 1, 1, 1, 1, 1, 1, 1, 10, 11]);
 }
 
 #[test]
 fn a_fee_that_will_not_be_paid_buys_nothing() {
-    let mut node = Node::with_limits(200, 1_000, SMALL);
+    let mut node = Node::with_limit(200, 1_000, SMALL);
     // High fees behind a low one, and a low one with a rival that is an overdraft.
-    (0..40).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 1 + 9 * nonce.min(1)).unwrap());
-    node.admit(Transfer { fee: 2, ..node.transfer(2, 0, 500, 0) }, Origin::Client).unwrap();
-    [900, 1].into_iter().for_each(|fee| offer(&mut node, Origin::Client, 2, 1, fee).unwrap());
-    (10..20).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 2).unwrap());
+    (0..40).for_each(|nonce| offer(&mut node, 1, nonce, 1 + 9 * nonce.min(1)).unwrap());
+    node.admit(Transfer { fee: 2, ..node.transfer(2, 0, 500, 0) }).unwrap();
+    [900, 1].into_iter().for_each(|fee| offer(&mut node, 2, 1, fee).unwrap());
+    (10..20).for_each(|wallet| offer(&mut node, wallet, 0, 2).unwrap());
     assert_eq!(senders(&node.build(TEN_TRANSFERS_BYTES + 1)), [2, 10, 11, 12, 13, 14, 15, 16, 17, 18]);
-    (20..108).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 2).unwrap());
+    (20..108).for_each(|wallet| offer(&mut node, wallet, 0, 2).unwrap());
     assert!((0..40).all(|nonce| !node.pool.contains(&paying(&node, 1, nonce, 1 + 9 * nonce.min(1)).id())));
 }
 
 #[test]
 fn a_tenth_more_replaces_a_transfer_however_often_and_the_losers_hear_that_their_nonce_is_used() {
     let mut node = Node::new(2, RICH_BALANCE);
-    (100..104).for_each(|fee| offer(&mut node, Origin::Client, 1, 0, fee).unwrap());
-    assert_eq!(offer(&mut node, Origin::Client, 1, 0, 113), Err(Refusal::Outbid { needed: 114 }));
-    [114, 126].into_iter().for_each(|fee| offer(&mut node, Origin::Client, 1, 0, fee).unwrap());
+    (100..104).for_each(|fee| offer(&mut node, 1, 0, fee).unwrap());
+    assert_eq!(offer(&mut node, 1, 0, 113), Err(Refusal::Outbid { needed: 114 }));
+    [114, 126].into_iter().for_each(|fee| offer(&mut node, 1, 0, fee).unwrap());
     assert_eq!(node.pool.take_evicted().len(), 2);
     let winner = paying(&node, 1, 0, 126);
-    forwarded(&mut node, 1);
-    assert_eq!(forwarded(&mut node, 2), [winner]);
+    node.pass();
+    assert_eq!(released(&mut node)[0], winner);
     let (block, failed) = node.step();
     assert_eq!(block.transfers.list(), [winner]);
     assert!(failed.iter().map(|&(_, why)| why).eq([Refusal::NonceUsed; 3]));
@@ -99,19 +87,19 @@ fn a_tenth_more_replaces_a_transfer_however_often_and_the_losers_hear_that_their
 
 #[test]
 fn a_full_pool_gives_the_youngest_of_the_cheapest_back_and_names_the_fee() {
-    let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
-    (1..=100).rev().for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 5).unwrap());
+    let mut node = Node::with_limit(200, RICH_BALANCE, SMALL);
+    (1..=100).rev().for_each(|wallet| offer(&mut node, wallet, 0, 5).unwrap());
     let outbid = Refusal::Outbid { needed: 6 };
-    assert_eq!((offer(&mut node, Origin::Client, 101, 0, 5), node.pool.fee_now()), (Err(outbid), 6));
-    assert_eq!(offer(&mut node, Origin::Client, 101, 0, 6), Ok(()));
+    assert_eq!((offer(&mut node, 101, 0, 5), node.pool.fee_now()), (Err(outbid), 6));
+    assert_eq!(offer(&mut node, 101, 0, 6), Ok(()));
     assert_eq!(node.pool.take_evicted(), [(paying(&node, 1, 0, 5).id(), outbid)]);
 }
 
 /// A pool that is full at a fee of 50, but for wallet 1's first transfer.
 fn full_but_for(first_fee: u64) -> Node {
-    let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
-    offer(&mut node, Origin::Client, 1, 0, first_fee).unwrap();
-    (2..=100).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 50).unwrap());
+    let mut node = Node::with_limit(200, RICH_BALANCE, SMALL);
+    offer(&mut node, 1, 0, first_fee).unwrap();
+    (2..=100).for_each(|wallet| offer(&mut node, wallet, 0, 50).unwrap());
     node
 }
 
@@ -120,8 +108,8 @@ fn full_but_for(first_fee: u64) -> Node {
 fn the_fee_that_is_named_gets_a_transfer_in_however_little_it_offered() {
     for (wallet, nonce) in [(101, 0), (1, 1)] {
         let mut node = full_but_for(100);
-        assert_eq!(offer(&mut node, Origin::Client, wallet, nonce, 1), Err(Refusal::Outbid { needed: 51 }));
-        assert_eq!(offer(&mut node, Origin::Client, wallet, nonce, 51), Ok(()));
+        assert_eq!(offer(&mut node, wallet, nonce, 1), Err(Refusal::Outbid { needed: 51 }));
+        assert_eq!(offer(&mut node, wallet, nonce, 51), Ok(()));
     }
 }
 
@@ -129,9 +117,9 @@ fn the_fee_that_is_named_gets_a_transfer_in_however_little_it_offered() {
 #[test]
 fn the_fee_that_is_named_gets_a_transfer_in_that_was_given_back() {
     let mut node = full_but_for(1);
-    offer(&mut node, Origin::Client, 101, 0, 50).unwrap();
+    offer(&mut node, 101, 0, 50).unwrap();
     assert_eq!(node.pool.take_evicted(), [(paying(&node, 1, 0, 1).id(), Refusal::Outbid { needed: 51 })]);
-    assert_eq!(offer(&mut node, Origin::Client, 1, 0, 51), Ok(()));
+    assert_eq!(offer(&mut node, 1, 0, 51), Ok(()));
 }
 
 /// B138.
@@ -139,80 +127,58 @@ fn the_fee_that_is_named_gets_a_transfer_in_that_was_given_back() {
 fn no_fee_is_named_for_a_transfer_that_an_earlier_nonce_holds_down() {
     let mut node = full_but_for(5);
     for fee in [5, 6, 1_000] {
-        assert_eq!(offer(&mut node, Origin::Client, 1, 1, fee), Err(Refusal::Busy));
+        assert_eq!(offer(&mut node, 1, 1, fee), Err(Refusal::Busy));
     }
 }
 
 #[test]
 fn parked_transfers_give_way_whatever_they_promise_and_however_often_they_are_offered() {
-    for origin in [Origin::Client, PEER] {
-        let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
-        let park = |node: &mut Node| (1..200).for_each(|nonce| _ = offer(node, origin, 1, nonce, 1_000));
-        park(&mut node);
-        // A wallet whose first nonce went elsewhere, and others that can run.
-        let mut honest: Vec<_> = (1..10).map(|nonce| (2, nonce)).collect();
-        honest.extend((10..70).map(|wallet| (wallet, 0)));
-        honest.iter().for_each(|&(from, nonce)| offer(&mut node, origin, from, nonce, 1).unwrap());
-        park(&mut node);
-        assert!(honest.iter().all(|&(from, nonce)| node.pool.contains(&paying(&node, from, nonce, 1).id())));
-    }
-}
-
-#[test]
-fn offering_a_parked_transfer_again_does_not_have_it_forwarded_again() {
-    let mut node = Node::new(2, RICH_BALANCE);
-    let mut sent = Vec::new();
-    for slot in 1..8 {
-        (1..=20).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 1).unwrap());
-        sent.push(forwarded(&mut node, slot).len());
-        // Four blocks a slot make nobody idle sooner.
-        (0..4).for_each(|_| assert_eq!(node.pool.settle(Slot(slot), &node.build(0)), []));
-    }
-    assert_eq!(sent, [20, 20, 20, 20, 0, 0, 0]);
+    let mut node = Node::with_limit(200, RICH_BALANCE, SMALL);
+    let park = |node: &mut Node| (1..200).for_each(|nonce| _ = offer(node, 1, nonce, 1_000));
+    park(&mut node);
+    // A wallet whose first nonce went elsewhere, and others that can run.
+    let mut honest: Vec<_> = (1..10).map(|nonce| (2, nonce)).collect();
+    honest.extend((10..70).map(|wallet| (wallet, 0)));
+    honest.iter().for_each(|&(from, nonce)| offer(&mut node, from, nonce, 1).unwrap());
+    park(&mut node);
+    assert!(honest.iter().all(|&(from, nonce)| node.pool.contains(&paying(&node, from, nonce, 1).id())));
 }
 
 #[test]
 fn a_wallet_that_empties_itself_loses_its_room() {
-    let (mut node, mut elsewhere) = (Node::with_limits(200, 10_000, SMALL), Node::new(200, 10_000));
-    (0..100).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 50).unwrap());
-    forwarded(&mut node, 1);
-    elsewhere.admit(elsewhere.transfer(1, 0, 9_999, 0), Origin::Client).unwrap();
+    let (mut node, mut elsewhere) = (Node::with_limit(200, 10_000, SMALL), Node::new(200, 10_000));
+    (0..100).for_each(|nonce| offer(&mut node, 1, nonce, 50).unwrap());
+    elsewhere.admit(elsewhere.transfer(1, 0, 9_999, 0)).unwrap();
     node.settle(&elsewhere.step().0);
-    assert!((10..85).all(|wallet| offer(&mut node, Origin::Client, wallet, 0, 1).is_ok()));
-    assert_eq!(wallets(&forwarded(&mut node, 2)[..75]), Vec::from_iter(10..85));
+    assert!((10..85).all(|wallet| offer(&mut node, wallet, 0, 1).is_ok()));
+    assert_eq!(wallets(&released(&mut node)[..75]), Vec::from_iter(10..85));
 }
 
 #[test]
-fn forwarding_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent() {
+fn release_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent() {
     let mut node = Node::new(5, RICH_BALANCE);
-    (1..=500).for_each(|nonce| offer(&mut node, Origin::Client, 4, nonce, 99).unwrap());
-    (0..500).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 1).unwrap());
-    offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
-    node.aim(1, &[ValidatorId(1)]);
-    let first = Vec::from_iter(node.send().iter().flat_map(|it| it.offers.transfers()).map(|it| it.transfer));
-    let mut first = wallets(&first);
-    first.dedup();
-    assert_eq!(first, [2, 1, 2], "the second datagram is first for wallets' next nonces");
-    offer(&mut node, Origin::Client, 3, 0, 2).unwrap();
-    for (slot, expected) in [(1, &[3, 2, 4][..]), (2, &[3, 2, 1, 2, 4])] {
-        let mut order = wallets(&forwarded(&mut node, slot));
+    (1..=500).for_each(|nonce| offer(&mut node, 4, nonce, 99).unwrap());
+    (0..500).for_each(|nonce| offer(&mut node, 2, nonce, 1).unwrap());
+    offer(&mut node, 1, 0, 1).unwrap();
+    let order = |transfers: &[Transfer]| {
+        let mut order = wallets(transfers);
         order.dedup();
-        assert_eq!(order, expected, "for slot {slot}");
-    }
-}
-
-#[test]
-fn a_burst_whose_first_leader_fails_is_all_sent_to_the_next() {
-    let mut node = Node::new(2, RICH_BALANCE);
-    (0..8_000).for_each(|nonce| node.submit(1, nonce).unwrap());
-    assert_eq!([1, 2].map(|slot| forwarded(&mut node, slot).len()), [8_000; 2]);
+        order
+    };
+    node.pool.on_packed(node.now, &[], true);
+    let first = Vec::from_iter(node.pool.release(node.now).iter().map(|it| it.signed.transfer));
+    assert_eq!(order(&first), [2]);
+    offer(&mut node, 3, 0, 2).unwrap();
+    let next = Vec::from_iter(node.pool.release(node.now).iter().map(|it| it.signed.transfer));
+    assert_eq!(order(&next), [3]);
+    assert_eq!(order(&released(&mut node)), [3, 2, 1, 2, 4]);
 }
 
 #[test]
 fn the_fee_to_get_in_follows_the_last_two_slots() {
     let (mut leader, mut node) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
-    (0..100).for_each(|nonce| offer(&mut leader, PEER, 1, nonce, 1).unwrap());
-    (0..20_000).for_each(|nonce| offer(&mut leader, PEER, 2, nonce, 7).unwrap());
+    (0..100).for_each(|nonce| offer(&mut leader, 1, nonce, 1).unwrap());
+    (0..20_000).for_each(|nonce| offer(&mut leader, 2, nonce, 7).unwrap());
     let fees = [(); 3].map(|()| {
         node.settle(&leader.step().0);
         node.pool.fee_now()
@@ -228,14 +194,14 @@ fn the_fee_to_get_in_rises_when_long_transfers_fill_a_slot() {
         for nonce in 0..waiting {
             let opening = leader.transfer(1, 3 + nonce, 1, nonce.into());
             let transfer = leader.verified(Transfer { fee: 7, tag: Some(u64::MAX), ..opening });
-            leader.pool.admit(transfer, PEER, leader.now).unwrap();
+            leader.pool.admit(transfer, leader.now).unwrap();
         }
         let mut draft = leader.draft();
-        let body = leader.pool.fill(&mut draft, MAX_BODY_BYTES);
+        let body = leader.fill(&mut draft, MAX_BODY_BYTES);
         leader.settle(&draft.finish());
         voter.settle(&voter.draft().apply(&body, &voter.chain).unwrap());
         assert_eq!([leader.pool.fee_now(), voter.pool.fee_now()], [fee_now; 2]);
-        assert_eq!(voter.pool.is_dear(7), fee_now == 1);
+        assert_eq!(voter.pool.is_crowded(), fee_now > 1);
     }
 }
 
@@ -247,7 +213,7 @@ fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
             seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             (seed >> 33) % below
         };
-        let mut node = Node::with_limits(5, 200, PoolLimits { clients: 12, peers: 8 });
+        let mut node = Node::with_limit(5, 200, 12);
         let mut owed = HashMap::new();
         for _ in 0..400 {
             let from = draw(5) as u32;
@@ -258,14 +224,12 @@ fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
                 last_valid_slot: node.slot + 1 + 20 * draw(2) as u32,
                 ..transfer
             };
-            let origin = [Origin::Client, PEER, Origin::Peer(ValidatorId(2))][draw(3) as usize];
             node.now = node.now + draw(2);
-            if node.admit(transfer, origin).is_ok() && origin == Origin::Client {
+            if node.admit(transfer).is_ok() {
                 owed.insert(transfer.id(), transfer);
             }
             let mut told = node.pool.take_evicted();
             if draw(25) == 0 {
-                forwarded(&mut node, u32::MAX - draw(99) as u32);
                 let is_roomy = draw(2) == 0;
                 let block = node.build(if is_roomy { MAX_BODY_BYTES } else { 150 });
                 let was_payable = |transfer: &Transfer| {
@@ -281,85 +245,60 @@ fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
                 told.extend(node.settle(&block));
             }
             assert!(told.iter().all(|(id, _)| owed.remove(id).is_some()));
-            assert!(owed.len() == node.pool.client_len() && owed.keys().all(|id| node.pool.contains(id)));
+            assert!(owed.len() == node.pool.len() && owed.keys().all(|id| node.pool.contains(id)));
         }
     }
 }
 
 #[test]
 fn the_rival_that_counts_as_paid_is_the_one_that_a_block_takes() {
-    let mut node = Node::with_limits(200, 10_000, SMALL);
-    (0..99).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 50).unwrap());
+    let mut node = Node::with_limit(200, 10_000, SMALL);
+    (0..99).for_each(|nonce| offer(&mut node, 1, nonce, 50).unwrap());
     let emptying = Transfer { fee: 50, ..node.transfer(1, 0, 9_950, 0) };
-    node.pool.admit_since(node.verified(emptying), PEER, Time(0), node.now).unwrap();
-    forwarded(&mut node, 1);
-    (10..80).for_each(|wallet| _ = offer(&mut node, Origin::Peer(ValidatorId(2)), wallet, 0, 1));
+    node.pool.admit(node.verified(emptying), Time(0)).unwrap();
+    node.pass();
+    (10..80).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
     assert_eq!(senders(&node.build(MAX_BODY_BYTES)), Vec::from_iter([1].into_iter().chain(10..80)));
-}
-
-/// Otherwise one validator could keep a node's room full, and its `fee_now` high, with fees that no leader can collect.
-#[test]
-fn a_peers_transfer_is_forwarded_if_a_clients_runs_only_behind_it() {
-    let (mut node, mut leader) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
-    for (nonce, origin) in (0..).zip([PEER, Origin::Client, PEER, Origin::Client, PEER]) {
-        offer(&mut node, origin, 1, nonce, 1_000).unwrap();
-    }
-    offer(&mut node, PEER, 2, 0, 1_000).unwrap();
-    forwarded(&mut node, 1).into_iter().for_each(|transfer| leader.admit(transfer, PEER).unwrap());
-    assert_eq!(senders(&leader.build(MAX_BODY_BYTES)), [1; 4]);
-    offer(&mut node, Origin::Client, 1, 0, 1_000).unwrap();
-    assert!(forwarded(&mut node, 2).iter().map(|transfer| transfer.nonce).eq(0..4));
 }
 
 /// Has wallet 1 pay `count` transfers elsewhere, so that all this pool knows of them is the final block.
 fn earn_credit(node: &mut Node, count: u64) {
     let mut elsewhere = Node::new(200, 10_000);
-    (0..count).for_each(|nonce| offer(&mut elsewhere, PEER, 1, nonce, 1).unwrap());
+    (0..count).for_each(|nonce| offer(&mut elsewhere, 1, nonce, 1).unwrap());
     node.settle(&elsewhere.step().0);
 }
 
 /// Half of the room is out of their reach.
 #[test]
 fn wallets_that_are_emptied_at_the_last_moment_have_kept_nobody_out() {
-    for squatters in
-        [vec![Origin::Client], vec![PEER], (1..9).map(|id| Origin::Peer(ValidatorId(id))).collect()]
-    {
-        let mut node = Node::with_limits(200, 10_000, SMALL);
+    for squatters in [100..101, 100..108] {
+        let mut node = Node::with_limit(200, 10_000, SMALL);
         earn_credit(&mut node, 15);
-        let honest =
-            if squatters == [Origin::Client] { Origin::Client } else { Origin::Peer(ValidatorId(0)) };
         let squat = |node: &mut Node| {
-            for (wallet, &origin) in (100..).zip(&squatters) {
-                (0..100).for_each(|nonce| _ = offer(node, origin, wallet, nonce, 50));
+            for wallet in squatters.clone() {
+                (0..100).for_each(|nonce| _ = offer(node, wallet, nonce, 50));
             }
         };
         squat(&mut node);
         assert_eq!(node.pool.fee_now(), 1);
-        (15..35).for_each(|nonce| offer(&mut node, honest, 1, nonce, 1).unwrap());
-        (10..30).for_each(|wallet| offer(&mut node, honest, wallet, 0, 1).unwrap());
+        (15..35).for_each(|nonce| offer(&mut node, 1, nonce, 1).unwrap());
+        (10..30).for_each(|wallet| offer(&mut node, wallet, 0, 1).unwrap());
         squat(&mut node);
-        for (wallet, &origin) in (100..).zip(&squatters) {
-            node.admit(Transfer { fee: 51, ..node.transfer(wallet, 0, 9_949, 0) }, origin).unwrap();
+        for wallet in squatters {
+            node.admit(Transfer { fee: 51, ..node.transfer(wallet, 0, 9_949, 0) }).unwrap();
         }
         assert_eq!(senders(&node.build(MAX_BODY_BYTES)).iter().filter(|&&wallet| wallet < 100).count(), 40);
     }
 }
 
 #[test]
-fn a_wallet_without_credit_has_its_origins_share_whatever_another_claims() {
-    let mut node = Node::with_limits(200, 10_000, SMALL);
-    (0..100).for_each(|nonce| offer(&mut node, PEER, 2, nonce, 50).unwrap());
-    (0..40).for_each(|nonce| offer(&mut node, Origin::Peer(ValidatorId(2)), 1, nonce, 1).unwrap());
-}
-
-#[test]
-fn parked_transfers_from_every_origin_leave_room_for_a_busy_wallet_that_waits_for_a_block() {
-    let mut node = Node::with_limits(200, 10_000, SMALL);
+fn parked_transfers_of_many_wallets_leave_room_for_a_busy_wallet_that_waits_for_a_block() {
+    let mut node = Node::with_limit(200, 10_000, SMALL);
     earn_credit(&mut node, 20);
-    (25..55).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 1).unwrap());
+    (25..55).for_each(|nonce| offer(&mut node, 1, nonce, 1).unwrap());
     for id in 1..50 {
         (1..9).for_each(|nonce| {
-            _ = offer(&mut node, Origin::Peer(ValidatorId(id)), 100 + u32::from(id), nonce, 50)
+            _ = offer(&mut node, 100 + id, nonce, 50)
         });
     }
     assert!((25..55).all(|nonce| node.pool.contains(&paying(&node, 1, nonce, 1).id())));
@@ -380,8 +319,8 @@ fn credit_is_twice_what_was_paid_and_lasts_two_slots() {
 
 #[test]
 fn an_id_that_only_begins_like_a_held_one_is_not_held() {
-    let mut node = Node::with_limits(200, 1_000, SMALL);
-    offer(&mut node, PEER, 1, 0, 1).unwrap();
+    let mut node = Node::with_limit(200, 1_000, SMALL);
+    offer(&mut node, 1, 0, 1).unwrap();
     let mut id = paying(&node, 1, 0, 1).id();
     assert!(node.pool.contains(&id));
     id.0[31] ^= 1;
@@ -399,55 +338,25 @@ fn other_payers_pass_most_of_a_payroll_that_pays_the_same_and_it_gets_all_the_ro
     let block = node.build(BLOCK_BYTES).transfers;
     assert_eq!(block.list().iter().filter(is_others).count(), 100);
     assert!(block.len() > BLOCK_BYTES / 74, "{block:?}");
-    let sent = forwarded(&mut node, 1);
+    let sent = released(&mut node);
     assert_eq!((sent.len(), sent[..5_000].iter().filter(is_others).count()), (20_100, 100));
 }
 
 #[test]
 fn a_pool_has_room_for_a_slots_worth() {
-    let limits = [Node::new(1, 1), Node::quick(1)].map(|node| PoolLimits::default().on(&node.chain).clients);
+    let limits = [Node::new(1, 1), Node::quick(1)].map(|node| Pool::limit_on(&node.chain, Pool::DEFAULT_LIMIT));
     assert_eq!(limits, [80_000, 106_640]);
 }
 
 #[test]
 fn a_dear_transfer_ranks_by_its_own_fee_once_the_cheap_one_before_it_is_paid() {
     let mut node = Node::new(3, RICH_BALANCE);
-    offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
+    offer(&mut node, 1, 0, 1).unwrap();
     let block = node.build(100);
-    offer(&mut node, Origin::Client, 1, 1, 9).unwrap();
-    offer(&mut node, Origin::Client, 2, 0, 5).unwrap();
-    assert_eq!(wallets(&forwarded(&mut node, 1)), [2, 1, 1]);
+    offer(&mut node, 1, 1, 9).unwrap();
+    offer(&mut node, 2, 0, 5).unwrap();
+    assert_eq!(wallets(&released(&mut node)), [2, 1, 1]);
     node.settle(&block);
-    assert_eq!(wallets(&forwarded(&mut node, 2)), [1, 2]);
+    assert_eq!(wallets(&released(&mut node)), [1, 2]);
 }
 
-#[test]
-fn while_blocks_are_crowded_a_new_transfer_is_forwarded_only_if_it_passes_the_backlog() {
-    let (mut node, mut elsewhere) = (Node::among(1_200, 5), Node::among(1_200, 5));
-    (0..22_000).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
-    node.settle(&elsewhere.step().0);
-    (0..200).for_each(|nonce| node.submit(2, nonce).unwrap());
-    assert_eq!(forwarded(&mut node, 2).len(), 48);
-    offer(&mut node, Origin::Client, 3, 0, 1).unwrap();
-    offer(&mut node, Origin::Client, 4, 0, 2).unwrap();
-    assert_eq!(wallets(&forwarded(&mut node, 2)), [4]);
-}
-
-#[test]
-fn a_draft_that_is_filled_as_transfers_come_takes_them_all_unless_room_is_short_or_a_rival_has_come() {
-    let mut node = Node::new(4, RICH_BALANCE);
-    let (mut draft, mut filled, mut body) = (node.draft(), Default::default(), Vec::new());
-    for (arrivals, room) in [(&[(1, 0), (2, 1), (3, 0)][..], 100), (&[], 1_000), (&[(2, 0), (1, 1)], 1_000)] {
-        arrivals.iter().for_each(|&(wallet, nonce)| node.submit(wallet, nonce).unwrap());
-        body.extend(node.pool.fill_further(&mut draft, &mut filled, room));
-    }
-    let replayed = node.draft().apply(&body, &node.chain).unwrap();
-    assert_eq!(
-        (replayed.transfers.len(), replayed.state.summary()),
-        (5, draft.clone().finish().state.summary())
-    );
-    node.submit(3, 1).unwrap();
-    assert_eq!([50, 1_000].map(|room| node.pool.can_go_on(&draft, filled, room)), [false, true]);
-    offer(&mut node, Origin::Client, 1, 1, 9).unwrap();
-    assert!(!node.pool.can_go_on(&draft, filled, 1_000));
-}

@@ -1,16 +1,15 @@
 //! A chain on which signatures cost nothing, and a node reduced to its pool.
 
-use std::time::Duration;
-
-use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State, Turn};
+use tessel_ledger::{Batch, Draft, Entry, Executed, InvalidBlock, Pool, Refusal, State};
 use tessel_protocol::fixture::PARAMETERS;
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
-use tessel_protocol::{Round, ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
+use tessel_protocol::{ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
 
 pub const RICH_BALANCE: u64 = 1_000_000_000;
+pub const PACKER: ValidatorId = ValidatorId(3);
 const LEAST_FEES: Fees = Fees { least: 1, opening: 0 };
 
 /// A transfer's signature is its id, twice. It still binds every field.
@@ -58,31 +57,31 @@ pub struct Node {
 
 impl Node {
     pub fn new(wallets: u32, balance: u64) -> Self {
-        Self::with_limits(wallets, balance, PoolLimits::default())
+        Self::with_limit(wallets, balance, Pool::DEFAULT_LIMIT)
     }
 
-    pub fn with_limits(wallets: u32, balance: u64, limits: PoolLimits) -> Self {
-        Self::found(16, wallets, balance, limits, LEAST_FEES)
+    pub fn with_limit(wallets: u32, balance: u64, limit: usize) -> Self {
+        Self::found(16, wallets, balance, limit, LEAST_FEES)
     }
 
     pub fn among(validators: u16, wallets: u32) -> Self {
-        Self::found(validators, wallets, RICH_BALANCE, PoolLimits::default(), LEAST_FEES)
+        Self::found(validators, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT, LEAST_FEES)
     }
 
     /// On the other chains here, an account is opened for the least fee.
     pub fn with_fees(wallets: u32, balance: u64, fees: Fees) -> Self {
-        Self::found(16, wallets, balance, PoolLimits::default(), fees)
+        Self::found(16, wallets, balance, Pool::DEFAULT_LIMIT, fees)
     }
 
-    fn found(validators: u16, wallets: u32, balance: u64, limits: PoolLimits, fees: Fees) -> Self {
+    fn found(validators: u16, wallets: u32, balance: u64, limit: usize, fees: Fees) -> Self {
         let parameters = Parameters { blocks_per_slot: 1, fees, ..PARAMETERS };
-        Self::under(parameters, validators, wallets, balance, limits)
+        Self::under(parameters, validators, wallets, balance, limit)
     }
 
     /// On a chain whose slots have one block of at most this size.
     pub fn small(wallets: u32, slot_bytes: u32) -> Self {
         let parameters = Parameters { blocks_per_slot: 1, slot_bytes, fees: LEAST_FEES, ..PARAMETERS };
-        Self::under(parameters, 16, wallets, RICH_BALANCE, PoolLimits::default())
+        Self::under(parameters, 16, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT)
     }
 
     /// On a chain of 20 beats and 8 MB in a slot.
@@ -93,7 +92,7 @@ impl Node {
     pub fn quick_among(validators: u16, wallets: u32) -> Self {
         let parameters =
             Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
-        Self::under(parameters, validators, wallets, RICH_BALANCE, PoolLimits::default())
+        Self::under(parameters, validators, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT)
     }
 
     fn under(
@@ -101,7 +100,7 @@ impl Node {
         validators: u16,
         wallets: u32,
         balance: u64,
-        limits: PoolLimits,
+        limit: usize,
     ) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
         let entry = |i: u16| ValidatorEntry {
@@ -114,7 +113,7 @@ impl Node {
         let genesis =
             Genesis::new("ledger".into(), Time(0), 4_000, parameters, supply, state.summary(), entries);
         let chain = Chain::with_scheme(genesis, Box::new(Echo)).unwrap();
-        let pool = Pool::new(&chain, limits, state.clone(), Slot(0));
+        let pool = Pool::new(&chain, limit, state.clone(), Slot(0));
         Self { chain, pool, state, slot: Slot(0), now: Time(1_000) }
     }
 
@@ -128,15 +127,15 @@ impl Node {
         sign(transfer).verify(&self.chain).unwrap()
     }
 
-    pub fn admit(&mut self, transfer: Transfer, origin: Origin) -> Result<(), Refusal> {
-        let outcome = self.pool.admit(self.verified(transfer), origin, self.now);
+    pub fn admit(&mut self, transfer: Transfer) -> Result<(), Refusal> {
+        let outcome = self.pool.admit(self.verified(transfer), self.now);
         assert_eq!(self.pool.check(), Ok(()));
         outcome
     }
 
     /// A client's payment of 1 from `from` to wallet 0.
     pub fn submit(&mut self, from: u32, nonce: u64) -> Result<(), Refusal> {
-        self.admit(self.transfer(from, 0, 1, nonce), Origin::Client)
+        self.admit(self.transfer(from, 0, 1, nonce))
     }
 
     pub fn draft(&self) -> Draft {
@@ -149,9 +148,9 @@ impl Node {
     }
 
     /// Builds the next block, and checks that a voter comes to the same result.
-    pub fn build(&self, max_bytes: usize) -> Executed {
+    pub fn build(&mut self, max_bytes: usize) -> Executed {
         let mut proposer = self.draft();
-        let body = self.pool.fill(&mut proposer, max_bytes);
+        let body = self.fill(&mut proposer, max_bytes);
         assert!(body.len() <= max_bytes);
         let (built, checked) = (proposer.finish(), self.draft().apply(&body, &self.chain).unwrap());
         assert_eq!(built.state.summary(), checked.state.summary());
@@ -173,29 +172,38 @@ impl Node {
         (block, failed)
     }
 
-    /// Opens a round's lanes to these leaders, on a chain that is slow enough for acknowledgments.
-    pub fn aim(&mut self, round: u32, leaders: &[ValidatorId]) {
-        let turns = Vec::from_iter(leaders.iter().map(|&leader| Turn { round: Round(round), leader }));
-        self.pool.aim(self.now, Round(round), &turns, Duration::MAX);
-        self.pool.renew(&self.state, |_| None);
+    /// Makes a block final that pays nothing.
+    pub fn pass(&mut self) -> Vec<(TransferId, Refusal)> {
+        self.settle(&self.draft().finish())
     }
 
-    /// Sends one burst, and has every datagram acknowledged.
-    pub fn send(&mut self) -> Vec<Forward> {
-        let burst = self.pool.forward(self.now);
-        for Forward { to, batch, .. } in &burst {
-            batch.iter().for_each(|&batch| self.pool.acknowledge(self.now, *to, batch));
+    /// What the pool hands on now, to lanes that pack it at once.
+    pub fn drain(&mut self) -> Vec<SignedTransfer> {
+        let mut all = Vec::new();
+        while let released @ [_, ..] = &self.pool.release(self.now)[..] {
+            let tickets = Vec::from_iter(released.iter().map(|it| (it.ticket, PACKER)));
+            self.pool.on_packed(self.now, &tickets, false);
+            all.extend(released.iter().map(|it| it.signed));
         }
-        burst
+        all
     }
 
-    /// The same until there is no more to send.
-    pub fn drain(&mut self) -> Vec<Forward> {
-        let mut sent = Vec::new();
-        while let Some(due) = self.pool.next_forward() {
-            self.now = self.now.max(due);
-            sent.extend(self.send());
-        }
-        sent
+    /// All that the pool holds, in the order in which it would hand that on.
+    pub fn in_order(&mut self) -> Vec<SignedTransfer> {
+        self.pool.release_anew(self.now);
+        self.drain()
+    }
+
+    /// These as one batch.
+    pub fn batch(&self, transfers: &[SignedTransfer]) -> Batch {
+        let entries = transfers.iter().map(|&signed| Entry::new(signed, &self.state, 0)).collect();
+        Batch::check_all(vec![entries], &self.chain).remove(0).unwrap()
+    }
+
+    /// What a leader adds to a body, if the lanes hold all of this pool.
+    pub fn fill(&mut self, draft: &mut Draft, max_bytes: usize) -> Vec<u8> {
+        let (transfers, mut body) = (self.in_order(), Vec::new());
+        draft.take(&[&self.batch(&transfers)], &mut body, max_bytes);
+        body
     }
 }

@@ -6,7 +6,6 @@ mod blocks;
 mod crowding;
 mod fees;
 mod fixture;
-mod forwarding;
 mod pool;
 mod release;
 mod state;

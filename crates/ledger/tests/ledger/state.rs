@@ -1,4 +1,4 @@
-use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Origin, Page, Records, Replay, State, StateError, Threads};
+use tessel_ledger::{BATCH_ACCOUNTS, Chunk, Page, Records, Replay, State, StateError, Threads};
 use tessel_protocol::{Account, Address, Hash, MAX_BODY_BYTES, Transfer, encode, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address};
@@ -102,10 +102,10 @@ fn a_replay_ends_in_the_state_that_executing_each_block_does() {
             [(new - 1, new, RICH_BALANCE - 1_000 * u64::from(new + 3 - known)), (0, new, 5), (1, 1, 9)]
         {
             let transfer = node.transfer(from, to, amount, node.state.get(from).unwrap().nonce);
-            node.admit(Transfer { fee, ..transfer }, Origin::Client).unwrap();
+            node.admit(Transfer { fee, ..transfer }).unwrap();
         }
         let mut draft = node.draft();
-        let body = node.pool.fill(&mut draft, MAX_BODY_BYTES);
+        let body = node.fill(&mut draft, MAX_BODY_BYTES);
         assert_eq!(draft.transfers(), 3);
         replay.push(draft.slot(), &body).unwrap();
         node.settle(&draft.finish());

@@ -1,11 +1,11 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_signer::{Assurance, Loss, Signer};
+use tessel_signer::{Assurance, Loss, Signatory};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
-pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting_bytes: usize) -> View {
+pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,

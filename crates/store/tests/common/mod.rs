@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State, Transfers};
+use tessel_ledger::{Draft, State, Transfers};
 use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{
     BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
@@ -55,7 +55,7 @@ impl World {
     /// The same, with so many of the transfers to new accounts.
     pub fn block_opening(&self, parent: Option<&Block>, round: u32, transfers: u32, new: u32) -> Block {
         let state = parent.map_or(&self.genesis, |parent| &parent.state);
-        let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Slot(round - 1));
+        let (mut draft, mut body) = (Draft::new(state, &self.chain, Slot(round)), Vec::new());
         let mut nonces = std::collections::HashMap::new();
         for i in 0..transfers {
             let noise = Hash::of("transfer", &(round, i)).0;
@@ -68,16 +68,10 @@ impl World {
             let transfer =
                 Transfer { chain, from, to, amount: 1_000, fee, nonce, last_valid_slot, tag: None };
             let signature = WalletSignature(std::array::from_fn(|at| noise[at % 32]));
-            pool.admit(
-                Verified::from_own_disk(SignedTransfer::new(transfer, signature)),
-                Origin::Client,
-                Time(0),
-            )
-            .unwrap();
+            let signed = Verified::from_own_disk(SignedTransfer::new(transfer, signature));
+            draft.add(&signed, &mut body, MAX_BODY_BYTES);
         }
-        let mut draft = Draft::new(state, &self.chain, Slot(round));
-        let body = pool.fill(&mut draft, MAX_BODY_BYTES);
-        self.sealed(parent, round, body, draft)
+        self.sealed(parent, round, body.into(), draft)
     }
 
     /// The block whose body has been written from this draft.
