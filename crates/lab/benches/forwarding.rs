@@ -1,4 +1,4 @@
-//! How near forwarding comes to what the links allow, and at what cost, in the simulator.
+//! How near a transfer's way to a leader comes to what the links allow, and at what cost, in the simulator.
 //!
 //! `cargo bench -p tessel-lab --bench forwarding -- FOLDER...` runs each scenario with seeds 1 to 3. A transfer is late by
 //! each final block that was cut after it and its sender's earlier ones could have reached the leader, and that lacks it.
@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use rayon::prelude::*;
+use tessel_lab::messages::Kind;
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Network, Scenario};
 use tessel_lab::sim::{Funds, Simulation};
 use tessel_protocol::{Round, Time, ValidatorId};
-use tessel_replica::inbox::Lane;
 use tessel_replica::{Description, Event, Output};
 
 /// Leaders are first timed meanwhile.
@@ -32,13 +32,13 @@ struct Seen {
 impl Seen {
     fn note(&mut self, at: Time, by: ValidatorId, output: &Output) {
         match output {
-            Output::Send { message, .. } if Lane::of(message) == Lane::Transfers => {
+            Output::Send { message, .. } if matches!(Kind::of(message), Kind::Transfers | Kind::Received) => {
                 self.datagrams += 1;
                 self.bytes += tessel_protocol::encode(message).len();
             }
             Output::Work(job) => match job.describe() {
-                Description::CheckTransfers { transfers } => self.checks += transfers,
-                Description::Cut { bytes: 1.., .. } => _ = self.last_cut.entry(by).or_insert(at),
+                Description::Lanes { transfers } => self.checks += transfers,
+                Description::Outline { bytes: 1.., .. } => _ = self.last_cut.entry(by).or_insert(at),
                 _ => {}
             },
             Output::Event(Event::Proposed { checkpoint, .. }) => {

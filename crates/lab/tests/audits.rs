@@ -235,8 +235,10 @@ fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
             "crowds": crowds, "byzantine": byzantine});
         let mut claims = 0;
         let report = run(&serde_json::from_value(scenario).unwrap(), 1, |deed| {
-            if let Some(Message::Transfers { offers, .. }) = deed.message() {
-                claims += offers.transfers().filter(|signed| signed.transfer.fee == 1_000).count();
+            if let Some(Message::Lane(tessel_lanes::Message::Parcel(parcel))) = deed.message()
+                && parcel.bid.is_none_or(|fee| fee == 1_000)
+            {
+                claims += parcel.entries.len() / 80;
             }
         });
         let waits = &report.whole.clients[&1].wait_ms;

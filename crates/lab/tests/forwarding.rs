@@ -1,14 +1,10 @@
 //! A transfer's way to a leader, on a simulated chain of twenty beats on `world`.
 
-use std::collections::HashMap;
-
 use serde_json::{Value, json};
-use tessel_consensus::Roster;
+use tessel_lab::messages::Kind;
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{Funds, Simulation};
-use tessel_protocol::Round;
-use tessel_replica::inbox::Lane;
 use tessel_replica::{Description, Output};
 
 struct Outcome {
@@ -26,9 +22,11 @@ fn run(fields: Value) -> Outcome {
     let (funds, mut datagrams, mut checks) = (Funds::new(scenario.funded_wallets()).unwrap(), 0, 0);
     let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
     simulation.listen(|_, _, output| match output {
-        Output::Send { message, .. } => datagrams += usize::from(Lane::of(message) == Lane::Transfers),
+        Output::Send { message, .. } => {
+            datagrams += usize::from(matches!(Kind::of(message), Kind::Transfers | Kind::Received))
+        }
         Output::Work(job) => {
-            if let Description::CheckTransfers { transfers } = job.describe() {
+            if let Description::Lanes { transfers } = job.describe() {
                 checks += transfers;
             }
         }
@@ -44,9 +42,9 @@ fn run(fields: Value) -> Outcome {
 
 /// Each node gets as many as one among 1,200 does at 10,000 a second.
 #[test]
-fn a_transfer_costs_under_three_datagrams_and_two_checks() {
+fn a_transfer_reaches_a_packer_in_under_three_datagrams_and_each_validator_checks_it_once() {
     let Outcome { datagrams, checks, .. } = run(json!({}));
-    assert!(datagrams < 3.0 && checks < 2.0, "{datagrams} datagrams, {checks} checks");
+    assert!(datagrams < 3.0 && checks <= 16.0, "{datagrams} datagrams, {checks} checks");
 }
 
 /// A leader that it did not reach would rest for up to a second.
@@ -75,30 +73,6 @@ fn a_busy_wallet_does_not_fall_behind_on_lossy_links() {
     let figures = run(json!({"wallets": 2001, "crowds": [wallet], "faults": [loss]})).figures;
     let [others, busy] = [0, 1].map(|client| &figures.clients[&client].wait_ms);
     assert!(busy.p50 < others.p50 + 200, "{busy:?}, and others {others:?}");
-}
-
-/// Transfers still come while its block is being coded and hashed.
-#[test]
-fn a_leader_checks_nothing_after_its_cut_unless_it_soon_leads_again() {
-    let scenario = json!({"validators": 60, "duration_s": 4, "drain_s": 4, "network": "world", "hosts": "shared",
-        "transfer_ns": 1, "load": {"per_second": 2000, "wallets": 2000}});
-    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
-    let (funds, mut cuts, mut late) = (Funds::new(2000).unwrap(), HashMap::new(), Vec::new());
-    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
-    simulation.listen(|_, by, output| match output {
-        Output::Work(job) if let ("spread", Some(round)) = job.label() => _ = cuts.insert(by, round),
-        Output::Work(job) if job.label().0 == "check_transfers" => {
-            late.extend(cuts.get(&by).map(|&round| (by, round)));
-        }
-        _ => {}
-    });
-    simulation.run_until(scenario.end_ms());
-    let roster = Roster::new(&simulation.finish().unwrap().chain);
-    let last = *cuts.values().max().unwrap();
-    let leads_again = |by, round: Round| roster.leaders(round + 1, last.0 - round.0 + 24).contains(&by);
-    assert!(cuts.iter().filter(|&(&by, &round)| !leads_again(by, round)).count() > 8);
-    late.retain(|&(by, round)| !leads_again(by, round));
-    assert_eq!(late, []);
 }
 
 /// Blocks need over 70 s for it. Its neighbours are clients of the same node, and all offer the same fee.

@@ -95,9 +95,9 @@ fn paid_and_forwarded(traffic: &str) -> (usize, usize) {
     let mut forwarded = 0;
     let (report, _) = run(&scenario, |_, _, output| {
         if let Output::Send { message, .. } = output
-            && let Message::Transfers { offers, .. } = &**message
+            && let Message::Lane(tessel_lanes::Message::Parcel(parcel)) = &**message
         {
-            forwarded += offers.transfers().count();
+            forwarded += parcel.entries.len() / 70;
         }
     });
     (report.whole.transfers.finalized, forwarded)

@@ -50,10 +50,8 @@ fn main() {
             node.verified(Transfer { last_valid_slot: Slot(900), ..transfer })
         };
         let offers: Vec<_> = (0..TRANSFERS).map(offer).collect();
-        timed(admit, || {
-            offers.into_iter().try_for_each(|signed| node.pool.admit(signed, node.now))
-        })
-        .expect("the pool has room");
+        timed(admit, || offers.into_iter().try_for_each(|signed| node.pool.admit(signed, node.now)))
+            .expect("the pool has room");
         let released = node.drain();
         let (batch, mut draft, mut body) = (node.batch(&released), node.draft(), Vec::new());
         timed(fill, || draft.take(&[&batch], &mut body, MAX_BODY_BYTES));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use common::{WALLETS, timed, wallet};
 use fixture::Node;
-use tessel_ledger::{Draft, };
+use tessel_ledger::Draft;
 use tessel_protocol::{Slot, Transfer};
 
 const ROUNDS: u32 = 100;
@@ -33,9 +33,7 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
         };
         let offers = Vec::from_iter((0..).map_while(offer));
         for chunk in offers.chunks(200) {
-            timed(admit, || {
-                chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), node.now))
-            });
+            timed(admit, || chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), node.now)));
         }
         most = most.max(node.pool.len());
         timed(release, || node.drain());
@@ -47,9 +45,7 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
         states.push(std::mem::replace(&mut node.state, executed.state));
     }
     print!("{name}, with up to {most} held. Median and longest, in ms:");
-    for (step, mut times) in
-        ["admit 200", "release", "settle"].into_iter().zip(times)
-    {
+    for (step, mut times) in ["admit 200", "release", "settle"].into_iter().zip(times) {
         times.sort_by(f64::total_cmp);
         print!(" {step} {:.1}, {:.1};", times[times.len() / 2], times[times.len() - 1]);
     }

@@ -84,13 +84,7 @@ fn relays_share_evenly_and_accept_all_that_an_honest_proposer_deals() {
         let third = chain.size() - chain.quorum();
         for (body, shards) in SIZES.map(|bytes| spread(&chain, bytes, 0)) {
             for down in [0, third / 2, third, chain.size()] {
-                let deal = Deal::new(
-                    &chain,
-                    PROPOSER,
-                    &body,
-                    &present(&chain, down),
-                    &mut rng,
-                );
+                let deal = Deal::new(&chain, PROPOSER, &body, &present(&chain, down), &mut rng);
                 let mut loads = BTreeMap::<_, usize>::new();
                 deal.first.iter().for_each(|duty| *loads.entry(duty.relay).or_default() += 1);
                 assert!(loads.values().max().unwrap() - loads.values().min().unwrap() <= 1);
@@ -108,13 +102,7 @@ fn relays_share_evenly_and_accept_all_that_an_honest_proposer_deals() {
 #[test]
 fn a_healthy_chain_gets_two_thirds_of_the_code_by_the_nearest_quorum_and_the_farthest_of_those_first() {
     let (chain, body) = (chain("a", 1_200), named(160_000));
-    let deal = Deal::new(
-        &chain,
-        PROPOSER,
-        &body,
-        &present(&chain, 0),
-        &mut StdRng::seed_from_u64(5),
-    );
+    let deal = Deal::new(&chain, PROPOSER, &body, &present(&chain, 0), &mut StdRng::seed_from_u64(5));
     assert!(
         deal.first.is_sorted_by(|a, b| a.relay >= b.relay) && deal.first[0].relay.index() < chain.quorum()
     );
@@ -132,8 +120,7 @@ fn bodies_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
         for body in [100, 2_000, 10_000, 125_000].map(named) {
             let mut short = 0;
             for _ in 0..300 {
-                let Deal { first, reserve } =
-                    Deal::new(&chain, PROPOSER, &body, answered, &mut rng);
+                let Deal { first, reserve } = Deal::new(&chain, PROPOSER, &body, answered, &mut rng);
                 let mut relayed = [first, reserve].concat();
                 relayed.retain(|duty| duty.relay.0 > 399 && rng.random_bool(0.95));
                 let got = |validator| received(relayed.iter().filter(|_| rng.random_bool(0.95)), validator);
@@ -148,8 +135,7 @@ fn bodies_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
 fn a_silent_third_cannot_hold_a_body_back_even_if_it_is_half_of_those_who_answered() {
     let (chain, mut rng) = (chain("a", 1_200), StdRng::seed_from_u64(6));
     for body in SIZES.map(named) {
-        let Deal { first, reserve } =
-            Deal::new(&chain, PROPOSER, &body, &present(&chain, 399), &mut rng);
+        let Deal { first, reserve } = Deal::new(&chain, PROPOSER, &body, &present(&chain, 399), &mut rng);
         let relayed = first.iter().chain(&reserve).filter(|duty| duty.relay.0 > 399);
         assert!(received(relayed, 1_000) >= shards::needed(Rules::V4, &body), "{} bytes", body.bytes);
     }
@@ -274,4 +260,3 @@ fn invented_bodies_displace_only_their_inventors_shards() {
     assembler.forget_before(ROUND + 1);
     assert_eq!(assembler.held(ROUND, &body), 0);
 }
-

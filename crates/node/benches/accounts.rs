@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Pool, State};
 use tessel_protocol::{Account, Address, Hash, Header, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
 use tessel_protocol::{Time, WalletSignature, fixture};
 use tessel_store::{Batch, Store};
@@ -81,7 +81,7 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
     for round in 2..=snapshots * BLOCKS {
         let next = fixture::header(&chain, Some(&header), round);
         let (slot, mut pool) =
-            (chain.slot_of(next.beat), Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)));
+            (chain.slot_of(next.beat), Pool::new(&chain, Pool::DEFAULT_LIMIT, state.clone(), Slot(0)));
         let mut sent = Vec::new();
         for _ in 0..TRANSFERS {
             let [from, to] = [(); 2].map(|()| state.get(rand::random_range(0..accounts)));
@@ -105,10 +105,14 @@ fn fill(folder: &Path, accounts: u32, snapshots: u32) -> Result<()> {
             for (now, batch) in (0..).map(Time).zip(sent.chunks(BATCH_TRANSFERS)) {
                 pool.prefetch(batch.iter().map(|it| &**it));
                 // A sender that is drawn twice pays once.
-                batch.iter().for_each(|it| _ = pool.admit(it.clone(), Origin::Client, now));
+                batch.iter().for_each(|it| _ = pool.admit(it.clone(), now));
             }
         });
-        let body = timed(&mut times[1], || pool.fill(&mut Draft::new(&state, &chain, slot), MAX_BODY_BYTES));
+        let body = timed(&mut times[1], || {
+            let (mut draft, mut body) = (Draft::new(&state, &chain, slot), Vec::new());
+            sent.iter().for_each(|it| _ = draft.add(it, &mut body, MAX_BODY_BYTES));
+            bytes::Bytes::from(body)
+        });
         drop(pool);
         let executed = timed(&mut times[2], || Draft::new(&state, &chain, slot).replay(&body))?;
         timed(&mut times[3], || state = executed.state);

@@ -12,7 +12,7 @@ use tessel_client::{Client, Endpoint, Outcome, Verifier};
 use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Header, Height, Receipt, Round, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
+use tessel_protocol::{Header, Height, Receipt, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
 use tessel_protocol::{Parameters, Rules};
 use tessel_replica::{Doubt, Era, Fault, Input, Machine, Message, Output, Phase, Status};
 use tessel_store::{Batch, Store};
@@ -457,10 +457,6 @@ impl Machine for Swamped {
 
     fn payer(&self, sender: ValidatorId) -> Option<ValidatorId> {
         self.replica.payer(sender)
-    }
-
-    fn renewed_for(&self) -> Round {
-        self.replica.renewed_for()
     }
 
     fn check(&self) -> Result<(), String> {

@@ -6,7 +6,7 @@ use tessel_network::shards::{Audience, Coded, Shard, StoredShard};
 use tessel_protocol::fixture::{self, finalize};
 use tessel_protocol::{Account, Extension, Height, INLINE_BODY_BYTES, MAX_BODY_BYTES, Proposal, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
-use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, ValidatorId, WalletSignature, encode};
+use tessel_protocol::{Signers, ValidatorId, encode};
 use tessel_replica::{
     Carriage, JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Tag, Trail,
 };
@@ -27,19 +27,6 @@ fn header() -> Header {
 
 fn certificate() -> Certificate {
     Certificate { vote: finalize(1, 0), signers: Signers::none(1), signature: Signature([0; 96]) }
-}
-
-#[test]
-fn a_batch_of_transfers_is_bounded() {
-    let (chain, from) = (fixture::credulous_chain(1).id(), Address([1; 32]));
-    let transfer =
-        Transfer { chain, from, to: from, amount: 0, fee: 0, nonce: 0, last_valid_slot: Slot(1), tag: None };
-    let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
-    holds_at_most(64, |count| Message::Transfers {
-        serial: 0,
-        batch: None,
-        offers: std::iter::repeat_n(signed, count).collect(),
-    });
 }
 
 #[test]

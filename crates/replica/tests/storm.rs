@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_consensus::{Signal, Standing};
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{
@@ -68,17 +68,16 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
         let parent = blocks.last();
         let state = parent.map_or(genesis, |parent| &parent.executed.state);
         let Account { address: from, nonce, .. } = state.get(0).unwrap();
-        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        let (mut draft, mut body) = (Draft::new(state, chain, Slot(round)), Vec::new());
         let count = if rng.random_ratio(emptiness, 10) { 0 } else { [1, 1, 2, 12][rng.random_range(0..4)] };
         for nonce in nonce..nonce + count {
             let to = if rng.random_ratio(1, 4) { Address(rng.random()) } else { from };
             let (amount, fee, last_valid_slot, tag) = (1, 100_000_000, Slot(round), None);
             let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
             let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
-            pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+            assert!(draft.add(&signed.verify(chain).unwrap(), &mut body, 100_000));
         }
-        let mut draft = Draft::new(state, chain, Slot(round));
-        let (body, executed) = (pool.fill(&mut draft, 100_000), draft.finish());
+        let (body, executed) = (Bytes::from(body), draft.finish());
         let header = Header {
             body: shards::commit(Rules::V4, &body),
             transfers: executed.transfers.list().len() as _,

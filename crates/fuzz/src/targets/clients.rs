@@ -2,7 +2,7 @@
 
 use tessel_client::{AccountStatus, Batch, BatchStatus, BlockPage, FailureRequest, FeedUpdate, Inclusion};
 use tessel_client::{NodeStatus, Outcome, Problem, TransferStatus, Update};
-use tessel_ledger::{Origin, Pool, PoolLimits};
+use tessel_ledger::Pool;
 use tessel_protocol::json::read_plain;
 use tessel_protocol::{
     AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock, fixture,
@@ -33,9 +33,9 @@ pub fn request(input: &[u8]) -> bool {
 }
 
 fn admit(transfers: &[SignedTransfer]) {
-    let mut pool = Pool::new(&SAMPLE.chain, PoolLimits::default(), SAMPLE.first_state.clone(), Slot(0));
+    let mut pool = Pool::new(&SAMPLE.chain, Pool::DEFAULT_LIMIT, SAMPLE.first_state.clone(), Slot(0));
     for verified in SignedTransfer::verify_all(transfers, &SAMPLE.chain).into_iter().flatten() {
-        let _ = pool.admit(verified, Origin::Client, Time(0));
+        let _ = pool.admit(verified, Time(0));
     }
 }
 

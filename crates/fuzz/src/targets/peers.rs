@@ -8,7 +8,7 @@ use tessel_ledger::{Draft, Page, State, Transfers};
 use tessel_network::shards::{Assembler, Gathered};
 use tessel_network::transport::{Intake, Seals, cut};
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
-use tessel_protocol::{Hash, Height, Round, SignedTransfer, Time, ValidatorId, encode};
+use tessel_protocol::{Hash, Height, Round, Time, ValidatorId, encode};
 use tessel_replica::{Input, Leg, Message, Outline, Piece, Request, Source, Trail, serve};
 
 use super::{binary, sequence};
@@ -52,9 +52,6 @@ pub fn message(input: &[u8]) -> bool {
             assembler.want(shard.round, shard.proposer, shard.body).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
-        Message::Transfers { offers, .. } => {
-            drop(SignedTransfer::verify_all(&Vec::from_iter(offers.transfers()), chain))
-        }
         Message::Ask(request) => {
             drop(serve(&SAMPLE.store, &SAMPLE.chain, &request).expect("no request is a store error"))
         }

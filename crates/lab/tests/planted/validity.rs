@@ -5,7 +5,7 @@ use tessel_lab::check::{execute, execute_some};
 use tessel_lab::epochs::Epochs;
 use tessel_lab::record::Execution;
 use tessel_lab::stores::StoredBlock;
-use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, State};
 use tessel_network::shards;
 use tessel_node::devnet::{Devnet, Plan};
 use tessel_protocol::{Beat, BodyRef, Header, Rules, Transfer, Wallet};
@@ -33,15 +33,13 @@ fn blocks(count: u32) -> Vec<StoredBlock> {
     let (mut blocks, mut parent) = (Vec::new(), chain.origin());
     for height in 1..=count {
         let (slot, nonce) = (Slot(2 * height), u64::from(height - 1));
-        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        let (mut draft, mut body) = (Draft::new(&state, chain, slot), Vec::new());
         for (from, to, tag) in [(0, 1, None), (1, 1, Some(u64::MAX)), (2, 10 + height, None)] {
             let row = Row { from, to, nonce, ..row(0, 0, 100, Kind::Ok) };
             let transfer = Transfer { tag, ..FUNDS.wallets.transfer(&row, chain, Slot(500)) };
-            pool.admit(Wallet::dev(from).sign(transfer).verify(chain).unwrap(), Origin::Client, Time(0))
-                .unwrap();
+            assert!(draft.add(&Wallet::dev(from).sign(transfer).verify(chain).unwrap(), &mut body, 1_000));
         }
-        let mut draft = Draft::new(&state, chain, slot);
-        let body = Bytes::from([100, 1_000].map(|bytes| pool.fill(&mut draft, bytes)).concat());
+        let body = Bytes::from(body);
         let executed = draft.finish();
         let header = Header {
             extension: chain.extension(),

@@ -1,6 +1,6 @@
 //! A node whose leaders pay less than its clients send.
 
-use tessel_ledger::{Refusal};
+use tessel_ledger::Refusal;
 use tessel_protocol::{Slot, Transfer};
 
 use crate::fixture::{Node, RICH_BALANCE};

@@ -185,9 +185,7 @@ fn any_number_of_threads_gives_one_result_and_finds_a_forgery_in_any_batch() {
 fn a_body_has_the_same_outcome_in_parts_and_no_part_escapes_a_check() {
     let mut node = Node::new(4, RICH_BALANCE);
     // All pay an account that the first opens.
-    (0..6).for_each(|turn| {
-        node.admit(node.transfer(turn % 2, 9, 300, (turn / 2).into())).unwrap()
-    });
+    (0..6).for_each(|turn| node.admit(node.transfer(turn % 2, 9, 300, (turn / 2).into())).unwrap());
     let mut leader = node.draft();
     let stamp = leader.stamp(Hash([1; 32]));
     let parts = [200, 150, 1_000].map(|bytes| Bytes::from(node.fill(&mut leader, bytes)));

@@ -297,9 +297,7 @@ fn parked_transfers_of_many_wallets_leave_room_for_a_busy_wallet_that_waits_for_
     earn_credit(&mut node, 20);
     (25..55).for_each(|nonce| offer(&mut node, 1, nonce, 1).unwrap());
     for id in 1..50 {
-        (1..9).for_each(|nonce| {
-            _ = offer(&mut node, 100 + id, nonce, 50)
-        });
+        (1..9).for_each(|nonce| _ = offer(&mut node, 100 + id, nonce, 50));
     }
     assert!((25..55).all(|nonce| node.pool.contains(&paying(&node, 1, nonce, 1).id())));
 }
@@ -344,7 +342,8 @@ fn other_payers_pass_most_of_a_payroll_that_pays_the_same_and_it_gets_all_the_ro
 
 #[test]
 fn a_pool_has_room_for_a_slots_worth() {
-    let limits = [Node::new(1, 1), Node::quick(1)].map(|node| Pool::limit_on(&node.chain, Pool::DEFAULT_LIMIT));
+    let limits =
+        [Node::new(1, 1), Node::quick(1)].map(|node| Pool::limit_on(&node.chain, Pool::DEFAULT_LIMIT));
     assert_eq!(limits, [80_000, 106_640]);
 }
 
@@ -359,4 +358,3 @@ fn a_dear_transfer_ranks_by_its_own_fee_once_the_cheap_one_before_it_is_paid() {
     node.settle(&block);
     assert_eq!(wallets(&released(&mut node)), [1, 2]);
 }
-

@@ -5,8 +5,8 @@ use tessel_protocol::fixture::PARAMETERS;
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
-use tessel_protocol::{ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
+use tessel_protocol::{ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
 
 pub const RICH_BALANCE: u64 = 1_000_000_000;
 pub const PACKER: ValidatorId = ValidatorId(3);
@@ -64,10 +64,6 @@ impl Node {
         Self::found(16, wallets, balance, limit, LEAST_FEES)
     }
 
-    pub fn among(validators: u16, wallets: u32) -> Self {
-        Self::found(validators, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT, LEAST_FEES)
-    }
-
     /// On the other chains here, an account is opened for the least fee.
     pub fn with_fees(wallets: u32, balance: u64, fees: Fees) -> Self {
         Self::found(16, wallets, balance, Pool::DEFAULT_LIMIT, fees)
@@ -95,13 +91,7 @@ impl Node {
         Self::under(parameters, validators, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT)
     }
 
-    fn under(
-        parameters: Parameters,
-        validators: u16,
-        wallets: u32,
-        balance: u64,
-        limit: usize,
-    ) -> Self {
+    fn under(parameters: Parameters, validators: u16, wallets: u32, balance: u64, limit: usize) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
         let entry = |i: u16| ValidatorEntry {
             name: String::new(),

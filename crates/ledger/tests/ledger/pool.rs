@@ -147,4 +147,3 @@ fn runnable_transfers_of_clients_are_never_dropped() {
     assert!((0..20).all(|_| node.pass().is_empty()));
     assert_eq!(node.step().0.transfers.len(), SMALL);
 }
-

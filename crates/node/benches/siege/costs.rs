@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tessel_consensus::Signal;
 use tessel_network::shards;
 use tessel_protocol::{Round, Signers, SigningKey, ValidatorId, encode};
-use tessel_replica::inbox::{Inbox, Lane, Mail, Next, Serial};
+use tessel_replica::inbox::{Inbox, Lane, Mail, Next};
 use tessel_replica::{Input, Machine, Message};
 
 use crate::Table;
@@ -46,7 +46,7 @@ pub fn print(_: &mut Table) {
             format!("the inbox, decoding and a step with no work, for a {name} of {} bytes", encoded.len());
         time(&what, 1_000, || {
             let (lane, bytes) = (Lane::of_encoded(&encoded), encoded.len());
-            inbox.post(Mail { from, lane, serial: Serial::default(), bytes, content: &[] as &[u8] });
+            inbox.post(Mail { from, lane, bytes, content: &[] as &[u8] });
             let Some(Next::Mail(_)) = inbox.take(Duration::ZERO) else { unreachable!() };
             let message = borsh::from_slice::<Message>(&encoded).unwrap().into();
             replica.handle(tessel_node::now(), Input::Message { from, message }, &mut Vec::new()).unwrap();

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use tessel_consensus::Roster;
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_protocol::{
     Account, Address, Beat, Certificate, Chain, Hash, Header, MAX_BODY_BYTES, Round, Rules,
 };
-use tessel_protocol::{SignedTransfer, Signers, SigningKey, Slot, Statement, Time, Transfer, ValidatorId};
+use tessel_protocol::{SignedTransfer, Signers, SigningKey, Slot, Statement, Transfer, ValidatorId};
 use tessel_protocol::{Verified, Vote, Wallet, bls, fixture};
 use tessel_replica::Limits;
 use tessel_store::{Batch, Store};
@@ -189,9 +189,9 @@ fn payments(chain: &Chain, state: &State, wallets: &[Wallet], last_valid_slot: S
 
 fn pay(chain: &Chain, state: &State, wallets: &[Wallet], draft: &mut Draft) -> Bytes {
     let transfers = payments(chain, state, wallets, draft.slot() + 1);
-    let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(draft.slot().0 - 1));
-    for transfer in transfers {
-        pool.admit(Verified::from_own_disk(transfer), Origin::Client, Time(0)).unwrap();
-    }
-    pool.fill(draft, MAX_BODY_BYTES)
+    let mut body = Vec::new();
+    transfers
+        .into_iter()
+        .for_each(|it| _ = draft.add(&Verified::from_own_disk(it), &mut body, MAX_BODY_BYTES));
+    body.into()
 }

@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use tessel_consensus::{Roster, Signal};
+use tessel_lanes::{BatchId, Label, Message as Lane, Welcome, packers};
+use tessel_ledger::Entry;
 use tessel_network::shards::{self, Deal, Duty, Shard};
+use tessel_protocol::Wallet;
 use tessel_protocol::{
     KeepCertificate, Proposal, Round, Share, Signers, SigningKey, Statement, ValidatorId, Vote, bls,
 };
@@ -66,7 +69,7 @@ impl Play<'_> {
         self.stand_ins.peers.send(header.proposer.0, &signal(Signal::Call { round, quorum_ms: None }));
         self.propose(block)?;
         if round == Round(ROUNDS) {
-            self.forward();
+            self.spread();
         }
         let (justify, finalize) = (header.link(), Vote::Finalize { target: header.checkpoint() });
         self.best.justified = Some(block.justified());
@@ -93,7 +96,7 @@ impl Play<'_> {
         let share = self.sign(leader, &Statement::Proposal(header.checkpoint()));
         let proposal = Proposal { header: header.clone(), signature: chain.scheme().aggregate(&[&share])? };
         let (_, cut) = shards::encode(chain, header.round, leader, &block.body);
-        let deal = Deal::new(chain, leader, &header.body, &[], shards::Haste::Urgent, &mut rand::rng());
+        let deal = Deal::new(chain, leader, &header.body, &[], &mut rand::rng());
         let shard = |duty: &Duty| {
             Message::Shard(Shard { audience: duty.audience, ..cut[usize::from(duty.index)].clone() })
         };
@@ -148,12 +151,40 @@ impl Play<'_> {
         }
     }
 
-    /// Each transfer comes in a datagram of its own.
-    fn forward(&self) {
-        let offer =
-            |signed| Message::Transfers { serial: 0, batch: None, offers: [signed].into_iter().collect() };
-        let transfers = self.history.next_transfers().into_iter().map(offer);
-        self.stand_ins.peers.send_at_once(self.others().cycle().zip(transfers));
+    /// The packers share the next block's transfers, and each sends the real validator its own batches.
+    fn spread(&self) {
+        let (chain, tip, key) = (&self.history.net.chain, &self.history.tip().header, Wallet::dev(0));
+        let packers =
+            Vec::from_iter(packers(chain, chain.slot_of(tip.beat)).into_iter().filter(|&it| it != self.real));
+        let welcome = Welcome {
+            hello: None,
+            run: 1,
+            key: key.address(),
+            group: chain.only(self.real),
+            backlog_ms: None,
+            lag_ms: 0,
+        };
+        let welcome = Message::Lane(Lane::Welcome(welcome.into()));
+        packers.iter().for_each(|packer| _ = self.stand_ins.peers.send(packer.0, &welcome));
+        let state = self.history.state();
+        let entries =
+            Vec::from_iter(self.history.next_transfers().into_iter().map(|it| Entry::new(it, &state, 0)));
+        for (number, (row, _)) in Entry::write_rows(entries.iter(), 14_000).into_iter().enumerate() {
+            let id = BatchId {
+                packer: packers[number % packers.len()],
+                run: 1,
+                number: (number / packers.len()) as u32,
+            };
+            let label = Label {
+                id,
+                height: tip.height,
+                bytes: row.len() as u16,
+                shards: row.len().div_ceil(1_024) as u8 + 1,
+            };
+            for shard in label.cut(&row, chain, &key) {
+                self.stand_ins.peers.send(id.packer.0, &Message::Lane(Lane::Shard(shard)));
+            }
+        }
         sleep(Duration::from_millis(200));
     }
 

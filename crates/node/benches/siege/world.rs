@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tessel_node::{Hooks, Node, devnet};
-use tessel_protocol::{Round, Time, ValidatorId};
+use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Event, Fault, Input, Machine, Message, Output, Status};
 use tessel_store::Store;
 
@@ -36,9 +36,9 @@ impl Machine for Observer {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         if let Input::Message { message, .. } = &input
-            && let Message::Received { batch } = **message
+            && let Message::Ask(tessel_replica::Request::Proposal { round }) = **message
         {
-            self.1.lock().probes.push((batch, Instant::now()));
+            self.1.lock().probes.push((round.0, Instant::now()));
         }
         let (began, handled) = (cpu(), self.0.handle(now, input, out));
         let mut seen = self.1.lock();
@@ -59,10 +59,6 @@ impl Machine for Observer {
 
     fn payer(&self, sender: ValidatorId) -> Option<ValidatorId> {
         self.0.payer(sender)
-    }
-
-    fn renewed_for(&self) -> Round {
-        self.0.renewed_for()
     }
 
     fn check(&self) -> Result<(), String> {

@@ -24,7 +24,7 @@ fn pong(can_lead: bool) -> Message {
 }
 
 /// Any message that says nothing but that its sender is alive.
-const CHATTER: Message = Message::Received { batch: 0 };
+const CHATTER: Message = Message::Ask(tessel_replica::Request::Fork);
 
 impl Watcher {
     fn new(validators: u16) -> Self {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tessel_client::{Client, Verifier};
 use tessel_consensus::Signal;
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, Refusal, State};
+use tessel_ledger::{Draft, Executed, Pool, Refusal, State};
 use tessel_node::api::{Limits, Server};
 use tessel_node::attendance::Attendance;
 use tessel_node::devnet;
@@ -43,6 +43,8 @@ pub struct Core {
     chain: Arc<Chain>,
     store: Store,
     pool: Pool,
+    /// What the lanes hold.
+    spread: Vec<Verified<SignedTransfer>>,
     state: State,
     tip: Option<(Header, Certificate)>,
     status: Status,
@@ -168,7 +170,8 @@ impl Core {
         Self {
             store: Store::new(disk.clone(), chain.id()).unwrap(),
             disk,
-            pool: Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)),
+            spread: Vec::new(),
+            pool: Pool::new(&chain, Pool::DEFAULT_LIMIT, state.clone(), Slot(0)),
             voters: (0..).take(chain.quorum()).collect(),
             attendance: Attendance::new(chain.clone(), Instant::now()),
             waited: Duration::ZERO,
@@ -192,10 +195,8 @@ impl Core {
             (None, Input::Submit { ticket, transfers }) => {
                 let refusal = self.status.phase.refusal();
                 let refused = transfers.iter().filter(|_| refusal.is_some()).map(|it| it.transfer.id());
-                let kept = refused.filter(|id| self.pool.holds_for_client(id)).collect();
-                let admit = |transfer| {
-                    refusal.map_or_else(|| self.pool.admit(transfer, Origin::Client, Time(0)), Err)
-                };
+                let kept = refused.filter(|id| self.pool.contains(id)).collect();
+                let admit = |transfer| refusal.map_or_else(|| self.take(transfer), Err);
                 let results = transfers.into_iter().map(admit).collect();
                 self.output(Output::Admitted { ticket, results, kept });
             }
@@ -208,16 +209,30 @@ impl Core {
         }
     }
 
-    /// Puts a transfer in the pool as if another node had forwarded it.
+    /// Puts a transfer in the lanes, as another node would.
     pub fn receive(&mut self, signed: SignedTransfer) {
         self.admit(signed.verify(&self.chain).unwrap());
     }
 
     pub fn admit(&mut self, verified: Verified<SignedTransfer>) {
-        self.pool.admit(verified, Origin::Peer(ValidatorId(1)), Time(0)).unwrap();
+        self.spread.push(verified);
     }
 
-    /// Finalizes all that the pool can run, in the last beat of the next slot. Returns when the API was told.
+    fn take(&mut self, verified: Verified<SignedTransfer>) -> Result<(), Refusal> {
+        self.pool.admit(verified.clone(), Time(0)).map(|()| self.admit(verified))
+    }
+
+    /// Pays what it can, by fee and then by age.
+    fn fill(&self, draft: &mut Draft, max_bytes: usize) -> Bytes {
+        let (mut left, mut body, mut count) = (Vec::from_iter(&self.spread), Vec::new(), usize::MAX);
+        left.sort_by_key(|it| std::cmp::Reverse(it.transfer.fee));
+        while std::mem::replace(&mut count, left.len()) > left.len() {
+            left.retain(|it| !draft.add(it, &mut body, max_bytes));
+        }
+        body.into()
+    }
+
+    /// Finalizes all that can run, in the last beat of the next slot. Returns when the API was told.
     pub fn finalize(&mut self) -> Instant {
         self.finalize_in(self.status.round, self.beat_after(1), TIMES)
     }
@@ -267,13 +282,14 @@ impl Core {
         self.store.write(batch).unwrap();
         (self.status.finalized, self.status.height) = (header.checkpoint(), header.height);
         (self.status.round, self.status.final_beat) = (header.round + 1, header.beat);
+        self.spread.retain(|it| executed.transfers.position(&it.transfer.id()).is_none());
         self.pool.settle(self.chain.slot_closed_by(header.beat), &executed);
         (self.state, self.tip) = (executed.state, Some((header, justify)));
     }
 
     fn build(&self, round: Round, beat: Beat, max_bytes: usize) -> (Header, Bytes, Executed) {
         let mut draft = Draft::new(&self.state, &self.chain, self.chain.slot_of(beat));
-        let body = self.pool.fill(&mut draft, max_bytes.min(self.chain.room(self.status.final_beat, beat)));
+        let body = self.fill(&mut draft, max_bytes.min(self.chain.room(self.status.final_beat, beat)));
         let executed = draft.finish();
         let header = Header {
             extension: self.chain.extension(),
@@ -349,7 +365,7 @@ impl Core {
     /// Takes a client's transfer in without a word, as a node that is behind does.
     #[allow(dead_code, reason = "only the API's tests use it")]
     pub fn keep(&mut self, signed: SignedTransfer) {
-        self.pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        self.take(signed.verify(&self.chain).unwrap()).unwrap();
     }
 
     /// Says that the pool has dropped a transfer, as a full one would.
@@ -359,7 +375,7 @@ impl Core {
     }
 
     pub fn pending(&self) -> usize {
-        self.pool.client_len()
+        self.pool.len()
     }
 
     /// Gives peers a copy of the block at this height.

@@ -27,7 +27,6 @@ pub fn at_genesis(chain: &Arc<Chain>) -> Status {
         height: Height(0),
         anchored: Height(0),
         best: Arc::default(),
-        pool: 0,
         pending: 0,
         fee_now: chain.fees().least,
         met: None,

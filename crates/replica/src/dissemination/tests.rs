@@ -246,7 +246,7 @@ fn a_body_whose_header_came_long_before_its_round_is_sought_once_that_begins() {
     rig.bench.skip(round.0 - 1);
     rig.bench.effects();
     rig.rules = rules_in(&rig.bench, round);
-    rig.call(|it, cx, outlook| it.enter(cx, outlook, round));
+    rig.call(|it, _, _| it.enter(round));
     rig.propose(&header);
     let is_sought = |effects: Effects| matches!(effects.notices[..], [Notice::Stalled(_)]);
     assert!((1_001..3_000).any(|ms| is_sought(rig.repair_after(ms))));

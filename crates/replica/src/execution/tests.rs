@@ -5,15 +5,15 @@ use super::*;
 use crate::chain::NEWEST_BLOCKS;
 use crate::interface::Output;
 use crate::testing::{Bench, Effects, Ledger};
-use crate::work::{Outcome, Prefix, Task};
+use crate::work::Outcome;
 
 /// Starts whatever is due, and returns what the workers find. The chain is not told of that.
 fn run_blocks(bench: &mut Bench) -> Vec<Outcome> {
-    start_jobs(bench, &mut HeadStarts::default()).run_jobs()
+    start_jobs(bench).run_jobs()
 }
 
-fn start_jobs(bench: &mut Bench, starts: &mut HeadStarts) -> Effects {
-    execute_blocks(&mut bench.cx, &bench.blocks, starts);
+fn start_jobs(bench: &mut Bench) -> Effects {
+    execute_blocks(&mut bench.cx, &bench.blocks);
     let effects = bench.effects();
     for notice in &effects.notices {
         if let Notice::Executing(checkpoint) = notice {
@@ -166,46 +166,4 @@ fn blocks_that_are_never_justified_leave_memory_after_16_rounds_and_the_disk_onc
     bench.finalize(&last);
     bench.sync();
     assert_eq!(bench.blocks.store().stored_after(Round(0)).unwrap(), [last]);
-}
-
-#[test]
-fn work_on_parts_is_kept_only_if_the_block_has_them_in_that_slot_and_never_changes_its_verdict() {
-    let payments = [1, 2, 3].map(Ledger::payment);
-    // No block may hold a fee of 0.
-    for (fees, later_beats, kept) in [([1, 2], 0, 2), ([1, 3], 0, 0), ([1, 2], 4, 0), ([1, 0], 0, 0)] {
-        let (mut bench, mut starts) = (Bench::new(), HeadStarts::default());
-        let Header { round, parent, beat, .. } = bench.child(None, 1, &payments);
-        for count in [1, 2] {
-            let parts = fees[..count].iter().copied().map(Ledger::payment).collect();
-            starts.on_prefix(Prefix { round, parent, beat: beat + later_beats, parts });
-            let Some(Outcome::Begun(begun)) = start_jobs(&mut bench, &mut starts).run_jobs().pop() else {
-                panic!("a part was not executed")
-            };
-            if count == 2 {
-                offer(&mut bench, 1, &payments);
-                assert!(start_jobs(&mut bench, &mut starts).run_jobs().is_empty(), "one job at a time");
-            }
-            bench.cx.now = bench.cx.now + 10;
-            starts.on_begun(&bench.cx, begun);
-        }
-        let effects = start_jobs(&mut bench, &mut starts);
-        assert_eq!(starts.spent_ms(round), 10 * kept as u64, "B420: wasted work counts against its speed");
-        let Some(Output::Work(job)) = effects.outputs.last() else { panic!("the block was not executed") };
-        assert!(
-            matches!(&job.task, Task::Execute { execution, body, .. } if execution.bytes_done(body) == 69 * kept)
-        );
-        assert_eq!(valid_rounds(effects.run_jobs()), [1]);
-    }
-}
-
-#[test]
-fn b819_no_more_of_a_rounds_parts_is_executed_than_a_leader_may_send_ahead() {
-    let (mut bench, mut starts) = (Bench::new(), HeadStarts::default());
-    let Header { round, parent, beat, .. } = bench.child(None, 1, &[]);
-    let part = |bytes| tessel_network::shards::Body::new(bench.cx.chain.rules(), vec![1; bytes].into());
-    let parts = vec![part(400_000), part(200_000), part(1_400_000)];
-    starts.on_prefix(Prefix { round, parent, beat, parts });
-    let effects = start_jobs(&mut bench, &mut starts);
-    let Some(Output::Work(job)) = effects.outputs.last() else { panic!("no part was executed") };
-    assert!(matches!(&job.task, Task::Begin { prefix, .. } if prefix.parts.len() == 2));
 }

@@ -104,7 +104,9 @@ fn an_accepted_transfer_goes_to_the_lanes_again_and_again_until_its_client_is_to
         bench.at(slot + 1, 0);
         let now = bench.cx.now;
         (0..4).for_each(|_| mempool.settle(&mut bench.cx, Slot(slot), now, empty.executed()));
-        assert!(matches!(&bench.effects().notices[..], [Notice::ForLanes(Input::Blame(it))] if *it == [PEER]));
+        assert!(
+            matches!(&bench.effects().notices[..], [Notice::ForLanes(Input::Blame(it))] if *it == [PEER])
+        );
     }
     let ((_, rival), now) = (Ledger::new().grow(6, &[Ledger::payment(1)]), bench.cx.now);
     mempool.settle(&mut bench.cx, Slot(6), now, rival.executed());

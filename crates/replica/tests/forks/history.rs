@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::{
     Beat, BodyRef, Certificate, Chain, Hash, Header, Height, Round, Rules, Signature, Signers, Slot,
     ValidatorId, Vote,
 };
-use tessel_protocol::{SignedTransfer, Time, Transfer, WalletSignature};
+use tessel_protocol::{SignedTransfer, Transfer, WalletSignature};
 use tessel_store::{Batch, MemoryFs, Store};
 
 /// S5 in rounds, written without the numbering that the nodes use.
@@ -125,10 +125,9 @@ impl Author {
         let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot(), None);
         let transfer = Transfer { chain, from, to: from, amount, fee, nonce, last_valid_slot, tag };
         let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
-        let mut pool = Pool::new(&self.chain, PoolLimits::default(), self.state.clone(), Slot(0));
-        pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
-        let mut draft = Draft::new(&self.state, &self.chain, branch.slot());
-        let (body, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let (mut draft, mut body) = (Draft::new(&self.state, &self.chain, branch.slot()), Vec::new());
+        assert!(draft.add(&signed.verify(&self.chain).unwrap(), &mut body, 1_000));
+        let (body, Executed { state, transfers }) = (bytes::Bytes::from(body), draft.finish());
         let header = Arc::new(Header {
             body: shards::commit(Rules::V4, &body),
             transfers: 1,

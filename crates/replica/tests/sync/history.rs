@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Rules, SignedTransfer, Slot, Time};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Rules, SignedTransfer, Slot};
 use tessel_protocol::{Enactment, Hash, Parameters, Registry, Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, Trail, serve};
 use tessel_store::{Batch, MemoryFs, Store};
@@ -67,7 +67,7 @@ impl History {
     pub fn add(&mut self, slot: u32, finalized: bool) {
         let (chain, parent) = (&self.chain, self.blocks.last());
         let state = parent.map_or(&self.genesis, |parent| &parent.executed.state);
-        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        let mut transfers = Vec::new();
         for Account { address: from, nonce, .. } in
             (0..).map_while(|it| state.get(it).filter(|it| it.balance > 0))
         {
@@ -75,9 +75,13 @@ impl History {
             let transfer =
                 Transfer { chain: chain.id(), from, to: from, amount, fee, nonce, last_valid_slot, tag };
             let signed = SignedTransfer::new(transfer, WalletSignature([0; 64]));
-            pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+            transfers.push(signed.verify(chain).unwrap());
         }
-        self.add_with(slot, finalized, |draft| pool.fill(draft, 200_000));
+        self.add_with(slot, finalized, |draft| {
+            let mut body = Vec::new();
+            transfers.iter().for_each(|it| _ = draft.add(it, &mut body, 200_000));
+            body.into()
+        });
     }
 
     /// Adds a block with a stamp, and then the transfers that `fill` executes and spells.

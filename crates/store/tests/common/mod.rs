@@ -10,9 +10,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tessel_ledger::{Draft, State, Transfers};
 use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Header, MAX_BODY_BYTES};
-use tessel_protocol::{
-    BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
-};
+use tessel_protocol::{BodyRef, SignedTransfer, Slot, Transfer, Verified, Vote, WalletSignature, fixture};
 use tessel_protocol::{Height, Parameters, Signature, Signers};
 use tessel_store::fs::{Call, Fs};
 use tessel_store::{Batch, MemoryFs, Store, StoreError};

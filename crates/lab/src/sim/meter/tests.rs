@@ -172,5 +172,4 @@ fn a_shard_may_wait_for_less_of_the_colluders_time_than_a_vote() {
     };
     let waits = [(Lane::Light, 500), (Lane::Light, 501), (Lane::Signed, 501), (Lane::Signed, 4_001)];
     assert_eq!(waits.map(is_reported), [false, true, false, true]);
-    assert_eq!([500, 501].map(|ms| is_reported((Lane::Transfers, ms))), [false, true]);
 }

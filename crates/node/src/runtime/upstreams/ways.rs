@@ -30,7 +30,7 @@ impl Ways {
     }
 
     /// Takes an upstream's hops, and returns this node's.
-    fn note(&self, upstream: ValidatorId, hops: Option<u8>) -> Option<u8> {
+    pub(super) fn note(&self, upstream: ValidatorId, hops: Option<u8>) -> Option<u8> {
         let mut all = self.hops.lock();
         if std::mem::replace(&mut all[upstream.index()], hops) != hops {
             self.core.push_own(Input::Upstreams(all.clone()));

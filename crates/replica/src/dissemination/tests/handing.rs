@@ -18,7 +18,7 @@ fn lead_with_timers_ahead(rig: &mut Rig, answers: &[u16], by_ms: u64) -> Vec<u16
     rig.call(|it, cx, _| it.on_roll_call(cx, sent));
     rig.call(|it, cx, _| answers.iter().for_each(|&peer| it.on_pong(cx, ValidatorId(peer), sent)));
     let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, ME, &BODY);
-    relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards, shards::Haste::Urgent)))
+    relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards)))
 }
 
 fn name() -> BodyRef {

@@ -41,7 +41,7 @@ fn a_peer_gets_no_more_than_it_asks_for_and_only_while_the_shards_are_current() 
     deliver(&mut rig, &shards);
     assert_eq!(answer(&mut rig, ME, &shards[0], &all, 7).len(), 7);
     let round = rig.round + NEAR_ROUNDS + 1;
-    rig.call(|it, cx, outlook| it.enter(cx, outlook, round));
+    rig.call(|it, _, _| it.enter(round));
     assert_eq!(answer(&mut rig, ME, &shards[0], &all, 7).len(), 0);
 }
 

@@ -12,9 +12,7 @@ const PEER: ValidatorId = ValidatorId(1);
 impl Starter {
     /// The messages that an action leads to.
     fn sent_for(&mut self, action: Action) -> Vec<(Recipients, Message)> {
-        self.validator
-            .act(&mut self.bench.cx, &self.bench.blocks, &self.pool, |_| Default::default(), action)
-            .unwrap();
+        self.validator.act(&mut self.bench.cx, &self.bench.blocks, |_| Default::default(), action).unwrap();
         self.bench.effects().sent().into_iter().map(|(to, message)| (to.clone(), message.clone())).collect()
     }
 }
@@ -77,21 +75,4 @@ fn the_rules_are_shown_about_how_many_bytes_the_pool_would_take() {
         (64_000..128_000).contains(&bytes),
         "each transfer has a signature and little else, and not {bytes}"
     );
-}
-
-#[test]
-fn a_leader_drafts_on_no_older_block_while_it_awaits_its_parent() {
-    for has_parent in [false, true] {
-        let mut starter = Starter::new(Some(Marks::default()));
-        let round = (START + 2..).map(Round).find(|&it| starter.validator.rules.leader(it) == ME).unwrap();
-        let Starter { bench, validator, pool, tip, .. } = &mut starter;
-        let parent = bench.child(Some(tip), round.0 - 1, &[]);
-        bench.offer(&parent, &[]);
-        bench.certify(parent.link());
-        if has_parent {
-            bench.execute(&parent);
-        }
-        validator.begin_draft(&bench.cx, &bench.blocks, pool);
-        assert_eq!(validator.drafting.take(round).is_some(), has_parent);
-    }
 }

@@ -8,11 +8,8 @@ mod starting;
 use std::sync::Arc;
 
 use tessel_consensus::{Signal, Standing};
-use tessel_ledger::{Pool, PoolLimits};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{
-    Header, KeepCertificate, Marks, Round, Signers, Slot, Statement, Time, ValidatorId, Vote,
-};
+use tessel_protocol::{Header, KeepCertificate, Marks, Round, Signers, Statement, Time, ValidatorId, Vote};
 use tessel_signer::{Loss, MemoryMedium, Signer};
 
 use super::Validator;
@@ -43,7 +40,6 @@ fn status(nonce: u64, standing: Standing) -> PeerStatus {
 
 struct Starter {
     bench: Bench,
-    pool: Pool,
     validator: Validator,
     tip: Header,
     /// The nonce of the last question, and whom it went to.
@@ -82,10 +78,8 @@ impl Starter {
             signer.mirror_floor(Marks::default()).unwrap();
         }
         let validator = Validator::start(&mut bench.cx, &bench.blocks, signer).unwrap();
-        let pool = Pool::new(&ledger.chain, PoolLimits::default(), ledger.state(0).clone(), Slot(0));
         let mut starter = Self {
             bench,
-            pool,
             validator,
             tip,
             nonce: 0,
@@ -101,7 +95,7 @@ impl Starter {
     fn advance(&mut self) {
         self.route();
         self.validator.review_assurance(&mut self.bench.cx, &self.bench.blocks).unwrap();
-        self.validator.poll(&mut self.bench.cx, &self.bench.blocks, &self.pool);
+        self.validator.poll(&mut self.bench.cx, &self.bench.blocks);
         self.route();
         self.validator.check().unwrap();
     }
@@ -125,7 +119,7 @@ impl Starter {
             let Bench { cx, blocks, .. } = &mut self.bench;
             match notice {
                 Notice::Decided(action) => {
-                    self.validator.act(cx, blocks, &self.pool, |_| Default::default(), action).unwrap()
+                    self.validator.act(cx, blocks, |_| Default::default(), action).unwrap()
                 }
                 Notice::Certified(certificate) => self.validator.on_certified(cx, &certificate),
                 Notice::CertifiedSkip(certificate) => self.validator.on_skipped(cx, &certificate),

@@ -1,10 +1,20 @@
-use tessel_ledger::Origin;
+use tessel_ledger::{Batch, Entry};
 use tessel_protocol::{
-    Approval, Extension, Hash, Operation, Parameters, Role, Slot, Terms, Time, Wallet, fixture,
+    Approval, Extension, Hash, Operation, Parameters, Role, SignedTransfer, Slot, Terms, Wallet, fixture,
 };
 
 use super::*;
 use crate::testing::Ledger;
+
+fn held(chain: &Chain, state: &State, signed: SignedTransfer) -> [Held; 1] {
+    let batch = Batch::check_all(vec![vec![Entry::new(signed, state, 0)]], chain).remove(0).unwrap().into();
+    [Held {
+        id: BatchId { packer: ValidatorId(0), run: 0, number: 0 },
+        height: Default::default(),
+        bytes: 0,
+        batch,
+    }]
+}
 
 #[test]
 fn a_header_is_valid_with_its_own_parent_beat_and_body_and_no_others() {
@@ -108,33 +118,21 @@ fn a_block_is_valid_only_when_executed_from_exactly_the_inputs_that_its_header_n
 #[test]
 fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
     let (ledger, stamp) = (Ledger::new(), Some(Hash([9; 32])));
-    let mut pool = Pool::new(&ledger.chain, Default::default(), ledger.state(0).clone(), Slot(0));
     let (chain, from) = (ledger.chain.id(), Wallet::dev(0).address());
     let transfer =
         Transfer { chain, from, to: from, amount: 1, fee: 1, nonce: 0, last_valid_slot: Slot(9), tag: None };
-    pool.admit(Wallet::dev(0).sign(transfer).verify(&ledger.chain).unwrap(), Origin::Client, Time(0))
-        .unwrap();
+    let batches = held(&ledger.chain, ledger.state(0), Wallet::dev(0).sign(transfer));
     for (most_bytes, stamped, transfers) in [(33, None, 0), (102, stamp, 0), (103, stamp, 1)] {
-        let execution =
-            Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(8)).unwrap();
-        let Cut { execution, bytes, .. } =
-            execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
+        let start =
+            || Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(8)).unwrap();
+        let (Cut { execution, bytes, .. }, outline) =
+            start().cut_from(Round(1), &batches, Preamble { stamp, ..Preamble::default() }, most_bytes);
         let cut = execution.draft.finish().transfers;
         assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
-    }
-    let start = |beat| {
-        Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(beat)).unwrap()
-    };
-    for (beat, most_bytes, kept, transfers) in [(9, 103, 1, 1), (9, 102, 0, 0), (12, 103, 0, 1)] {
-        let mut begun = start(8);
-        begun.fill_ahead(&pool, 1_000);
-        let execution = start(beat).go_on_from(begun, &pool, most_bytes);
-        assert_eq!(execution.draft.transfers(), kept, "filled ahead, for beat {beat} and {most_bytes} bytes");
-        let Cut { execution, bytes, .. } =
-            execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
-        let (cut, read) = (execution.draft.finish(), start(beat).draft.replay(&bytes).unwrap());
-        assert_eq!((read.transfers.stamp(), read.transfers.len()), (stamp, transfers));
-        assert_eq!((cut.transfers.ids(), cut.state.summary()), (read.transfers.ids(), read.state.summary()));
+        let read = start().draft.replay(&bytes).unwrap().transfers;
+        for other in [read, start().assemble(&outline, &batches).unwrap().executed.transfers] {
+            assert_eq!((other.stamp(), other.ids()), (stamped, cut.ids()));
+        }
     }
 }
 
@@ -143,7 +141,6 @@ fn a_block_closes_its_epoch_exactly_if_it_holds_a_change_that_is_due() {
     for old in [Parameters::V3, fixture::PARAMETERS, fixture::PARAMETERS.with_epoch_slots(100)] {
         let ledger = Ledger::with(old);
         let (chain, new) = (&ledger.chain, Parameters { blocks_per_slot: 20, ..old }.for_a_handover());
-        let pool = Pool::new(chain, Default::default(), ledger.state(0).clone(), Slot(0));
         let start = |header: &Header| {
             Execution::start(chain, None, ledger.state(0), Default::default(), header.beat).unwrap()
         };
@@ -151,7 +148,7 @@ fn a_block_closes_its_epoch_exactly_if_it_holds_a_change_that_is_due() {
             let operation =
                 fixture::approved(chain, Approval::new(fixture::change(chain, new), Slot(0)), signers);
             let preamble = Preamble { stamp: None, operations: vec![operation] };
-            Body::new(old.rules, start(header).cut(&pool, preamble, most_bytes).bytes)
+            Body::new(old.rules, start(header).cut_from(header.round, &[], preamble, most_bytes).0.bytes)
         };
         let [soon, late] = [15, 16].map(|slot| fixture::header(chain, None, slot));
         for body in
@@ -204,31 +201,23 @@ fn an_order_needs_its_payment_and_no_other_transfer_from_an_escrow_goes_unsigned
             [draft.operate(operations, 999).unwrap(), draft.pay(payments)].concat().into(),
         )
     };
-    let (mut pool, operations) =
-        (Pool::new(chain, Default::default(), state.clone(), Slot(0)), signed_by(&owner));
-    let cut = start().cut(
-        &pool,
-        Preamble { stamp: None, operations: [operations.clone(), operations.clone()].concat() },
-        999,
-    );
+    let operations = signed_by(&owner);
+    let twice = Preamble { stamp: None, operations: [operations.clone(), operations.clone()].concat() };
+    let (cut, _) = start().cut_from(Round(2), &[], twice, 999);
     assert_eq!(cut.bytes, body(&operations, &[payment]).bytes());
     let paid = start().apply(chain, body(&operations, &[payment])).unwrap().executed.state;
     assert_eq!(Vec::from_iter(paid.accounts().map(|it| it.balance)), [105, 94]);
 
-    // The parts that have left already stay of use, to the leader and to its voters.
+    // A voter that makes the body from an outline pays the order too.
     let own = Transfer { from: first.address, tag: None, ..payment };
-    pool.admit(owner.sign(own).verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
-    let mut begun = start();
-    begun.fill_ahead(&pool, 999);
-    let part = Body::new(chain.rules(), Bytes::copy_from_slice(begun.take_part(1).unwrap()));
-    let cut = start().go_on_from(begun, &pool, 999).cut(
-        &pool,
-        Preamble { stamp: None, operations: operations.to_vec() },
-        999,
-    );
-    let (whole, voter) = (Body::new(chain.rules(), cut.bytes), start().after(start().begin(chain, &[part])));
-    assert!(voter.bytes_done(&whole) > 0);
-    assert_eq!(voter.apply(chain, whole).unwrap().executed.transfers.list(), [own, payment]);
+    let (batches, preamble) =
+        (held(chain, &state, owner.sign(own)), Preamble { stamp: None, operations: operations.to_vec() });
+    let (cut, outline) = start().cut_from(Round(2), &batches, preamble, 999);
+    for voter in
+        [start().apply(chain, Body::new(chain.rules(), cut.bytes)), start().assemble(&outline, &batches)]
+    {
+        assert_eq!(voter.unwrap().executed.transfers.list(), [payment, own]);
+    }
 
     for (operations, payments) in [
         (&operations[..], &[][..]),
