@@ -19,7 +19,7 @@ import {
   roleOf,
 } from "./header.js";
 import { isLinked } from "./runs.js";
-import { hasUsed } from "./serial.js";
+import { hasUsed, serialOf } from "./serial.js";
 import { type Steps, finish } from "./steps.js";
 import { climb, growing } from "./tree.js";
 
@@ -172,6 +172,12 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
       "the rival has another sender or nonce",
     );
     ensure(transferId(rival) !== id, "the rival is the transfer itself");
+    const isAlike =
+      rival.to === transfer.to && rival.amount === transfer.amount && rival.tag === transfer.tag;
+    ensure(
+      !isAlike || serialOf(transfer).series !== "order",
+      "the rival has paid this order on the same terms",
+    );
   }
   return proof;
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_client::{CURRENT_WITHIN_SLOTS, PendingChange, READY_WITHIN_SLOTS, Release, Upgrades, Validators};
-use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem, Readings};
+use tessel_client::{Earnings, Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem, Readings};
 use tessel_protocol::{Chain, Rules, ValidatorId};
 
 use crate::printout::Printout;
@@ -73,6 +73,7 @@ impl Arguments {
             ),
         ];
         lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
+        lines.extend(status.earnings.map(|it| format!("earnings   {}", earnings(it))));
         lines.extend(status.slow.as_ref().map(|slow| format!("slow       {}", slow.advice)));
         lines.extend(readings(&status.readings));
         let voting = attendance.with(Presence::Voting).count();
@@ -228,6 +229,12 @@ fn signed(status: &NodeStatus, attendance: &Validators) -> Option<u32> {
 /// Among equals, each is in two thirds of the certificates.
 fn is_mostly_late(status: &NodeStatus, attendance: &Validators) -> bool {
     signed(status, attendance).is_some_and(|signed| 2 * signed < attendance.certificates)
+}
+
+fn earnings(Earnings { owner, share, accrued, last }: Earnings) -> String {
+    let Some(owner) = owner else { return "none, as no wallet has claimed this seat".into() };
+    let last = last.map(|last| format!(", and {last} in the last")).unwrap_or_default();
+    format!("{accrued} so far in this epoch{last}, for {owner}; the seats share {share}% of the fees")
 }
 
 fn readings(it: &Readings) -> impl Iterator<Item = String> {

@@ -46,6 +46,7 @@ fn main() {
         line: index.into(),
         index,
         path: tree.path(index),
+        transfer: None,
     }));
     let update = Update::Finalized { finality, included: included.clone() };
     let line = time("write a receipt", || serde_json::to_vec(&update).unwrap());

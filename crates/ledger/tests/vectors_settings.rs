@@ -123,6 +123,12 @@ impl Story {
                 of(Serial::Order(300)),
                 FailureReason::Replaced { rival: self.receipt(4) },
             ),
+            (
+                "an order that another signing paid on the same terms",
+                false,
+                Transfer { fee: 99, ..self.feed.transfers[2] },
+                FailureReason::Replaced { rival: self.receipt(2) },
+            ),
             ("a plain transfer of an account with settings", true, of(Serial::Plain(1)), expired()),
             ("a change that expired", true, change(1), expired()),
             ("a change that was made", false, self.feed.transfers[0], expired()),

@@ -63,6 +63,14 @@ impl Transfer {
         self.serial().message(self.id())
     }
 
+    /// Whether it is `sent`, or the same order on the same terms. Another worker may have signed that with another fee
+    /// or last valid slot.
+    pub fn pays_as(&self, sent: &Self) -> bool {
+        let is_order = matches!(sent.serial(), Serial::Order(_));
+        self == sent
+            || (is_order && Self { fee: sent.fee, last_valid_slot: sent.last_valid_slot, ..*self } == *sent)
+    }
+
     /// What leaves the sender's account, unless that overflows.
     pub fn cost(&self) -> Option<u64> {
         self.amount.checked_add(self.fee)

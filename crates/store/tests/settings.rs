@@ -122,7 +122,7 @@ fn settings_and_receipts_are_proved_as_of_any_block() {
         assert!(header.height < Height(5) || named == [(transfers.list()[0], 0, transfers.path(0))]);
     }
     let repeat = Transfer { fee: 77, amount: 9, ..blocks[6].transfers.list()[50] };
-    assert_eq!(store.locate_nonce(&repeat).unwrap(), [Height(7)]);
+    assert_eq!(store.locate_nonce(repeat.from, repeat.nonce).unwrap(), [Height(7)]);
 }
 
 #[test]

@@ -43,12 +43,12 @@ fn no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another() {
     on_each_disk(|world, store, blocks| {
         world.commit(store, &blocks[0], 8).unwrap();
         let paid = blocks[0].transfers.list()[0];
-        assert_eq!(store.locate_nonce(&paid).unwrap(), [Height(1)]);
+        assert_eq!(store.locate_nonce(paid.from, paid.nonce).unwrap(), [Height(1)]);
         let (mut same_start, mut same_sum) = (paid, Transfer { nonce: paid.nonce + 1, ..paid });
         same_start.from.0[31] ^= 1;
         let start = same_sum.from.0.first_chunk_mut().unwrap();
         *start = u64::from_le_bytes(*start).wrapping_sub(0x9e37_79b9_7f4a_7c15).to_le_bytes();
-        assert_eq!([same_start, same_sum].map(|it| store.locate_nonce(&it).unwrap()), [[], []]);
+        assert_eq!([same_start, same_sum].map(|it| store.locate_nonce(it.from, it.nonce).unwrap()), [[], []]);
     });
 }
 

@@ -20,7 +20,8 @@ pub use statement::{
     Period, Position, ProvedAccount,
 };
 pub use status::{
-    AccountStatus, CURRENT_WITHIN_SLOTS, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary,
+    AccountStatus, CURRENT_WITHIN_SLOTS, Earnings, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS,
+    RoundSummary,
 };
 pub use tessel_protocol::BlockPage;
 pub use transfer::{

@@ -1,6 +1,7 @@
 //! The one shape in which a node says no.
 
 use serde::{Deserialize, Serialize};
+use tessel_protocol::Transfer;
 use utoipa::ToSchema;
 
 use crate::error::one_line;
@@ -15,10 +16,13 @@ pub struct Problem {
     pub message: String,
     /// Whether the same request can succeed later, or at another node.
     pub retry: bool,
+    /// With `nonce_used` for an order: what was paid under its number. It is the node's word until you have that receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paid: Option<Box<Transfer>>,
 }
 
 impl Problem {
     pub fn new(code: &str, message: impl ToString, retry: bool) -> Self {
-        Self { code: code.to_owned(), message: message.to_string(), retry }
+        Self { code: code.to_owned(), message: message.to_string(), retry, paid: None }
     }
 }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{
-    Account, Beat, ChainId, Checkpoint, Fees, Height, Round, Settings, Signers, Slot, Time, ValidatorId,
+    Account, Address, Beat, ChainId, Checkpoint, Fees, Height, Round, Settings, Signers, Slot, Time,
+    ValidatorId,
 };
 use utoipa::ToSchema;
 
@@ -125,6 +126,25 @@ pub struct NodeStatus {
     pub slow: Option<Slowness>,
     #[serde(default)]
     pub readings: Readings,
+    /// Null for a follower, and under rules before version 9.
+    pub earnings: Option<Earnings>,
+}
+
+/// A validator's wages. Its owner's statement lists them all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Earnings {
+    /// Who gets them. Null if nobody has claimed the seat, which then earns nothing.
+    pub owner: Option<Address>,
+    /// So many percent of each epoch's fees are divided among the seats.
+    pub share: u8,
+    /// This epoch's wage so far. It is paid when the epoch ends, if the validator has answered the roll call.
+    #[serde(with = "tessel_protocol::decimal")]
+    #[schema(value_type = tessel_protocol::decimal::Decimal)]
+    pub accrued: u64,
+    /// What the owner got at the last handover. Null if there was none, or this node lacks its block.
+    #[serde(default, with = "tessel_protocol::decimal::optional")]
+    #[schema(value_type = Option<tessel_protocol::decimal::Decimal>)]
+    pub last: Option<u64>,
 }
 
 impl NodeStatus {

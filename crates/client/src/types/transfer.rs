@@ -19,17 +19,17 @@ pub const ID_PREFIX_BYTES: usize = 12;
 pub enum Outcome {
     /// The node holds the transfer, and forwards it until it is final or can never be.
     Pending,
-    Finalized {
-        receipt: Box<Receipt>,
-    },
+    /// An order's receipt is that of its first payment, whose fee and last valid slot may differ.
+    Finalized { receipt: Box<Receipt> },
     /// The node does not hold the transfer. Only the code `nonce_used` means that no block ever will.
     Refused(Problem),
-    /// The chain is final up to the transfer's last valid slot, and does not hold it.
+    /// The chain is final up to the transfer's last valid slot, and does not hold it. An order can be signed again.
     Expired,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransferStatus {
+    /// With a receipt, that of the transfer in it.
     pub id: TransferId,
     #[serde(flatten)]
     pub outcome: Outcome,
@@ -105,10 +105,15 @@ pub struct Inclusion {
     pub line: u64,
     pub index: u32,
     pub path: Vec<Hash>,
+    /// The one that was paid, if that is another signing of the order that was sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Box<Transfer>>,
 }
 
 impl Inclusion {
-    pub fn into_receipt(self, transfer: Transfer, finality: Arc<FinalityProof>) -> Receipt {
+    /// A transfer that does not pay what was `sent` is ignored, so that the receipt will not verify.
+    pub fn into_receipt(self, sent: Transfer, finality: Arc<FinalityProof>) -> Receipt {
+        let transfer = self.transfer.filter(|paid| paid.pays_as(&sent)).map_or(sent, |paid| *paid);
         Receipt::new(transfer, self.index, self.path, finality)
     }
 }

@@ -107,7 +107,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },
         sender: None,
     };
-    let included = vec![Inclusion { line: 0, index: 1, path: receipt.path.clone() }];
+    let included = vec![Inclusion { line: 0, index: 1, path: receipt.path.clone(), transfer: None }];
     let terms = fixture::terms(&SAMPLE.chain, *SAMPLE.chain.parameters(), &[0], &[9]);
     let handovers = vec![fixture::handover(&SAMPLE.chain, block.proof.header.clone(), terms, 1)];
     vec![

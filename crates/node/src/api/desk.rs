@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use tessel_client::Sender;
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{FinalityProof, Height, SignedTransfer, TransferId, Verified};
+use tessel_protocol::{FinalityProof, Height, Serial, SignedTransfer, Transfer, TransferId, Verified};
 use tessel_replica::Doubt;
 use tokio::sync::watch;
 
@@ -67,6 +67,8 @@ struct Watch {
     is_unconfirmed: bool,
     accepted: Option<Instant>,
     sender: Option<Sender>,
+    /// The transfer, if it is an order.
+    order: Option<Box<Transfer>>,
     /// The count of roomy blocks when it was first accepted.
     roomy_blocks: Option<u64>,
     waiters: Vec<Waiter>,
@@ -158,6 +160,8 @@ impl Desk {
                     watch.accepted.get_or_insert(now);
                     watch.sender =
                         Some(Sender { address: signed.transfer.from, nonce: signed.transfer.nonce });
+                    let is_order = matches!(signed.transfer.serial(), Serial::Order(_));
+                    watch.order = is_order.then(|| signed.transfer.into());
                     watch.roomy_blocks = watch.roomy_blocks.or(roomy_blocks);
                     watch.add(waiter);
                 }
@@ -221,13 +225,16 @@ impl Desk {
         }
     }
 
-    /// These need no judge: see [`History::must_decide`].
-    fn failed(&self, failures: Vec<(TransferId, Refusal)>) {
+    /// Only an order whose number was used needs the judge: see [`History::must_decide`].
+    fn failed(&self, api: &Api, failures: Vec<(TransferId, Refusal)>) {
         let mut files = lock(&self.files);
         for (id, refusal) in failures {
-            let Watch { waiters, sender, .. } = files.watched.remove(&id).unwrap_or_default();
+            let Watch { waiters, sender, order, .. } = files.watched.remove(&id).unwrap_or_default();
             for waiter in waiters {
-                waiter.reject(refusal);
+                match &order {
+                    Some(order) if refusal == Refusal::NonceUsed => api.judge.refer(**order, waiter),
+                    _ => waiter.reject(refusal),
+                }
             }
             if files.failures.len() == REMEMBERED_FAILURES {
                 files.failures.pop_front();
@@ -320,7 +327,7 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
                 desk.height.send_replace(height);
                 api.watches.skip_to(height);
             }
-            Notice::Failed(failures) => desk.failed(failures),
+            Notice::Failed(failures) => desk.failed(&api, failures),
         }
     }
 }

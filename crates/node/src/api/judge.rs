@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessel_protocol::{Height, Transfer};
+use tessel_protocol::{Height, Serial, Transfer};
 
 use super::mailbox::{Proof, Waiter};
 use super::queue::FairQueue;
@@ -75,7 +75,13 @@ pub async fn run(api: Arc<Api>) {
 fn sit(api: &Api, cases: &mut Vec<Case>) -> Duration {
     let (tip, arrived) = (api.node.tip(), Instant::now());
     for case in cases.iter_mut().filter(|case| case.place.is_none()) {
-        case.place = Some(api.node.store().locate(&case.transfer.id()).ok().and_then(|mut all| all.pop()));
+        let (store, transfer) = (api.node.store(), &case.transfer);
+        let places = match transfer.serial() {
+            // Another worker's signing has another id.
+            Serial::Order(_) => store.locate_nonce(transfer.from, transfer.nonce),
+            _ => store.locate(&transfer.id()),
+        };
+        case.place = Some(places.ok().and_then(|mut all| all.pop()));
     }
     cases.sort_by_key(|case| case.place);
     let (start, mut settled, mut loaded) = (Instant::now(), Vec::new(), None);

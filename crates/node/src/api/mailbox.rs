@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use tessel_client::{Inclusion, Outcome};
+use tessel_client::{Inclusion, Outcome, TransferStatus};
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer};
+use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer, TransferId};
 use tessel_store::Proved;
 use tokio::sync::mpsc;
 
@@ -31,6 +31,8 @@ pub struct Proof {
     /// The room that `finality` takes, if it was read from the store and may wait in a mailbox.
     pub room: Option<Arc<Claim>>,
     pub transfer: Transfer,
+    /// Whether that is another signing of the order that was asked about.
+    pub is_repeat: bool,
     index: u32,
     path: Vec<Hash>,
 }
@@ -103,11 +105,12 @@ impl Proof {
     }
 
     pub fn of(finality: Arc<FinalityProof>, (transfer, index, path): Proved<Transfer>) -> Self {
-        Self { finality, room: None, transfer, index, path }
+        Self { finality, room: None, transfer, is_repeat: false, index, path }
     }
 
     pub fn into_inclusion(self, line: u64) -> Inclusion {
-        Inclusion { line, index: self.index, path: self.path }
+        let transfer = self.is_repeat.then(|| self.transfer.into());
+        Inclusion { line, index: self.index, path: self.path, transfer }
     }
 
     pub fn into_receipt(self) -> Receipt {
@@ -125,6 +128,15 @@ impl Answer {
         {
             proof.finality = Arc::new(FinalityProof::clone(&proof.finality).abridged(most));
         }
+    }
+
+    /// The answer for the transfer of this id.
+    pub fn into_status(self, id: TransferId, sender: Option<tessel_client::Sender>) -> TransferStatus {
+        let id = match &self {
+            Self::Final(proof) if proof.is_repeat => proof.transfer.id(),
+            _ => id,
+        };
+        TransferStatus { id, outcome: self.into(), sender }
     }
 
     /// How many headers its receipt carries after its own block's.

@@ -133,7 +133,7 @@ impl Metrics {
 }
 
 fn readings(api: &Api) -> Result<Registry, Rejection> {
-    let (status, mut registry) = (status::of(&api.node)?, Registry::with_prefix("tessel"));
+    let (status, mut registry) = (status::of(api)?, Registry::with_prefix("tessel"));
     let since_final =
         (status.since_final_ms.unwrap_or(0) / status.slot_ms).max(status.slots_behind_clock().into());
     let gauges: [(_, _, u64); _] = [

@@ -21,6 +21,7 @@ mod callers;
 mod damage;
 mod desk;
 mod disk;
+mod earnings;
 mod errands;
 mod extract;
 mod forecast;
@@ -81,6 +82,7 @@ struct Api {
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
     damage: damage::Damage,
+    wages: Mutex<Option<earnings::Wages>>,
 }
 
 enum LookUp {
@@ -108,11 +110,13 @@ impl Api {
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             damage: damage::Damage::default(),
+            wages: Mutex::default(),
             node,
         });
         api.callers.follow(&api.node.chain());
         tokio::spawn(intake::run(Arc::clone(&api)));
         tokio::spawn(desk::run(Arc::clone(&api), notices));
+        tokio::spawn(earnings::run(Arc::clone(&api)));
         tokio::spawn(judge::run(Arc::clone(&api)));
         tokio::spawn(statements::run(Arc::clone(&api)));
         tokio::spawn(timeline::run(Arc::clone(&api), events));

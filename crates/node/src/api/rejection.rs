@@ -6,7 +6,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessel_client::Problem;
 use tessel_ledger::Refusal;
-use tessel_protocol::{Height, SeatError};
+use tessel_protocol::{Height, SeatError, Transfer};
 use tessel_store::StoreError;
 
 use super::quota::Resource;
@@ -17,6 +17,11 @@ pub enum Rejection {
     Refused(#[from] Refusal),
     #[error(transparent)]
     Seat(#[from] SeatError),
+    #[error(
+        "this order's number is used for good, by a payment of {} to {}{}; another payment needs another number",
+        .0.amount, .0.to, .0.tag.map(|tag| format!(" with the tag {tag}")).unwrap_or_default()
+    )]
+    OrderUsed(Box<Transfer>),
     #[error("{0}")]
     Malformed(String),
     #[error("{0}")]
@@ -97,7 +102,7 @@ impl Rejection {
                 StatusCode::GONE
             }
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
-            Self::Seat(_) => StatusCode::CONFLICT,
+            Self::Seat(_) | Self::OrderUsed(_) => StatusCode::CONFLICT,
             Self::Malformed(_) => StatusCode::BAD_REQUEST,
             Self::NotFound(_) | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
@@ -113,6 +118,7 @@ impl Rejection {
         match self {
             Self::Refused(refusal) => (refusal.code(), refusal.retry()),
             Self::Seat(_) => ("seat_refused", false),
+            Self::OrderUsed(_) => Self::Refused(Refusal::NonceUsed).code(),
             Self::Malformed(_) => ("malformed", false),
             Self::NotFound(_) => ("not_found", true),
             Self::Lacking { .. } => Self::Refused(Refusal::HistoryUnavailable).code(),
@@ -135,7 +141,8 @@ impl Rejection {
 
     pub fn problem(&self) -> Problem {
         let (code, retry) = self.code();
-        Problem::new(code, self, retry)
+        let paid = if let Self::OrderUsed(paid) = self { Some(paid.clone()) } else { None };
+        Problem { paid, ..Problem::new(code, self, retry) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the index is searched by.
 
 use tessel_ledger::Transfers;
-use tessel_protocol::{Address, Hash, Transfer, TransferId};
+use tessel_protocol::{Address, Hash, TransferId};
 
 const NONCE_DOMAIN: &str = "tessel/store-nonce";
 const PARTY_DOMAIN: &str = "tessel/store-party";
@@ -19,8 +19,8 @@ impl Key {
     }
 
     /// Senders choose both the address and the nonce, so only a hash makes it as dear to crowd one key as it is with ids.
-    pub(super) fn of_nonce(transfer: &Transfer) -> Self {
-        Self::of_hash(Hash::of(NONCE_DOMAIN, &(transfer.from, transfer.nonce)).0)
+    pub(super) fn of_nonce(from: Address, nonce: u64) -> Self {
+        Self::of_hash(Hash::of(NONCE_DOMAIN, &(from, nonce)).0)
     }
 
     pub(super) fn all(transfers: &Transfers) -> Vec<Self> {

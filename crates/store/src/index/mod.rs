@@ -22,7 +22,7 @@ use std::thread::{self, JoinHandle};
 use parking_lot::{Condvar, Mutex};
 use rangemap::RangeSet;
 use tessel_ledger::Transfers;
-use tessel_protocol::{ChainId, Height, Transfer, TransferId};
+use tessel_protocol::{Address, ChainId, Height, Transfer, TransferId};
 
 use crate::fs::Fs;
 use crate::{Stagger, StoreError};
@@ -228,10 +228,10 @@ impl Index {
         self.search(Key::of_id(id), |transfers| transfers.ids().contains(id))
     }
 
-    /// The same for whichever transfer has this one's sender and nonce.
-    pub fn locate_nonce(&self, transfer: &Transfer) -> Result<Vec<Height>, StoreError> {
-        let is_rival = |other: &Transfer| (other.from, other.nonce) == (transfer.from, transfer.nonce);
-        self.search(Key::of_nonce(transfer), |transfers| transfers.list().iter().any(is_rival))
+    /// The same for whichever transfer has this sender and nonce.
+    pub fn locate_nonce(&self, from: Address, nonce: u64) -> Result<Vec<Height>, StoreError> {
+        let is_rival = |other: &Transfer| (other.from, other.nonce) == (from, nonce);
+        self.search(Key::of_nonce(from, nonce), |transfers| transfers.list().iter().any(is_rival))
     }
 
     /// Whether every held block is indexed.

@@ -72,7 +72,7 @@ fn audit(index: &Index, held: &Heights, step: usize) -> usize {
     for height in 1..=BLOCKS {
         let expected = Vec::from_iter(held.contains(&Height(height)).then_some(Height(height)));
         for transfer in transfers(height).list().iter().step_by(step) {
-            for answer in [index.locate(&transfer.id()), index.locate_nonce(transfer)] {
+            for answer in [index.locate(&transfer.id()), index.locate_nonce(transfer.from, transfer.nonce)] {
                 match answer {
                     Err(StoreError::Indexing) => put_off += 1,
                     answer => assert_eq!(answer.unwrap(), expected),

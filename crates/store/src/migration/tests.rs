@@ -176,7 +176,7 @@ fn each_real_store_migrates_whole_and_finds_its_transfers() {
         for height in store.held().unwrap().iter().flat_map(|it| it.start.0..it.end.0).map(Height) {
             for transfer in store.transfers(height, &state).unwrap().unwrap().list() {
                 assert_eq!(store.locate(&transfer.id()).unwrap(), [height]);
-                assert_eq!(store.locate_nonce(transfer).unwrap(), [height]);
+                assert_eq!(store.locate_nonce(transfer.from, transfer.nonce).unwrap(), [height]);
                 found += 1;
             }
         }

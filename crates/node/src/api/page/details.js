@@ -13,7 +13,23 @@ const title = (words, ...more) => element("div", "title wide", element("h2", "",
 const card = (className, heading, ...children) =>
   element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", ...[heading[0]].flat()), ...heading.slice(1))] : []), ...children);
 const text = (...children) => element("p", "", ...children);
-const accountLink = (address) => link(`account/${address}`, code(address));
+/** Wages come from the address of all zeros. */
+const accountLink = (address) => (/^tsl1q{52}/.test(address) ? "The validators' share of the fees" : link(`account/${address}`, code(address)));
+
+/** The range of a nonce says whether it numbers a plain transfer, a change of settings or an order. */
+function serialOf(nonce) {
+  const [name, first] = [["Order", 1n << 63n], ["Change", 1n << 62n], ["Nonce", 0n]].find(([, first]) => BigInt(nonce) >= first);
+  return [name, String(BigInt(nonce) - first)];
+}
+const serialFact = ({ nonce }) => Object.fromEntries([serialOf(nonce)]);
+const serialCell = ({ nonce }) => serialOf(nonce).join(" ").replace("Nonce ", "").toLowerCase();
+const isChange = ({ nonce }) => serialOf(nonce)[0] === "Change";
+
+const policyFacts = (takesOrders, tags, key) => ({
+  Orders: takesOrders ? "It takes numbered orders" : "It takes none",
+  Tags: tags ? `A transfer to it needs one${tags === true ? "" : `, from slot ${count(tags)}`}` : "None is needed",
+  "Spending key": key ? accountLink(key) : "None",
+});
 
 function facts(rows) {
   const given = Object.entries(rows).filter(([, value]) => value != null);
@@ -109,7 +125,7 @@ async function unknownTransfer(id, status) {
     text(small(`Nor is it the hash of one of the last ${count(SEARCHED_BLOCKS)} blocks. Find an older one by its height.`)))];
 }
 
-const senderOf = ({ sender }) => ({ From: sender && accountLink(sender.address), Nonce: sender?.nonce });
+const senderOf = ({ sender }) => (sender ? { From: accountLink(sender.address), ...serialFact(sender) } : {});
 
 /** The node knows only that this id has failed, and a payment can have several. */
 function failedTransfer(answer) {
@@ -136,11 +152,11 @@ async function transfer(id, status) {
     card("", null, facts({
       Amount: [element("b", "", units(transfer.amount)), ` and a fee of ${units(transfer.fee)}`],
       From: accountLink(transfer.from),
-      To: accountLink(transfer.to),
-      Tag: transfer.tag,
+      ...(isChange(transfer) ? policyFacts(transfer.tag % 2 === 1, transfer.tag >= 2, transfer.to !== transfer.from && transfer.to)
+        : { To: accountLink(transfer.to), Tag: transfer.tag }),
       Block: blockLink(header.height),
       Time: when(header.beat, await settingOf(header, status)),
-      Nonce: transfer.nonce,
+      ...serialFact(transfer),
       Id: code(answer.id),
     })),
     proofCard("receipt", proofFile, `receipt-${answer.id.slice(0, 12)}.json`),
@@ -165,7 +181,7 @@ async function transfersCard(address, status) {
       link(`block/${header.height}?from=${index}`, count(header.height)),
       link(`block/${header.height}?transfer=${index}`, when(header.beat, calendars[place])[0]),
       accountLink(isOwn ? transfer.to : transfer.from), sign + units(transfer.amount),
-      isOwn ? units(transfer.fee) : "", isOwn ? transfer.nonce : "", transfer.tag ?? "",
+      isOwn ? units(transfer.fee) : "", isOwn ? serialCell(transfer) : "", isChange(transfer) ? "" : (transfer.tag ?? ""),
     ];
   }));
   const pages = element("nav", "");
@@ -213,8 +229,8 @@ let proved = null;
 async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
-  const { balance, nonce } = answer.account;
-  const isUsed = balance !== "0" || nonce !== "0";
+  const { account: { balance, nonce }, settings } = answer;
+  const isUsed = balance !== "0" || nonce !== "0" || !!settings;
   const route = `v1/accounts/${answer.account.address}/proof`;
   if (isUsed && status.epoch > 0 && (proved?.balance !== balance || proved.nonce !== nonce)) {
     const proof = await get(route);
@@ -226,7 +242,8 @@ async function account(address, status) {
     card(isUsed ? "" : "wide", null, facts({
       Address: code(answer.account.address),
       Balance: element("b", "", units(balance)),
-      "Next nonce": [nonce, small("which is how many transfers it has sent")],
+      "Next nonce": [nonce, small(`which is how many ${settings ? "plain " : ""}transfers it has sent`)],
+      ...(settings && { ...policyFacts(settings.policy.takes_orders, settings.policy.tags_from, settings.policy.spending_key), "Orders paid": units(settings.orders) }),
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
     ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
@@ -243,6 +260,10 @@ async function leaver(i, key) {
     card("wide", null, facts({ "Left at": `epoch ${count(epoch)}`, Why: departure && exitOf(departure), "Vote key": code(entry.vote_key) })),
   ];
 }
+
+const earningsOf = ({ owner, share, accrued, last }) => (!owner ? "None, as no wallet has claimed this seat."
+  : [`${units(accrued)} so far in this epoch${last === null ? "" : `, and ${units(last)} in the last`}, for `, accountLink(owner),
+    small(`The seats share ${share}% of the fees.`)]);
 
 async function validator(number, status) {
   const i = /^\d+$/.test(number) ? Number(number) : -1;
@@ -272,6 +293,7 @@ async function validator(number, status) {
       "Last block": it.last_block === null ? "none since this node started" : blockLink(it.last_block),
       Release: it.release && [tamed(it.release.name), small(`It writes wire version ${it.release.writes}, and reads ${it.release.oldest} to ${it.release.newest}.`,
         it.release.compatible ? "" : " This node cannot talk with it: upgrade the older of the two.")],
+      Earnings: i === status.validator && status.earnings ? earningsOf(status.earnings) : null,
       "Moved to": it.moved_to && code(it.moved_to),
       "Vote key": code(entry.vote_key),
       "Network key": code(entry.network_key),

@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::{Extension, extract::State, response::Response};
 use tessel_client::FailureRequest;
 use tessel_ledger::Refusal;
-use tessel_protocol::{FailureProof, FailureReason, Transfer};
+use tessel_protocol::{FailureProof, FailureReason, Serial, Transfer};
 
 use super::{Called, Shared, with_proof};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
@@ -15,7 +15,7 @@ use crate::handle::Tip;
 /// Prove that a transfer was not paid, and never can be.
 ///
 /// Without a proof, the problem's code is `paid`, `undecided` (it may yet be paid), `unprovable` or
-/// `history_unavailable`.
+/// `history_unavailable`. An order fails only if its number was used on other terms.
 #[utoipa::path(post, path = "/v1/failures", tag = "transfers", request_body = FailureRequest,
     responses((status = OK, body = FailureProof, description = "The transfer has failed for good.")))]
 pub async fn failure(
@@ -38,18 +38,23 @@ pub async fn failure(
 }
 
 fn find_reason(api: &Api, tip: &Tip, transfer: &Transfer) -> Result<FailureReason, Rejection> {
-    let rival = match api.fate(tip, transfer) {
-        Ok(_) => return Err(Rejection::Paid),
+    match api.fate(tip, transfer) {
+        Ok(_) => Err(Rejection::Paid),
+        Err(Rejection::Refused(Refusal::Expired)) if matches!(transfer.serial(), Serial::Order(_)) => {
+            Err(Rejection::Undecided(
+                "an order never expires, as it can be signed again; to cancel it, pay it as 0 to its own account",
+            ))
+        }
         Err(Rejection::Refused(Refusal::Expired)) => {
             let unpaid = Rejection::Unprovable(
                 "the sender has no account, and that has no proof; ask again once it has one",
             );
-            return Ok(FailureReason::Expired {
-                sender: api.history.account(tip, &transfer.from)?.ok_or(unpaid)?,
-            });
+            Ok(FailureReason::Expired { sender: api.history.account(tip, &transfer.from)?.ok_or(unpaid)? })
         }
-        Err(Rejection::Refused(Refusal::NonceUsed)) => api.history.find_by_nonce(tip, transfer)?,
-        Err(rejection) => return Err(rejection),
-    };
-    Ok(FailureReason::Replaced { rival: rival.ok_or(Refusal::HistoryUnavailable)?.into_receipt() })
+        Err(Rejection::Refused(Refusal::NonceUsed) | Rejection::OrderUsed(_)) => {
+            let rival = api.history.find_by_nonce(tip, transfer.from, transfer.nonce)?;
+            Ok(FailureReason::Replaced { rival: rival.into_receipt() })
+        }
+        Err(rejection) => Err(rejection),
+    }
 }

@@ -89,6 +89,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(transfers::submit_batch))
         .routes(routes!(pipeline::submit_stream))
         .routes(routes!(transfers::transfer))
+        .routes(routes!(transfers::order))
         .routes(routes!(failures::failure))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::account_proof))

@@ -11,14 +11,16 @@ use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
 use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, Sender, TransferStatus};
-use tessel_protocol::{Height, SignedTransfer, TransferId};
+use tessel_protocol::{Address, Height, Serial, SignedTransfer, TransferId, decimal::Decimal};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
+use super::accounts::Entered;
 use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::callers::{Caller, with_claim};
 use crate::api::errands::FETCHING;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
+use crate::api::history::is_used;
 use crate::api::mailbox::{self, Answer, Letter};
 use crate::api::quota::Claim;
 use crate::api::readers::Kind;
@@ -35,11 +37,15 @@ const UNKNOWN: Rejection = Rejection::NotFound(
     "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
      paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
 );
+const UNPAID: Rejection = Rejection::NotFound(
+    "no final block of this node has paid that order; it may be pending, and to submit it again is safe",
+);
 
 /// Submit a transfer, and wait for its receipt.
 ///
 /// Sending the same signed transfer again is always safe: it is paid once, and if it is already final the
-/// answer is its receipt. The wait is 30 s unless `wait_ms` says otherwise. A node that is
+/// answer is its receipt. An order that was paid on the same terms gets that payment's receipt. One that was paid on
+/// others gets `nonce_used`, with the transfer in `paid`. The wait is 30 s unless `wait_ms` says otherwise. A node that is
 /// behind passes the transfer on, and answers once it has caught up, or with `catching_up` after a slot.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait), request_body = SignedTransfer,
     responses(
@@ -89,10 +95,7 @@ pub async fn submit_batch(
     let room = [room, caller.reserve_proof(longest)?];
     let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
         let comma: &[u8] = if line > 0 { b"," } else { b"" };
-        with_claim(
-            [comma, &to_json(&TransferStatus { id, outcome: answer.into(), sender: None })].concat(),
-            permit,
-        )
+        with_claim([comma, &to_json(&answer.into_status(id, None))].concat(), permit)
     });
     let pieces = once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}", room)]);
     Ok((status, [(CONTENT_TYPE, JSON)], body_of(stream::iter(pieces))).into_response())
@@ -144,6 +147,31 @@ pub async fn transfer(
     by_id(api, caller, id, wait.or(Duration::ZERO)).await
 }
 
+/// Look an account's order up, and get the receipt of its payment.
+///
+/// Compare the receipt's `to`, `amount` and `tag` with yours. A cancelled order has paid 0 to the account itself.
+/// A 404 says that the order is unpaid as of this node's last final block. If it is paid and this node has pruned that
+/// block, the code is `history_unavailable`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/orders/{number}", tag = "accounts",
+    params(("address" = Address, Path), ("number" = Decimal, Path, description = "Below 2^63.")),
+    responses((status = OK, body = TransferStatus, description = "Finalized, with the receipt.")))]
+pub async fn order(
+    State(api): Shared,
+    Extension(caller): Called,
+    Path((Entered(address), number)): Path<(Entered, String)>,
+) -> Result<Response, Rejection> {
+    let nonce = number.parse().ok().and_then(|number| Serial::Order(number).nonce());
+    let nonce =
+        nonce.ok_or_else(|| Rejection::Malformed("an order's number is from 0 to 2^63 - 1".into()))?;
+    api.check_branch()?;
+    let find = move |api: &Api, tip: &_| match is_used(tip, &address, nonce) {
+        true => api.search(tip, |history| history.find_by_nonce(tip, address, nonce)),
+        false => api.check_current(tip).and(Err(UNPAID)),
+    };
+    let proof = api.prove(Kind::Receipts, &caller, find).await?;
+    respond(&caller, proof.transfer.id(), Answer::Final(proof.into()), None)
+}
+
 async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> Result<Response, Rejection> {
     let search = move |api: &Api, tip: &_| {
         // The pool comes first, since a transfer leaves it for a block.
@@ -170,6 +198,13 @@ async fn by_id(
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     let say = |answer: Answer| {
+        // This asks about one id, and another signing of its order has another.
+        let answer = match answer {
+            Answer::Final(proof) if proof.is_repeat => {
+                Answer::Rejected(Rejection::OrderUsed(proof.transfer.into()))
+            }
+            answer => answer,
+        };
         let failure = matches!(answer, Answer::Rejected(_)).then(|| api.desk.failure(&id)).flatten();
         respond(&caller, id, answer, failure.and_then(|(_, sender)| sender))
     };
@@ -267,7 +302,6 @@ fn respond(
         Answer::Rejected(rejection) => rejection.status(),
     };
     answer.abridge(caller);
-    let body =
-        with_proof(caller, answer.descendants(), &TransferStatus { id, outcome: answer.into(), sender })?;
+    let body = with_proof(caller, answer.descendants(), &answer.into_status(id, sender))?;
     Ok((status, body).into_response())
 }
