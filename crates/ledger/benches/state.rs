@@ -1,18 +1,20 @@
-//! What a block of batches costs on one thread once its signatures are checked, in microseconds for each transfer.
+//! What a block of batches costs on one thread once its signatures are checked, in microseconds of processor time for each transfer.
 //! The caches are emptied before each block, as neighbours on a shared host would do.
 //!
 //! `cargo bench -p tessel-ledger --bench state -- [ACCOUNTS [TRANSFERS [BLOCKS]]]`
 
 use std::collections::{HashMap, VecDeque};
 use std::hint::black_box;
+use std::time::Duration;
 
 use bytes::Bytes;
+use nix::time::ClockId;
 use tessel_ledger::{Batch, Draft, Entry, Guide, State};
 use tessel_network::shards::Body;
 use tessel_protocol::{Account, Address, Chain, Hash, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
 use tessel_protocol::{WalletSignature, fixture};
 
-use self::common::{WALLETS, timed, wallet_among};
+use self::common::{WALLETS, wallet_among};
 
 #[allow(dead_code)]
 mod common;
@@ -20,10 +22,17 @@ mod common;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// A node keeps the states of the blocks that are not final, and the last that is.
-const KEPT_STATES: usize = 4;
+/// A node keeps the states of the blocks that are not final, and of the last second.
+const KEPT_STATES: usize = 8;
 const BATCH_BYTES: usize = 8_000;
 const SWEPT_BYTES: usize = 64 << 20;
+
+fn timed<T>(times: &mut Vec<f64>, work: impl FnOnce() -> T) -> T {
+    let now = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("the clock exists"));
+    let (start, result) = (now(), work());
+    times.push((now() - start).as_secs_f64() * 1e3);
+    result
+}
 
 fn rows(block: u32, transfers: u32, state: &State, chain: &Chain) -> Vec<Vec<u8>> {
     let (accounts, mut nonces) = (state.summary().accounts, HashMap::new());
