@@ -13,6 +13,7 @@ use crate::compact::{
 };
 use crate::compact::{Kind, Step};
 use crate::settings::{check_sender, check_tag};
+use crate::touched::{Place, Touched};
 use crate::{InvalidBlock, Records, Refusal, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
@@ -20,14 +21,7 @@ const BATCH_SIGNATURES: usize = 2_048;
 /// In smaller batches each signature costs so much more that another thread is no gain.
 const SIGNATURES_PER_THREAD: usize = 256;
 /// How many transfers' accounts are fetched from memory together.
-pub(crate) const PREFETCHED_TRANSFERS: usize = 64;
-
-/// What a block has changed so far.
-#[derive(Clone, Default)]
-struct Changes {
-    accounts: HashMap<AccountNumber, Account>,
-    opened: HashMap<Address, AccountNumber>,
-}
+pub(crate) const PREFETCHED_TRANSFERS: usize = 256;
 
 /// A block being executed or built.
 #[derive(Clone)]
@@ -37,7 +31,8 @@ pub struct Draft {
     fees: Fees,
     slot: Slot,
     pub(crate) state: State,
-    changes: Changes,
+    touched: Touched,
+    opened: HashMap<Address, AccountNumber>,
     /// These two are as the transfers so far have left them.
     pub(crate) records: Records,
     burned: u64,
@@ -71,14 +66,14 @@ impl Executed {
 
 impl Draft {
     pub fn new(parent: &State, chain: &Chain, slot: Slot) -> Self {
-        let (state, changes) = (parent.clone(), Changes::default());
         Self {
             chain: chain.id(),
             rules: chain.rules(),
             fees: chain.fees(),
             slot,
-            state,
-            changes,
+            state: parent.clone(),
+            touched: Touched::default(),
+            opened: HashMap::default(),
             records: parent.records().clone(),
             burned: parent.summary().burned,
             may_mint: false,
@@ -153,9 +148,8 @@ impl Draft {
 
     /// Moves the changes so far into the state.
     fn hashed(mut self) -> Self {
-        let Changes { accounts, .. } = std::mem::take(&mut self.changes);
-        let mut changes = Vec::from_iter(accounts);
-        changes.sort_unstable_by_key(|&(number, _)| number);
+        let changes = std::mem::take(&mut self.touched).into_changes();
+        self.opened.clear();
         self.state = self.state.with(&changes, self.records.clone(), self.burned, self.threads);
         self
     }
@@ -191,9 +185,7 @@ impl Draft {
             for compact in Compact::read_row(self.slot, transfers) {
                 let compact = compact?;
                 if self.list.len().is_multiple_of(PREFETCHED_TRANSFERS) {
-                    self.state
-                        .tree
-                        .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
+                    self.load(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
                 }
                 let (Some(key), id) = self.execute(&compact, |transfer| Ok(transfer.id()))? else { continue };
                 let message = compact.nonce().map_or(id, |nonce| Serial::of(nonce).message(id));
@@ -211,29 +203,42 @@ impl Draft {
     }
 
     pub(crate) fn reserve(&mut self, transfers: usize) {
-        self.changes.accounts.reserve(2 * transfers);
+        self.touched.reserve(transfers);
+        self.senders.reserve(transfers);
         self.list.reserve(transfers);
         self.ids.reserve(transfers);
     }
 
+    /// Fetches accounts that are about to be needed.
+    pub(crate) fn load(&mut self, numbers: impl Iterator<Item = AccountNumber>) {
+        self.touched.load(&self.state.tree, numbers);
+    }
+
+    #[inline]
+    fn place(&mut self, number: AccountNumber) -> Result<Place, InvalidBlock> {
+        let place = self.touched.place_of(number);
+        place.or_else(|| Some(self.touched.add(number, self.state.get(number)?))).ok_or(InvalidBlock::UnknownAccount)
+    }
+
+    #[inline]
     pub(crate) fn account(&self, number: AccountNumber) -> Option<Account> {
-        self.changes.accounts.get(&number).copied().or_else(|| self.state.get(number))
+        self.touched.place_of(number).map(|place| *self.touched.get(place)).or_else(|| self.state.get(number))
     }
 
     pub(crate) fn number_of(&self, address: &Address) -> Option<AccountNumber> {
-        self.changes.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
+        self.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
     }
 
     pub(crate) fn recipient(&self, address: Address) -> Recipient {
         self.number_of(&address).map_or(Recipient::New(address), Recipient::Known)
     }
 
-    /// Its number and its account, either of which may be yet to come.
+    /// Its number and its address, and its place unless its account is yet to come.
     #[inline]
-    fn payee(&self, recipient: Recipient) -> Result<(AccountNumber, Account), InvalidBlock> {
+    fn payee(&mut self, recipient: Recipient) -> Result<(AccountNumber, Address, Option<Place>), InvalidBlock> {
         match recipient {
             Recipient::Known(number) => {
-                Ok((number, self.account(number).ok_or(InvalidBlock::UnknownAccount)?))
+                self.place(number).map(|place| (number, self.touched.get(place).address, Some(place)))
             }
             Recipient::New(address) if self.number_of(&address).is_some() => {
                 Err(InvalidBlock::RepeatedAddress)
@@ -241,21 +246,20 @@ impl Draft {
             // No state holds such an account either, so senders and known recipients need no check.
             Recipient::New(address) if address.is_weak() => Err(InvalidBlock::WeakAddress),
             Recipient::New(address) => {
-                let number =
-                    self.state.new_number(self.changes.opened.len()).ok_or(InvalidBlock::Exhausted)?;
-                Ok((number, Account { address, balance: 0, nonce: 0 }))
+                Ok((self.state.new_number(self.opened.len()).ok_or(InvalidBlock::Exhausted)?, address, None))
             }
         }
     }
 
     /// Moves the money, or changes nothing. `id_of` is shown the transfer as voters will read it, and may refuse that.
     /// Returns the key that must have signed it, unless it is a wage, and its id.
+    #[inline]
     fn execute(
         &mut self,
         compact: &Compact,
         id_of: impl FnOnce(&Transfer) -> Result<TransferId, InvalidBlock>,
     ) -> Result<(Option<Address>, TransferId), InvalidBlock> {
-        let (to, recipient) = self.payee(compact.to)?;
+        let (to, address, payee) = self.payee(compact.to)?;
         let (transfer, key, id) = if compact.is_wage() {
             let left = self
                 .burned
@@ -263,39 +267,44 @@ impl Draft {
                 .filter(|_| self.may_mint)
                 .ok_or(InvalidBlock::Wages)?;
             let mint = Account { address: Address::MINT, balance: 0, nonce: 0 };
-            let wage = compact.expand(self.chain, &mint, recipient.address);
+            let wage = compact.expand(self.chain, &mint, address);
             let id = id_of(&wage)?;
             self.burned = left;
             (wage, None, id)
         } else {
-            let (transfer, sender, key) = self.debit(compact, to, recipient.address)?;
+            let sender = self.place(compact.from)?;
+            let transfer = compact.expand(self.chain, self.touched.get(sender), address);
+            let (funds, signer) = self.debit(compact, &transfer, self.touched.get(sender), to)?;
             let id = id_of(&transfer)?;
             self.records.post(compact);
-            self.changes.accounts.insert(compact.from, sender);
+            let sender = self.touched.change(sender);
+            (sender.balance, sender.nonce) = funds;
             self.burned += transfer.fee;
-            (transfer, Some(key), id)
+            (transfer, Some(signer.unwrap_or(transfer.from)), id)
         };
+        let payee = payee.unwrap_or_else(|| {
+            self.opened.insert(address, to);
+            self.touched.add(to, Account { address, balance: 0, nonce: 0 })
+        });
         // The debit has come first, so that a transfer to oneself is credited on top of it. No sum can
         // overflow: money is conserved, and every state's supply is below 2^64.
-        self.changes.accounts.entry(to).or_insert(recipient).balance += transfer.amount;
-        if let Recipient::New(address) = compact.to {
-            self.changes.opened.insert(address, to);
-        }
+        self.touched.change(payee).balance += transfer.amount;
         self.list.push(transfer);
         self.ids.push(id);
         self.senders.push(compact.from);
         Ok((key, id))
     }
 
-    /// If every rule allows the transfer: that, its sender's account after it, and the key that must have signed it.
-    #[inline]
+    /// If every rule allows the transfer: its sender's balance and nonce after it, and the spending key if that must have
+    /// signed it.
+    #[inline(always)]
     fn debit(
         &self,
         compact: &Compact,
+        transfer: &Transfer,
+        sender: &Account,
         to: AccountNumber,
-        payee: Address,
-    ) -> Result<(Transfer, Account, Address), InvalidBlock> {
-        let sender = self.account(compact.from).ok_or(InvalidBlock::UnknownAccount)?;
+    ) -> Result<((u64, u64), Option<Address>), InvalidBlock> {
         let least_fee = match compact.to {
             Recipient::Known(_) => self.fees.least,
             Recipient::New(_) => self.fees.with_opening(),
@@ -303,19 +312,18 @@ impl Draft {
         if compact.fee < least_fee {
             return Err(InvalidBlock::FeeTooLow);
         }
-        let transfer = compact.expand(self.chain, &sender, payee);
         let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
         let balance = left.ok_or(InvalidBlock::Overdraft)?;
         let nonce = match compact.kind {
             Kind::Plain { .. } => Serial::Plain(sender.nonce).nonce().ok_or(InvalidBlock::Exhausted)? + 1,
             _ => sender.nonce,
         };
-        check_tag(&transfer, self.slot, || self.records.get(to))?;
+        check_tag(transfer, self.slot, || self.records.get(to))?;
         let signer = match compact.kind {
             Kind::Plain { by_key: false } => None,
-            _ => self.check_record(compact, &transfer, (least_fee, balance))?,
+            _ => self.check_record(compact, transfer, (least_fee, balance))?,
         };
-        Ok((transfer, Account { balance, nonce, ..sender }, signer.unwrap_or(sender.address)))
+        Ok(((balance, nonce), signer))
     }
 
     /// Whether its sender's record allows a transfer. Returns the spending key, if that must have signed.

@@ -28,6 +28,7 @@ mod settings;
 mod state;
 mod taking;
 mod threads;
+mod touched;
 mod transfers;
 mod tree;
 

@@ -11,7 +11,12 @@ use std::collections::BTreeMap;
 use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Serial, Transfer};
 
 use crate::compact::MIN_BYTES;
+use crate::draft::PREFETCHED_TRANSFERS;
+use crate::prefetch::prefetch;
 use crate::{Batch, Draft, Entry, InvalidBlock};
+
+/// Few bodies take more for each transfer.
+const USUAL_BYTES: usize = 80;
 
 /// An entry, and the place of its batch.
 type Placed<'a> = (&'a Entry, usize);
@@ -54,9 +59,17 @@ impl Draft {
         let limit = limit.min(MAX_BODY_BYTES);
         let most = batches.iter().map(|batch| batch.entries().len()).sum::<usize>().min(limit / MIN_BYTES);
         self.reserve(most);
+        body.reserve(most * USUAL_BYTES);
+        let mut unloaded = batches.iter().flat_map(|batch| batch.entries());
+        let (mut unasked, mut seen) = (unloaded.clone(), 0);
+        unasked.by_ref().take(PREFETCHED_TRANSFERS).for_each(prefetch);
         for (place, batch) in batches.iter().enumerate() {
-            self.state.tree.prefetch(batch.entries().iter().flat_map(Entry::numbers).flatten());
             for entry in batch.entries() {
+                if seen % PREFETCHED_TRANSFERS == 0 {
+                    self.load(unloaded.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Entry::numbers).flatten());
+                }
+                seen += 1;
+                unasked.next().into_iter().for_each(prefetch);
                 let transfer = &entry.signed().transfer;
                 let Some(sender) = entry.numbers()[0].or_else(|| self.number_of(&transfer.from)) else {
                     continue;

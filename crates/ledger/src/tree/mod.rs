@@ -198,9 +198,9 @@ impl Node {
         if let Self::Fork(fork) = self { &fork.content[which] } else { &Self::Empty }
     }
 
-    fn funds(&self, number: AccountNumber) -> Option<Funds> {
+    fn funds(&self, number: AccountNumber) -> Option<&Funds> {
         let Self::Leaf(leaf) = self else { return None };
-        Some(leaf.content[number as usize % leaf.content.len()])
+        Some(&leaf.content[number as usize % leaf.content.len()])
     }
 
     /// Appends the hashes of the subtrees of a level that is below this node's.
@@ -301,17 +301,35 @@ impl Tree {
         (first..AccountNumber::MAX).step_by(1 << LEAF_LEVEL).map_while(leaf).flatten()
     }
 
-    /// Brings accounts into the processor's cache. It takes a step towards each in turn, so that the waits overlap.
-    pub fn prefetch(&self, numbers: impl Iterator<Item = AccountNumber>) {
-        let mut walks: Vec<_> = numbers.map(|number| (number, &self.top)).collect();
-        let mut span = Span::whole(self.len());
+    /// The leaf of each account, whose funds and address are on their way into the processor's cache. It takes a step
+    /// towards each in turn, so that the waits overlap.
+    fn leaves_of(&self, numbers: &[AccountNumber]) -> Vec<&Node> {
+        let (mut nodes, mut span) = (vec![&self.top; numbers.len()], Span::whole(self.len()));
         while span.level > LEAF_LEVEL {
-            walks.iter_mut().for_each(|(number, node)| *node = node.child(span.quarter_of(*number)));
+            for (node, &number) in nodes.iter_mut().zip(numbers) {
+                // Where a child is can be told without reading it.
+                *node = node.child(span.quarter_of(number));
+                prefetch(*node);
+            }
             span = span.quarter(0);
         }
-        for (number, leaf) in walks {
-            std::hint::black_box((leaf.funds(number), self.addresses.starting_at(number).first().copied()));
+        for (leaf, &number) in nodes.iter().zip(numbers) {
+            leaf.funds(number).into_iter().for_each(prefetch);
+            self.addresses.starting_at(number).first().into_iter().for_each(prefetch);
         }
+        nodes
+    }
+
+    /// Brings accounts into the processor's cache.
+    pub fn prefetch(&self, numbers: impl Iterator<Item = AccountNumber>) {
+        self.leaves_of(&Vec::from_iter(numbers));
+    }
+
+    /// Appends these accounts, which must all exist.
+    pub fn get_all(&self, numbers: &[AccountNumber], accounts: &mut Vec<Account>) {
+        accounts.extend(self.leaves_of(numbers).into_iter().zip(numbers).map(|(leaf, &number)| {
+            leaf.funds(number).expect("it is in the tree").of(self.addresses.starting_at(number)[0])
+        }));
     }
 
     /// The siblings on the way up from an account, leaving out those below level `lowest`.
