@@ -217,7 +217,9 @@ impl Draft {
     #[inline]
     fn place(&mut self, number: AccountNumber) -> Result<Place, InvalidBlock> {
         let place = self.touched.place_of(number);
-        place.or_else(|| Some(self.touched.add(number, self.state.get(number)?))).ok_or(InvalidBlock::UnknownAccount)
+        place
+            .or_else(|| Some(self.touched.add(number, self.state.get(number)?)))
+            .ok_or(InvalidBlock::UnknownAccount)
     }
 
     #[inline]
@@ -235,7 +237,10 @@ impl Draft {
 
     /// Its number and its address, and its place unless its account is yet to come.
     #[inline]
-    fn payee(&mut self, recipient: Recipient) -> Result<(AccountNumber, Address, Option<Place>), InvalidBlock> {
+    fn payee(
+        &mut self,
+        recipient: Recipient,
+    ) -> Result<(AccountNumber, Address, Option<Place>), InvalidBlock> {
         match recipient {
             Recipient::Known(number) => {
                 self.place(number).map(|place| (number, self.touched.get(place).address, Some(place)))

@@ -60,15 +60,16 @@ impl Draft {
         let most = batches.iter().map(|batch| batch.entries().len()).sum::<usize>().min(limit / MIN_BYTES);
         self.reserve(most);
         body.reserve(most * USUAL_BYTES);
+        // Entries are asked for one window ahead, and their accounts as a window begins.
         let mut unloaded = batches.iter().flat_map(|batch| batch.entries());
-        let (mut unasked, mut seen) = (unloaded.clone(), 0);
+        let (mut unasked, mut in_window) = (unloaded.clone(), (0..PREFETCHED_TRANSFERS).cycle());
         unasked.by_ref().take(PREFETCHED_TRANSFERS).for_each(prefetch);
         for (place, batch) in batches.iter().enumerate() {
             for entry in batch.entries() {
-                if seen % PREFETCHED_TRANSFERS == 0 {
-                    self.load(unloaded.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Entry::numbers).flatten());
+                if in_window.next() == Some(0) {
+                    let window = unloaded.by_ref().take(PREFETCHED_TRANSFERS);
+                    self.load(window.flat_map(Entry::numbers).flatten());
                 }
-                seen += 1;
                 unasked.next().into_iter().for_each(prefetch);
                 let transfer = &entry.signed().transfer;
                 let Some(sender) = entry.numbers()[0].or_else(|| self.number_of(&transfer.from)) else {

@@ -16,7 +16,7 @@ pub(crate) struct Touched {
 }
 
 /// Where an account is among the touched.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) struct Place(usize);
 
 impl Touched {
