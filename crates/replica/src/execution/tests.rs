@@ -13,7 +13,7 @@ fn run_blocks(bench: &mut Bench) -> Vec<Outcome> {
 }
 
 fn start_jobs(bench: &mut Bench) -> Effects {
-    execute_blocks(&mut bench.cx, &bench.blocks);
+    execute_blocks(&mut bench.cx, &bench.blocks, None);
     let effects = bench.effects();
     for notice in &effects.notices {
         if let Notice::Executing(checkpoint) = notice {
