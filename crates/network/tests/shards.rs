@@ -231,7 +231,9 @@ fn a_proposer_gets_no_more_relayed_in_many_bodies_than_in_its_largest() {
         };
         let share = relayed(800_000, 1).len();
         assert!(share > 0 && relayed(800_001, 1).is_empty());
-        assert_eq!([800_000, 150_000].map(|bytes| relayed(bytes, 10).len()), [share; 2]);
+        for bytes in [800_000, 150_000] {
+ assert_eq!(relayed(bytes, 10), relayed(bytes, 1));
+}
         let mut small = relayed(100, 10);
         small.dedup();
         assert_eq!(small.len(), 1);

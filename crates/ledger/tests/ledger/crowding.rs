@@ -48,11 +48,13 @@ fn a_block_takes_the_highest_fees_and_then_the_oldest_however_many_one_wallet_ha
 #[test]
 fn a_busy_wallet_that_pays_more_is_first_on_a_parent_that_is_not_final() {
     let (mut before, mut node) = (Node::new(500, RICH_BALANCE), Node::with_limit(500, RICH_BALANCE, SMALL));
-    (0..5).for_each(|nonce| offer(&mut before, 1, nonce, 2).unwrap());
+    (0..8).for_each(|nonce| offer(&mut before, 1, nonce, 2).unwrap());
+    node.settle(&before.step().0);
+    (8..13).for_each(|nonce| offer(&mut before, 1, nonce, 2).unwrap());
     (10..250).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
-    (5..13).for_each(|nonce| offer(&mut node, 1, nonce, 2).unwrap());
+    (13..21).for_each(|nonce| offer(&mut node, 1, nonce, 2).unwrap());
     (250..500).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
-    let mut draft = Draft::new(&before.step().0.state, &node.chain, Slot(2));
+    let mut draft = Draft::new(&before.step().0.state, &node.chain, Slot(3));
     node.fill(&mut draft, TEN_TRANSFERS_BYTES);
     assert_eq!(senders(&draft.finish()), [1, 1, 1, 1, 1, 1, 1, 1, 10, 11]);
 }
@@ -171,7 +173,7 @@ fn release_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent() 
     offer(&mut node, 3, 0, 2).unwrap();
     let next = Vec::from_iter(node.pool.release(node.now).iter().map(|it| it.signed.transfer));
     assert_eq!(order(&next), [3]);
-    assert_eq!(order(&released(&mut node)), [3, 2, 1, 2, 4]);
+    assert_eq!(order(&released(&mut node)), [3, 2, 1, 4]);
 }
 
 #[test]

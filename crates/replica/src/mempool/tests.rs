@@ -70,6 +70,7 @@ fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up
     let (mut mempool, mut bench) = mempool();
     submit(&mut mempool, &mut bench, Phase::CatchingUp, 1);
     assert_eq!(pack(&mut mempool, &mut bench), 1);
+    bench.at(0, 3_900);
     submit(&mut mempool, &mut bench, Phase::CatchingUp, 2);
     mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
     assert_eq!(answers(&mut bench), []);
@@ -101,7 +102,7 @@ fn an_accepted_transfer_goes_to_the_lanes_again_and_again_until_its_client_is_to
     let (_, empty) = Ledger::new().grow(1, &[]);
     for slot in 0..6 {
         assert_eq!(pack(&mut mempool, &mut bench), 1, "in slot {slot}");
-        bench.at(slot + 1, 0);
+        bench.at(slot + 2, 0);
         let now = bench.cx.now;
         (0..4).for_each(|_| mempool.settle(&mut bench.cx, Slot(slot), now, empty.executed()));
         assert!(

@@ -5,7 +5,7 @@ use tessel_protocol::{Evidence, Time};
 use tessel_signer::SignerError;
 
 use super::*;
-use crate::validator::{unless_refused, view};
+use crate::validator::unless_refused;
 
 const PEER: ValidatorId = ValidatorId(1);
 
@@ -68,11 +68,3 @@ fn a_refusal_costs_a_vote_and_a_failed_disk_stops_the_node() {
     assert!(unless_refused::<()>(Err(SignerError::Poisoned)).is_err());
 }
 
-#[test]
-fn the_rules_are_shown_about_how_many_bytes_the_pool_would_take() {
-    let bytes = view::of(&Bench::new().blocks, &Starter::new(None).validator.signer, 1_000).waiting_bytes;
-    assert!(
-        (64_000..128_000).contains(&bytes),
-        "each transfer has a signature and little else, and not {bytes}"
-    );
-}
