@@ -1,26 +1,20 @@
 //! Wallets' key files, and the ways to name a wallet on the command line.
 
-use std::collections::HashMap;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use tessel_node::devnet;
 use tessel_node::files::{self, Draft};
-use tessel_protocol::{Address, Chain, Wallet};
+use tessel_protocol::{Address, Chain, DevelopmentWallet, Wallet};
 
 use crate::keyfile::{self, KeyFile};
 use crate::mnemonic::{self, Tree, WALLETS};
 use crate::passwords::Protection;
 use crate::printout::Printout;
 use crate::shares;
-
-/// An address does not show that its key is public, so this many development wallets are derived to compare:
-/// all that a devnet funds by default.
-const KNOWN_DEVELOPMENT_WALLETS: u32 = 1_000;
 
 /// Make a wallet or many, or show an address.
 #[derive(Subcommand)]
@@ -118,15 +112,10 @@ pub fn check_payee(payee: Address, chain: &Chain) -> Result<()> {
 }
 
 pub fn check_payee_use(payee: Address, is_development_chain: bool) -> Result<()> {
-    if is_development_chain {
+    let Some(wallet) = (!is_development_chain).then(|| DevelopmentWallet::at(payee)).flatten() else {
         return Ok(());
-    }
-    static KNOWN: LazyLock<HashMap<Address, u32>> = LazyLock::new(|| {
-        (0..KNOWN_DEVELOPMENT_WALLETS).map(|number| (Wallet::dev(number).address(), number)).collect()
-    });
-    KNOWN.get(&payee).map_or(Ok(()), |&number| {
-        Named::Development(number).check_use(false).context("the payee is a development wallet")
-    })
+    };
+    Err(wallet).context("the payee is a development wallet")
 }
 
 /// Even with a typing mistake. A file of that name could hold anything, such as an id that would pass for a key.
@@ -168,7 +157,7 @@ impl Named {
             Self::Address(_) => {
                 bail!("an address cannot sign; give its key file, as ./NAME if that is named for the address")
             }
-            Self::File(path) => KeyFile::read(path)?.wallet(),
+            Self::File(path) => KeyFile::read(path)?.wallet(crate::passwords::of),
         }
     }
 
@@ -195,10 +184,7 @@ impl Named {
 
     pub fn check_use(&self, is_development_chain: bool) -> Result<()> {
         match self {
-            Self::Development(number) if !is_development_chain => bail!(
-                "anyone can derive the key of dev:{number}, so it works only on a development chain, whose name is {:?}",
-                devnet::NAME
-            ),
+            Self::Development(number) if !is_development_chain => bail!(DevelopmentWallet(*number)),
             _ => Ok(()),
         }
     }

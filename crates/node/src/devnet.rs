@@ -22,7 +22,7 @@ pub use crate::ports::{free_addresses, keep_addresses};
 use crate::{Config, Keys};
 
 /// The name by which a genesis says that its money is worth nothing.
-pub const NAME: &str = "devnet";
+pub const NAME: &str = tessel_protocol::DEVELOPMENT_CHAIN;
 /// What each development wallet starts with.
 pub const FIRST_BALANCE: u64 = 1_000_000_000;
 
@@ -53,7 +53,7 @@ pub struct Devnet {
 
 /// Whether development wallets, whose keys anyone can derive, may be used on this chain.
 pub fn is_development(chain: &Chain) -> bool {
-    chain.genesis().name == NAME
+    chain.is_development()
 }
 
 /// The funded wallets, derived on every core.

@@ -13,11 +13,9 @@ pub mod config;
 mod cpu;
 pub mod devnet;
 mod eras;
-pub mod files;
 pub mod founding;
 pub mod handle;
 mod keys;
-pub mod keystore;
 mod notices;
 pub mod overrides;
 pub mod password;
@@ -28,8 +26,9 @@ mod runtime;
 mod salvage;
 mod seat;
 pub mod secrets;
-pub mod seed;
 mod vouching;
+
+pub use tessel_files::{self as files, keystore, seed};
 
 pub use allocator::Allocator;
 pub use approval::ApprovalFile;

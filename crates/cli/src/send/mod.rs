@@ -122,7 +122,8 @@ impl Arguments {
         );
         let terms = Terms { to, amount, tag };
         let mut intent = self.intent(wallet, terms, from.file()).context("nothing was sent")?;
-        let payer = key.map_or_else(|| from.open(), |key| key.wallet()).context("--from")?;
+        let payer =
+            key.map_or_else(|| from.open(), |key| key.wallet(crate::passwords::of)).context("--from")?;
         self.delivery.check()?;
         let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());

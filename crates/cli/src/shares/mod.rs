@@ -32,7 +32,7 @@ impl Share {
         let file = KeyFile::read(path)?;
         ensure!(file.kind() == Kind::Share, "{} is a whole key; give --out, and no --folder", path.display());
         // The parser's own error could quote the secret.
-        let share = serde_json::from_slice::<Self>(&file.secret()?).ok();
+        let share = serde_json::from_slice::<Self>(&file.secret(crate::passwords::of)?).ok();
         share.filter(|it| it.address == file.address()).ok_or_else(|| file.damaged())
     }
 }

@@ -3,6 +3,10 @@
 //! Every file is written as a [`Draft`] beside its place, synced, and then given its name. So a crash or a full
 //! disk leaves what was there before, or the whole of the new file.
 
+pub mod keyfile;
+pub mod keystore;
+pub mod seed;
+
 use std::borrow::Cow;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
@@ -23,8 +27,8 @@ pub const LARGE: u64 = 256 << 20;
 /// For lists of accounts: 200 million of them, as text.
 pub const HUGE: u64 = 16 << 30;
 
-/// A file of the node's own.
-pub(crate) fn read(path: &Path) -> Result<Vec<u8>> {
+/// A file of the program's own.
+pub fn read(path: &Path) -> Result<Vec<u8>> {
     read_up_to(path, HUGE)
 }
 

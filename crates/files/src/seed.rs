@@ -4,8 +4,6 @@ use std::{os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::files;
-
 /// Refuses a file that anyone but its owner can open.
 pub fn read(path: &Path) -> Result<[u8; 32]> {
     read_with(path, from_hex)
@@ -41,17 +39,17 @@ pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn text_of(path: &Path) -> Result<String> {
-    Ok(files::decode(&bytes_of(path)?).into())
+    Ok(crate::decode(&bytes_of(path)?).into())
 }
 
 /// A path that leads to no file is not quoted, since it may be the secret itself.
-pub(crate) fn bytes_of(path: &Path) -> Result<Vec<u8>> {
+pub fn bytes_of(path: &Path) -> Result<Vec<u8>> {
     path.metadata().context("cannot find the file; give its name, and not the secret that it holds")?;
-    files::read_up_to(path, files::SMALL)
+    crate::read_up_to(path, crate::SMALL)
 }
 
 pub fn write_text(path: &Path, line: &str) -> Result<()> {
-    files::create(path, format!("{line}\n").as_bytes(), files::PRIVATE)
+    crate::create(path, format!("{line}\n").as_bytes(), crate::PRIVATE)
 }
 
 fn check_private(path: &Path) -> Result<()> {
