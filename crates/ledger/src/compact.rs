@@ -16,12 +16,19 @@
 //! so a transfer with any other nonce than its sender's next fails that check.
 //!
 //! Any transfer but a plain one by the account's own key begins with a **mark**, `90 00` to `94 00`, which spells no number
-//! and gives its [`Kind`]. What that adds comes before the signature. A wage has only its recipient, amount and number.
+//! and gives its [`Kind`]. What that adds comes before the signature. `docs/vectors-settings.json` pins one of each.
+//!
+//! | Mark | It is | It adds |
+//! |---|---|---|
+//! | `90 00` | plain, by the spending key | nothing |
+//! | `91 00`, `92 00` | an order, by the own key or the spending key | its number |
+//! | `93 00` | a change | its number, and the Borsh of the policy before and after. No settings are `00 00 00` |
+//! | `94 00` | a wage | it has only its recipient, amount and number |
 //!
 //! Before the first transfer there may be a **stamp**: the bytes `80 00`, which spell no number, and any hash that the
 //! leader likes. It moves no money. It shows that the block was made after all that went into that hash.
 //!
-//! The bytes `81 00` spell no number either. They may come next, and begin the **operations**: their count, and then each
+//! The bytes `81 00` spell no number either. They may come next, and begin the **operations**: their count from 1 to 16, and then each
 //! one's length and Borsh. Any money that they move is among the transfers, so the ledger only reads past them.
 
 use std::collections::{HashSet, hash_map::Entry};

@@ -2,6 +2,8 @@
 //!
 //! No state counts approvals. A block carries all of them at once, in one signature, so a node can judge it under any
 //! rules, and one that passes over it needs only the terms.
+//!
+//! [`Change::check`] and [`ChangeCertificate::verify`] say which a block may hold, and `docs/vectors-changes.json` pins that.
 
 use std::io;
 

@@ -1,4 +1,6 @@
 //! What a body may hold besides its stamp and transfers. No verifier reads it, so later rules can add kinds.
+//!
+//! Rules 3 to 5 allow one operation at most, a change. Later rules allow a change alone, or operations on seats.
 
 use std::sync::Arc;
 

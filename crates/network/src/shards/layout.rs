@@ -1,4 +1,22 @@
 //! How many shards a body has. That depends on its length and the rules alone, so its root does too.
+//!
+//! This defines the shards of a body of `L` bytes, which `docs/vectors-bodies.json` pins:
+//!
+//! 1. Let `u` be 64, or 2 in an epoch of rules 3. For a depth `d`, let `k` be `L` divided by the largest multiple of `u`
+//!    up to `1,364 − 32 d`, rounded up. Let `m` be the least number from `2 k` on for which `(3 m − 5 k)² ≥ 100 m`. Take
+//!    the least `d` from 4 on for which `m ≤ 2^d`.
+//! 2. A shard has `L / k` bytes, rounded up to a multiple of `u`. The first `k` shards are the body, padded with zeros.
+//!    So the path of the last of them ties a body to its root without the code.
+//! 3. The other `m − k` are parity shards. Let `K` be the least power of two from `k` on. At each position of a symbol,
+//!    take the polynomial of degree under `K` whose value at `i` is the symbol of shard `i` for `i < k`, and 0 for
+//!    `k ≤ i < K`. Shard `k + j` has its value at `K + j`.
+//!
+//! To read a shard as 16-bit *symbols,* cut it into runs of 64 bytes, of which the last may be shorter. The first half of
+//! a run holds its symbols' low bytes, and the second half their high bytes. The field is GF(2^16) with the modulus
+//! `0x1002D`. A symbol, or a point such as `i`, stands for the sum of those of these elements that its bits select, lowest
+//! bit first. This is the code of reed-solomon-simd 3.1.0.
+//!
+//! `0001 ACCA 3C0E 163E C582 ED2E 914C 4012 6C98 10D8 6A72 B900 FDB8 FB34 FF38 991E`
 
 use tessel_protocol::{MAX_BODY_BYTES, Rules};
 
