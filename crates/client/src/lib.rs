@@ -6,6 +6,7 @@
 //!   certificate travels once for many receipts.
 //! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them. All that it
 //!   decides about a block is in a [`FeedReader`], which does no IO.
+//! - [`Deposits`] are what a feed shows of one address, for an exchange to credit.
 //! - A [`Statement`] is an account's transfers between two proved balances. A [`Watch`] brings them as they come.
 //! - [`Nodes`] are several clients, of which any may be down, slow or lying. A [`Failover`], which
 //!   does no IO either, decides when to call another.
@@ -16,6 +17,7 @@
 
 mod branch;
 mod client;
+mod deposits;
 mod doubts;
 mod endpoint;
 mod epochs;
@@ -45,6 +47,7 @@ mod upstream;
 mod verifier;
 
 pub use client::Client;
+pub use deposits::{Credits, Deposits};
 pub use endpoint::{Endpoint, http_client};
 pub use error::Error;
 pub use failover::{Failover, Heard, Patience, Roster};

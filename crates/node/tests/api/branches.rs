@@ -126,3 +126,31 @@ fn b883_a_watch_takes_no_new_account_from_another_nodes_branch() {
         assert!(matches!(watch.next().await, Err(Error::Forked(_))));
     });
 }
+
+#[test]
+fn deposits_end_at_a_fork_with_a_cursor_that_stops_a_later_feed_of_one_branch() {
+    let (private, public, shop) = (branch(900, 3), branch(1, 3), Wallet::dev(WALLETS - 1).address());
+    private.run(async {
+        let deadline = Instant::now() + LONG;
+        let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
+        let mut deposits = nodes.deposits(shop, Cursor::genesis(&private.chain), &[]);
+        let before = deposits.next(deadline).await.unwrap();
+        let last = deposits.next(deadline).await.unwrap();
+        assert_eq!((last.deposits, last.cursor.height), (vec![], before.cursor.height));
+        assert!(matches!(deposits.next(deadline).await, Err(Error::Forked(_))));
+
+        let afresh = |cursor| {
+            let verifier = tessel_client::Verifier::new(private.client.chain().clone()).noting_forks_in(None);
+            Nodes::new(&[&private.url], &verifier).unwrap().deposits(shop, cursor, &[])
+        };
+        assert_eq!(afresh(before.cursor).next(deadline).await.unwrap().deposits[0].amount, 900);
+        // It may first add to what its cursor says of the fork.
+        let mut later = afresh(last.cursor);
+        let mut stopped = later.next(deadline).await;
+        if let Ok(credits) = &stopped {
+            assert_eq!((&credits.deposits[..], credits.cursor.height), (&[][..], Height(1)));
+            stopped = later.next(deadline).await;
+        }
+        assert!(matches!(stopped, Err(Error::Forked(_) | Error::Diverged)), "{stopped:?}");
+    });
+}
