@@ -167,6 +167,28 @@ fn a_burst_finds_room_under_the_default_cap_and_the_port_stays_taken() {
     assert!(UdpSocket::bind(address).is_err());
 }
 
+/// The test itself reads the first socket, which gets the prompt datagrams of validator 0.
+#[test]
+#[cfg(target_os = "linux")]
+fn datagrams_that_can_wait_lie_apart_and_are_read_with_the_others() {
+    let [socket, peer] = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let seals = Seals::new(&chain("a", 3), ValidatorId(0), &secret(0), 1);
+    let mut listener = Listener::new(Arc::clone(&socket));
+    let send = |can_wait| {
+        let datagram = seals.seal_marked(ValidatorId(1), b"frame", can_wait).unwrap();
+        peer.send_to(&datagram, socket.local_addr().unwrap()).unwrap();
+        datagram
+    };
+    for _ in 0..3 {
+        let [early, vote, late, second_vote] = [true, false, true, false].map(send);
+        let mut buffer = [0; 100];
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let bytes = socket.recv(&mut buffer).unwrap();
+        assert_eq!(buffer[..bytes], vote);
+        assert_eq!(read(&mut listener, 3), [second_vote, early, late]);
+    }
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn one_peers_burst_finds_room_under_the_default_cap() {

@@ -11,6 +11,8 @@
 //! `run` is five bytes that are drawn at each start, a `T`, and the first two of the chain's id. `sequence` starts at the clock's
 //! microseconds and counts up, more slowly than the clock. For a nonce to repeat, the clock must go back and 40 random bits
 //! must come up again. Nothing is kept on disk, which could come back old.
+//!
+//! An odd `sequence` says that the datagram can wait, so that the receiver's kernel can tell without opening it.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -24,6 +26,8 @@ use tessel_protocol::{Chain, NetworkKey, ValidatorId, bls, encode, variants};
 use crate::{NetworkSecret, Versions};
 
 const HEADER_BYTES: usize = 18;
+/// The place of the sequence's lowest byte.
+pub(super) const SEQUENCE_AT: usize = 10;
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// No sequence is moved past this, so none can be made to wrap around.
@@ -186,7 +190,13 @@ impl Seals {
 
     /// The datagram that carries `frame`. `None` unless `to` is another validator with a sound key.
     pub fn seal(&self, to: ValidatorId, frame: &[u8]) -> Option<Vec<u8>> {
-        let (key, sequence) = self.link(to, |it| (it.outgoing, it.next_sequence.fetch_add(1, Relaxed)))?;
+        self.seal_marked(to, frame, false)
+    }
+
+    /// The same for a frame that [can wait](super::Listener), or cannot.
+    pub fn seal_marked(&self, to: ValidatorId, frame: &[u8], can_wait: bool) -> Option<Vec<u8>> {
+        let (key, next) = self.link(to, |it| (it.outgoing, it.next_sequence.fetch_add(2, Relaxed)))?;
+        let sequence = next.next_multiple_of(2) + u64::from(can_wait);
         let mut datagram = [&self.header(sequence)[..], frame, &[0; TAG_BYTES]].concat();
         let (header, body, tag) = split(&mut datagram)?;
         let (cipher, nonce) = cipher(&key, header)?;
@@ -211,8 +221,8 @@ impl Seals {
     fn header(&self, sequence: u64) -> [u8; HEADER_BYTES] {
         let mut header = [self.version; HEADER_BYTES];
         header[..2].copy_from_slice(&self.me.0.to_le_bytes());
-        header[2..10].copy_from_slice(&self.run);
-        header[10..17].copy_from_slice(&sequence.to_le_bytes()[..7]);
+        header[2..SEQUENCE_AT].copy_from_slice(&self.run);
+        header[SEQUENCE_AT..17].copy_from_slice(&sequence.to_le_bytes()[..7]);
         header
     }
 

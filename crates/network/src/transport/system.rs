@@ -16,15 +16,14 @@ mod linux {
     use std::io::{self, IoSlice, IoSliceMut};
     use std::{net::UdpSocket, os::fd::AsRawFd};
 
-    use nix::libc::{
-        BPF_A, BPF_ABS, BPF_ALU, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_LEN, BPF_MOD, BPF_RET, BPF_W,
-    };
+    use nix::libc::{BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_JA, BPF_JGE, BPF_JMP, BPF_K};
+    use nix::libc::{BPF_LD, BPF_LEN, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_TAX, BPF_W, BPF_X};
     use nix::libc::{SKF_AD_OFF, SKF_AD_RANDOM, sock_filter, sock_fprog};
     use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg};
     use nix::sys::socket::{SockaddrStorage, getsockopt, recvmmsg, sendmmsg, setsockopt, sockopt};
 
     use super::Filled;
-    use crate::transport::socket::Train;
+    use crate::transport::{seal::SEQUENCE_AT, socket::Train};
 
     /// A kernel before 4.18 would not refuse a train, but send it as one long datagram, which no peer can read.
     pub fn has_trains(socket: &UdpSocket) -> bool {
@@ -42,17 +41,24 @@ mod linux {
         setsockopt(socket, sockopt::ReusePort, &true).is_ok()
     }
 
-    /// Has the kernel deal datagrams of at least `least_bytes` at random among the port's sockets, and says whether it will.
-    pub fn deal_long_datagrams(socket: &UdpSocket, sockets: usize, least_bytes: u32) -> bool {
-        let step = |code: u32, jf, k| sock_filter { code: code as u16, jt: 0, jf, k };
-        // The answer is a socket's place. If there is no such socket, the source decides as usual.
+    /// The port has `each` sockets for datagrams that cannot wait, and then as many for those that can. This has the kernel
+    /// sort them, and says whether it will. One of at least `dealt_bytes` goes to any of its kind, and a shorter by its sender.
+    pub fn sort_datagrams(socket: &UdpSocket, each: usize, dealt_bytes: u32) -> bool {
+        let step = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
+        // The answer is a socket's place. It is 0 for a datagram that is too short.
         let mut steps = [
-            step(BPF_LD | BPF_W | BPF_LEN, 0, 0),
-            step(BPF_JMP | BPF_JGE | BPF_K, 3, least_bytes),
-            step(BPF_LD | BPF_W | BPF_ABS, 0, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
-            step(BPF_ALU | BPF_MOD | BPF_K, 0, sockets as u32),
-            step(BPF_RET | BPF_A, 0, 0),
-            step(BPF_RET | BPF_K, 0, u32::MAX),
+            step(BPF_LD | BPF_B | BPF_ABS, SEQUENCE_AT as u32),
+            step(BPF_ALU | BPF_AND | BPF_K, 1),
+            step(BPF_ALU | BPF_MUL | BPF_K, each as u32),
+            step(BPF_MISC | BPF_TAX, 0),
+            step(BPF_LD | BPF_W | BPF_LEN, 0),
+            sock_filter { jt: 2, ..step(BPF_JMP | BPF_JGE | BPF_K, dealt_bytes) },
+            step(BPF_LD | BPF_B | BPF_ABS, 0),
+            step(BPF_JMP | BPF_JA, 1),
+            step(BPF_LD | BPF_W | BPF_ABS, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+            step(BPF_ALU | BPF_MOD | BPF_K, each as u32),
+            step(BPF_ALU | BPF_ADD | BPF_X, 0),
+            step(BPF_RET | BPF_A, 0),
         ];
         let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
         setsockopt(socket, sockopt::AttachReusePortCbpf, &program).is_ok()
@@ -111,7 +117,7 @@ mod portable {
         false
     }
 
-    pub fn deal_long_datagrams(_: &UdpSocket, _: usize, _: u32) -> bool {
+    pub fn sort_datagrams(_: &UdpSocket, _: usize, _: u32) -> bool {
         false
     }
 

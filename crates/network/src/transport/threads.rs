@@ -37,20 +37,33 @@ pub struct Setup<'a> {
     pub deliver: Box<dyn FnMut(Vec<Delivery>) + Send>,
 }
 
+/// A frame on its way out. None is empty, so that stands for a call.
+#[derive(Clone)]
+struct Outgoing {
+    bytes: Bytes,
+    can_wait: bool,
+}
+
+impl From<Bytes> for Outgoing {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, can_wait: false }
+    }
+}
+
 /// A message's frames.
-impl Parcel for Vec<Bytes> {
-    type Frame = Bytes;
+impl Parcel for Vec<Outgoing> {
+    type Frame = Outgoing;
 
     fn bytes(&self) -> usize {
-        self.iter().map(Bytes::len).sum()
+        self.iter().map(Self::frame_bytes).sum()
     }
 
     fn cut(self) -> Self {
         self
     }
 
-    fn frame_bytes(frame: &Bytes) -> usize {
-        frame.len()
+    fn frame_bytes(frame: &Outgoing) -> usize {
+        frame.bytes.len()
     }
 }
 
@@ -61,13 +74,15 @@ struct Shared {
     paths: Mutex<Paths>,
     /// The peers that are no founders. It is locked only within `paths`, or alone.
     joined: Mutex<BTreeSet<ValidatorId>>,
-    outbox: Mutex<Outbox<Vec<Bytes>>>,
+    outbox: Mutex<Outbox<Vec<Outgoing>>>,
     /// They have addresses of their own, and the directory paces them.
-    notes: Mutex<Vec<(ValidatorId, SocketAddr, Bytes)>>,
+    notes: Mutex<Vec<(ValidatorId, SocketAddr, Outgoing)>>,
     /// Held from the opening of a batch of datagrams until their delivery.
     receiving: Mutex<()>,
     highest_stranger: Mutex<Option<ValidatorId>>,
     queued: Condvar,
+    /// See [`Sender::set_eager`].
+    is_eager: AtomicBool,
     stopping: AtomicBool,
 }
 
@@ -94,6 +109,7 @@ impl Transport {
             receiving: Mutex::default(),
             highest_stranger: Mutex::default(),
             queued: Condvar::new(),
+            is_eager: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
             seals,
             counters,
@@ -129,7 +145,7 @@ impl Transport {
 
     /// Queues a message for these peers in turn, or drops it if it is too long, too much is waiting, or its asker has had its ration.
     pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
-        self.shared.send(to, priority, purpose, message);
+        self.shared.send(to, priority, purpose, message, false);
     }
 
     pub fn sender(&self) -> Sender {
@@ -146,11 +162,10 @@ impl Transport {
         self.send_at(to, address, Bytes::new());
     }
 
-    /// No frame is empty, so that stands for a call.
     fn send_at(&self, to: ValidatorId, address: SocketAddr, frame: Bytes) {
         // With this held, the sending thread is not between its look at the notes and its sleep.
         let _outbox = self.shared.outbox.lock();
-        self.shared.notes.lock().push((to, address, frame));
+        self.shared.notes.lock().push((to, address, frame.into()));
         self.shared.queued.notify_one();
     }
 
@@ -185,14 +200,35 @@ impl Drop for Transport {
 pub struct Sender(Arc<Shared>);
 
 impl Sender {
-    pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
-        self.0.send(to, priority, purpose, message);
+    /// A message that `can_wait` does not wake a busy receiver, and lies in its [`Listener`] for up to 16 ms.
+    pub fn send(
+        &self,
+        to: Vec<ValidatorId>,
+        priority: Priority,
+        purpose: Purpose,
+        message: Bytes,
+        can_wait: bool,
+    ) {
+        self.0.send(to, priority, purpose, message, can_wait);
+    }
+
+    /// Says whether this node reads such messages as soon as others, from its next read on.
+    pub fn set_eager(&self, is_eager: bool) {
+        self.0.is_eager.store(is_eager, Relaxed);
     }
 }
 
 impl Shared {
-    fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
-        let frames = cut(priority, &message);
+    fn send(
+        &self,
+        to: Vec<ValidatorId>,
+        priority: Priority,
+        purpose: Purpose,
+        message: Bytes,
+        can_wait: bool,
+    ) {
+        let frames =
+            Vec::from_iter(cut(priority, &message).into_iter().map(|bytes| Outgoing { bytes, can_wait }));
         let queued =
             !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, Instant::now());
         self.counters.unsent_messages.add((!queued).into());
@@ -201,9 +237,12 @@ impl Shared {
 
     fn send_all(&self, mut wire: Box<dyn Wire>) {
         while !self.stopping.load(Relaxed) {
-            let seal = |(to, address, frame): (_, _, Bytes)| {
+            let seal = |(to, address, Outgoing { bytes, can_wait })| {
                 let is_unproved = self.paths.lock().address(to) != Some(address);
-                let bytes = if frame.is_empty() { self.seals.call() } else { self.seals.seal(to, &frame)? };
+                let bytes = match bytes.is_empty() {
+                    true => self.seals.call(),
+                    false => self.seals.seal_marked(to, &bytes, can_wait)?,
+                };
                 Some(Datagram { to, address, bytes, is_unproved })
             };
             let batch: Vec<_> = self.address(self.due_frames()).into_iter().filter_map(seal).collect();
@@ -217,19 +256,19 @@ impl Shared {
 
     /// Leaves out the answers that their path has no credit for, and adds the probes that renew it.
     /// A notice needs no credit: it is no longer than what called it forth.
-    fn address(&self, due: Vec<Departure<Bytes>>) -> Vec<(ValidatorId, SocketAddr, Bytes)> {
+    fn address(&self, due: Vec<Departure<Outgoing>>) -> Vec<(ValidatorId, SocketAddr, Outgoing)> {
         let mut frames = std::mem::take(&mut *self.notes.lock());
         let (mut paths, now) = (self.paths.lock(), Instant::now());
         let joined = self.joined.lock();
         for Departure { to, frame, is_answer } in due {
             let Some(address) = paths.address(to) else { continue };
-            if is_answer && !is_notice(&frame) {
-                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame())));
-                if !paths.spend(to, frame.len()) {
+            if is_answer && !is_notice(&frame.bytes) {
+                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame().into())));
+                if !paths.spend(to, frame.bytes.len()) {
                     continue;
                 }
             } else if !is_answer && joined.contains(&to) {
-                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame())));
+                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame().into())));
                 if !paths.tolerates(to, now) {
                     continue;
                 }
@@ -240,7 +279,7 @@ impl Shared {
     }
 
     /// A batch of frames, or none after waiting for some.
-    fn due_frames(&self) -> Vec<Departure<Bytes>> {
+    fn due_frames(&self) -> Vec<Departure<Outgoing>> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
         let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
         if frames.is_empty() && self.notes.lock().is_empty() {
@@ -258,6 +297,7 @@ impl Shared {
     ) {
         let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
         while !self.stopping.load(Relaxed) {
+            listener.set_eager(self.is_eager.load(Relaxed));
             listener.wait(IDLE_TIMEOUT);
             let _receiving = self.receiving.lock();
             let (now, mut deliveries) = (Instant::now(), Vec::new());
@@ -267,7 +307,13 @@ impl Shared {
             intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
             intake.take_notes().into_iter().for_each(|note| drop(noted.try_send(note)));
             for (to, notice) in [intake.take_notices(), intake.take_challenges()].concat() {
-                self.outbox.lock().push(vec![to], Priority::Urgent, Purpose::Answer, vec![notice], now);
+                self.outbox.lock().push(
+                    vec![to],
+                    Priority::Urgent,
+                    Purpose::Answer,
+                    vec![notice.into()],
+                    now,
+                );
                 self.queued.notify_one();
             }
             if deliveries.iter().any(|it| it.priority == Priority::Urgent) {

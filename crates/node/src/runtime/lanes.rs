@@ -79,6 +79,10 @@ impl Lanes {
 
     /// For the core, which must not be drawn into this work.
     pub fn post(&self, input: Input) {
+        if let (Input::View(view), Some(transport)) = (&input, self.transport.get()) {
+            // A leader's block has only the batches that it has read.
+            transport.set_eager(view.as_ref().is_some_and(|view| view.is_leading));
+        }
         let mut waiting = self.waiting.lock();
         waiting.inputs.push_back(input);
         waiting.is_called = true;
@@ -153,12 +157,10 @@ impl Lanes {
         match output {
             Output::Send { to, message } => {
                 if let Some(transport) = self.transport.get() {
-                    transport.send(
-                        to,
-                        message.priority(),
-                        message.purpose(),
-                        encode(&Message::Lane(message)).into(),
-                    );
+                    let (priority, purpose) = (message.priority(), message.purpose());
+                    // A deal must be passed on, and a block may wait for a repair.
+                    let can_wait = matches!(message, tessel_lanes::Message::Shard(_));
+                    transport.send(to, priority, purpose, encode(&Message::Lane(message)).into(), can_wait);
                 }
             }
             Output::Work(job) => {
