@@ -62,6 +62,20 @@ impl Lanes {
         }
     }
 
+    /// Shows it the inputs that it is about to handle. That saves time, and changes no output.
+    pub fn foresee<'a>(&mut self, inputs: impl IntoIterator<Item = &'a Input>) {
+        let shards = inputs.into_iter().filter_map(|input| match input {
+            Input::Message {
+                from,
+                message: Message::Shard(it) | Message::Deal(it) | Message::Repair(it),
+            } => Some((*from, it)),
+            _ => None,
+        });
+        if let Some(seated) = &mut self.seated {
+            seated.gathering.foresee(&seated.cx, shards);
+        }
+    }
+
     /// When to send [`Input::Tick`], by the host's clock, if nothing else comes first.
     pub fn deadline(&self) -> Option<Time> {
         Some(self.clock? + Duration::from_millis(self.seated.as_ref()?.deadline().since(self.now)))

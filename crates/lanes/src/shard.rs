@@ -21,6 +21,7 @@ pub(crate) const MOST_SHARDS: usize = 1 << DEPTH;
 pub(crate) const MOST_BATCH_BYTES: usize = 14 * PIECE_BYTES;
 
 type Node = [u8; 16];
+pub(crate) type Claim = (Address, TransferId, WalletSignature);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchId {
@@ -127,12 +128,9 @@ impl Shard {
         fits.then(|| Root(self.path.iter().enumerate().fold(self.label.leaf(self.index, &self.piece), climb)))
     }
 
-    pub(crate) fn is_signed(&self, Root(root): Root, key: Address, chain: &Chain) -> bool {
-        chain.scheme().verify_transfers(&[(
-            key,
-            TransferId(self.label.signed(chain, root).0),
-            self.signature,
-        )])
+    /// That the lane's key signed this root.
+    pub(crate) fn claim(&self, Root(root): Root, key: Address, chain: &Chain) -> Claim {
+        (key, TransferId(self.label.signed(chain, root).0), self.signature)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::interface::Held;
 use crate::message::Welcome;
 use crate::packer::Unpaid;
-use crate::shard::{BatchId, Root, Shard};
+use crate::shard::{BatchId, Claim, Root, Shard};
 use crate::survey::Fading;
 
 /// A packer's last batches may be cited after it has started again.
@@ -37,6 +37,8 @@ pub(crate) struct Gathering {
     repairs: repairing::Repairs,
     /// When each batch's first shard came, until its losses are counted.
     uncounted: VecDeque<(Time, BatchId)>,
+    /// Packers' signatures that have been checked ahead of their shards.
+    foreseen: Vec<Claim>,
 }
 
 #[derive(Default)]

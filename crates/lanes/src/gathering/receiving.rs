@@ -1,5 +1,6 @@
 //! P4: taking shards, and relaying those that a packer deals.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_protocol::ValidatorId;
@@ -26,6 +27,7 @@ const LATE: Duration = Duration::from_millis(100);
 const MOST_AHEAD: u32 = 64;
 /// So many batches before a new one are missed, if they have not come.
 const MOST_MISSED: u32 = 32;
+const MOST_FORESEEN: usize = 32;
 
 impl Place {
     /// The signature must be the same too, or this validator could not pass the shard on.
@@ -66,6 +68,27 @@ impl Gathering {
             let first = rand::RngExt::random_range(&mut cx.rng, 0..audience.len().max(1));
             audience.rotate_left(first);
             cx.send_to_all(audience.into_iter(), Message::Shard(shard.clone()));
+        }
+    }
+
+    /// Checks the signatures of the new batches among these together, which costs little more than one does.
+    pub fn foresee<'a>(&mut self, cx: &Context, shards: impl Iterator<Item = (ValidatorId, &'a Shard)>) {
+        let (mut claims, chain) = (BTreeMap::new(), &cx.view.chain);
+        for (from, shard) in shards {
+            let id = shard.label.id;
+            if claims.len() < MOST_FORESEEN
+                && !claims.contains_key(&id)
+                && self.places.get(&id).is_none_or(|place| place.root.is_none())
+                && let Some(run) = self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run))
+                && !run.forgers.contains(&from)
+                && let Some(root) = shard.root()
+            {
+                claims.insert(id, shard.claim(root, run.key, chain));
+            }
+        }
+        let claims = Vec::from_iter(claims.into_values());
+        if claims.len() > 1 && chain.scheme().verify_transfers(&claims) {
+            self.foreseen = claims;
         }
     }
 
@@ -116,7 +139,9 @@ impl Gathering {
             }
         } else if run.is_closed && !is_cited {
             return true;
-        } else if !shard.is_signed(root, run.key, &cx.view.chain) {
+        } else if let claim = shard.claim(root, run.key, &cx.view.chain)
+            && !(self.foreseen.contains(&claim) || cx.view.chain.scheme().verify_transfers(&[claim]))
+        {
             run.forgers.insert(from);
             return true;
         } else {

@@ -142,6 +142,7 @@ impl Lanes {
         {
             let (inputs, mut outputs) = (std::mem::take(&mut self.waiting.lock().inputs), Vec::new());
             let now = self.now();
+            machine.foresee(&inputs);
             inputs.into_iter().for_each(|input| machine.handle(now, input, &mut outputs));
             outputs.into_iter().for_each(|output| self.carry_out(output));
             let mut waiting = self.waiting.lock();
