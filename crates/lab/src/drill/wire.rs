@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -22,9 +22,6 @@ const GRAIN_US: u64 = 500;
 
 /// That of the replica's epoch, once it has started.
 pub type SharedSeating = Mutex<Option<Seating>>;
-type Socket = Arc<Mutex<Box<dyn Wire>>>;
-/// A datagram, and the grain of time in which it is due.
-type Delayed = (u64, Datagram);
 
 pub struct Links {
     pub me: Instance,
@@ -40,23 +37,19 @@ struct ImpairedWire {
     links: Links,
     faults_applied: usize,
     rng: Xoshiro256PlusPlus,
-    socket: Socket,
+    socket: Box<dyn Wire>,
     epoch: Instant,
-    /// The thread that holds datagrams back. It is started when first needed.
-    line: Option<mpsc::SyncSender<Vec<Delayed>>>,
+    /// By the grain of time in which they are due. The node's sending thread releases them, since a thread of the lab's
+    /// would cost a wake-up that no real link does.
+    held: BTreeMap<u64, Vec<Datagram>>,
+    count: usize,
 }
 
 impl Links {
     pub fn impair(self, socket: Box<dyn Wire>) -> Box<dyn Wire> {
-        let (rng, socket) = (Xoshiro256PlusPlus::seed_from_u64(rand::random()), Arc::new(Mutex::new(socket)));
-        Box::new(ImpairedWire {
-            links: self,
-            faults_applied: 0,
-            rng,
-            socket,
-            epoch: Instant::now(),
-            line: None,
-        })
+        let (rng, epoch, held) =
+            (Xoshiro256PlusPlus::seed_from_u64(rand::random()), Instant::now(), BTreeMap::new());
+        Box::new(ImpairedWire { links: self, faults_applied: 0, rng, socket, epoch, held, count: 0 })
     }
 }
 
@@ -68,8 +61,7 @@ impl Wire for ImpairedWire {
             batch.iter().map(|datagram| datagram.bytes.len() as u64 + HEADER_BYTES).sum(),
             Relaxed,
         );
-        let (mut prompt, mut delayed) = (Vec::new(), Vec::new());
-        let now_us = self.epoch.elapsed().as_micros() as u64;
+        let (mut prompt, now_us) = (Vec::new(), self.epoch.elapsed().as_micros() as u64);
         let seating = seating.lock().unwrap_or_else(PoisonError::into_inner);
         for mut datagram in batch {
             let node = seating.as_ref().and_then(|seating| seating.node(datagram.to)).unwrap_or(datagram.to);
@@ -78,52 +70,27 @@ impl Wire for ImpairedWire {
             match conditions.link(me.validator, to.validator).draw_us(&mut self.rng) {
                 None => {}
                 Some(0) => prompt.push(datagram),
+                Some(_) if self.count == MAX_DELAYED_DATAGRAMS => {}
                 Some(delay_us) => {
-                    delayed.push((now_us.saturating_add(delay_us).div_ceil(GRAIN_US), datagram))
+                    self.held
+                        .entry(now_us.saturating_add(delay_us).div_ceil(GRAIN_US))
+                        .or_default()
+                        .push(datagram);
+                    self.count += 1;
                 }
             }
         }
         drop(seating);
-        if !delayed.is_empty() {
-            let line = self.line.get_or_insert_with(|| {
-                let ((line, arrivals), socket, epoch) =
-                    (mpsc::sync_channel(1024), Arc::clone(&self.socket), self.epoch);
-                let thread = std::thread::Builder::new().name("lab-delay".into());
-                thread.spawn(move || hold_back(&arrivals, &socket, epoch)).expect("a thread can be started");
-                line
-            });
-            // That thread ends only when this wire is dropped.
-            let _ = line.send(delayed);
-        }
-        transmit(&self.socket, prompt);
+        self.socket.send(prompt);
     }
-}
 
-fn hold_back(arrivals: &mpsc::Receiver<Vec<Delayed>>, socket: &Socket, epoch: Instant) {
-    let (mut held, mut count) = (BTreeMap::<u64, Vec<Datagram>>::new(), 0);
-    let wait =
-        |grain: u64| Duration::from_micros(grain.saturating_mul(GRAIN_US)).saturating_sub(epoch.elapsed());
-    loop {
-        let patience = held.keys().next().map_or(Duration::MAX, |&grain| wait(grain));
-        match arrivals.recv_timeout(patience) {
-            Ok(batch) => {
-                for (grain, datagram) in batch.into_iter().take(MAX_DELAYED_DATAGRAMS - count) {
-                    held.entry(grain).or_default().push(datagram);
-                    count += 1;
-                }
-            }
-            Err(mpsc::RecvTimeoutError::Timeout) => {}
-            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+    fn release(&mut self) -> Option<Instant> {
+        let (now_us, mut due) = (self.epoch.elapsed().as_micros() as u64, Vec::new());
+        while let Some(first) = self.held.first_entry().filter(|first| *first.key() <= now_us / GRAIN_US) {
+            due.append(&mut first.remove());
         }
-        while let Some(due) = held.first_entry().filter(|first| wait(*first.key()).is_zero()) {
-            count -= due.get().len();
-            transmit(socket, due.remove());
-        }
-    }
-}
-
-fn transmit(socket: &Socket, batch: Vec<Datagram>) {
-    if !batch.is_empty() {
-        socket.lock().unwrap_or_else(PoisonError::into_inner).send(batch);
+        self.count -= due.len();
+        self.socket.send(due);
+        self.epoch.checked_add(Duration::from_micros(self.held.keys().next()?.saturating_mul(GRAIN_US)))
     }
 }

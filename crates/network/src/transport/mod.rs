@@ -28,6 +28,7 @@ mod system;
 mod threads;
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use tessel_protocol::ValidatorId;
 
@@ -78,4 +79,9 @@ pub struct Datagram {
 /// Where datagrams go. It is the socket, unless a test puts something in between.
 pub trait Wire: Send {
     fn send(&mut self, batch: Vec<Datagram>);
+
+    /// A wire that holds datagrams back passes on those that are due, and says when the next one is.
+    fn release(&mut self) -> Option<Instant> {
+        None
+    }
 }

@@ -245,7 +245,8 @@ impl Shared {
                 };
                 Some(Datagram { to, address, bytes, is_unproved })
             };
-            let batch: Vec<_> = self.address(self.due_frames()).into_iter().filter_map(seal).collect();
+            let batch: Vec<_> =
+                self.address(self.due_frames(wire.release())).into_iter().filter_map(seal).collect();
             if !batch.is_empty() {
                 self.counters.sent_datagrams.add(batch.len());
                 self.counters.sent_bytes.add(batch.iter().map(|datagram| datagram.bytes.len()).sum());
@@ -278,13 +279,13 @@ impl Shared {
         frames
     }
 
-    /// A batch of frames, or none after waiting for some.
-    fn due_frames(&self) -> Vec<Departure<Outgoing>> {
+    /// A batch of frames, or none after waiting for some, until the `alarm` at most.
+    fn due_frames(&self, alarm: Option<Instant>) -> Vec<Departure<Outgoing>> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
         let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
         if frames.is_empty() && self.notes.lock().is_empty() {
             let pause = outbox.pause(now).unwrap_or(IDLE_TIMEOUT);
-            self.queued.wait_for(&mut outbox, pause);
+            self.queued.wait_until(&mut outbox, alarm.into_iter().fold(now + pause, Instant::min));
         }
         frames
     }
