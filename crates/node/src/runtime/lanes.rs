@@ -12,14 +12,12 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tessel_lanes::{Input, MOST_MESSAGE_BYTES, Output};
 use tessel_network::transport::{Delivery, Sender};
-use tessel_protocol::{Time, encode};
+use tessel_protocol::{Time, ValidatorId, encode};
 use tessel_replica::Message;
 
 use super::CoreInbox;
+use super::shares::Shares;
 use super::workers::Spawn;
-
-/// So many messages may wait for a machine whose thread has lost its processor. That is 20 MB at most.
-const MOST_WAITING: usize = 16_384;
 
 /// Dropping it stops the thread.
 pub(super) struct LaneThread {
@@ -30,6 +28,7 @@ pub(super) struct LaneThread {
 pub(super) struct Lanes {
     machine: Mutex<tessel_lanes::Lanes>,
     waiting: Mutex<Waiting>,
+    shares: Mutex<Shares>,
     woken: Condvar,
     transport: OnceLock<Sender>,
     core: Arc<CoreInbox>,
@@ -52,6 +51,7 @@ impl LaneThread {
         let lanes = Arc::new(Lanes {
             machine: Mutex::new(tessel_lanes::Lanes::new(rand::random())),
             waiting: Mutex::default(),
+            shares: Mutex::new(Shares::new(Instant::now())),
             woken: Condvar::new(),
             transport: OnceLock::new(),
             began: Instant::now(),
@@ -83,9 +83,8 @@ impl Lanes {
             // A leader's block has only the batches that it has read.
             transport.set_eager(view.as_ref().is_some_and(|view| view.is_leading));
         }
-        let mut waiting = self.waiting.lock();
-        waiting.inputs.push_back(input);
-        waiting.is_called = true;
+        self.queue(vec![input]);
+        self.waiting.lock().is_called = true;
         self.woken.notify_one();
     }
 
@@ -98,14 +97,18 @@ impl Lanes {
             })
         };
         let fits = |delivery: &&Delivery| delivery.message.len() <= MOST_MESSAGE_BYTES;
-        let inputs = Vec::from_iter(deliveries.iter().filter(fits).filter_map(open));
-        let unread = {
-            let waiting = &mut self.waiting.lock().inputs;
-            let (room, count) = (MOST_WAITING.saturating_sub(waiting.len()), inputs.len());
-            waiting.extend(inputs.into_iter().take(room));
-            count.saturating_sub(room)
-        };
+        let unread = self.queue(deliveries.iter().filter(fits).filter_map(open).collect());
         self.drive();
+        unread
+    }
+
+    /// Leaves out the messages that are beyond their senders' shares, and says how many those were.
+    fn queue(&self, mut inputs: Vec<Input>) -> usize {
+        let (mut shares, now) = (self.shares.lock(), Instant::now());
+        let unread =
+            inputs.extract_if(.., |it| sender(it).is_some_and(|from| !shares.admit(from, now))).count();
+        drop(shares);
+        self.waiting.lock().inputs.extend(inputs);
         unread
     }
 
@@ -140,10 +143,8 @@ impl Lanes {
         while !self.waiting.lock().inputs.is_empty()
             && let Some(mut machine) = self.machine.try_lock()
         {
-            let (inputs, mut outputs) = (std::mem::take(&mut self.waiting.lock().inputs), Vec::new());
-            let now = self.now();
-            machine.foresee(&inputs);
-            inputs.into_iter().for_each(|input| machine.handle(now, input, &mut outputs));
+            let inputs = std::mem::take(&mut self.waiting.lock().inputs);
+            let outputs = self.handle(&mut machine, inputs);
             outputs.into_iter().for_each(|output| self.carry_out(output));
             let mut waiting = self.waiting.lock();
             waiting.due = machine.deadline();
@@ -152,6 +153,21 @@ impl Lanes {
                 self.woken.notify_one();
             }
         }
+    }
+
+    /// Charges each message's sender for it, and for an even part of what was done for all together.
+    fn handle(&self, machine: &mut tessel_lanes::Lanes, inputs: VecDeque<Input>) -> Vec<Output> {
+        let (now, began, mut outputs) = (self.now(), Instant::now(), Vec::new());
+        machine.foresee(&inputs);
+        let mut since = Instant::now();
+        let even_part = (since - began) / inputs.len().max(1) as u32;
+        for input in inputs {
+            let from = sender(&input);
+            machine.handle(now, input, &mut outputs);
+            let before = std::mem::replace(&mut since, Instant::now());
+            from.into_iter().for_each(|from| self.shares.lock().charge(from, since - before + even_part));
+        }
+        outputs
     }
 
     fn carry_out(self: &Arc<Self>, output: Output) {
@@ -177,4 +193,8 @@ impl Lanes {
             Output::Report(report) => self.core.push_own(tessel_replica::Input::Lanes(report)),
         }
     }
+}
+
+fn sender(input: &Input) -> Option<ValidatorId> {
+    if let Input::Message { from, .. } = input { Some(*from) } else { None }
 }
