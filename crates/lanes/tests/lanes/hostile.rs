@@ -66,6 +66,21 @@ fn shards_that_relays_alter_spoil_no_batch() {
     assert!(altered > 100);
 }
 
+/// The packer's signatures are checked together here, since the shards come in one step.
+#[test]
+fn a_forged_shard_does_not_pass_among_true_ones() {
+    let mut net = with_a_lying_packer();
+    net.run(10, |_| true);
+    let transfers = net.transfers(0..3);
+    spread(&mut net, 0, &transfers[..1]);
+    let mut forgery = shards(&net, 1, &transfers[1..2]).remove(0);
+    forgery.signature = shards(&net, 1, &transfers[2..])[0].signature;
+    net.post(ValidatorId(2), VICTIM, Message::Shard(forgery));
+    spread(&mut net, 1, &transfers[2..]);
+    net.run(200, |_| true);
+    assert_eq!(net.holdings(VICTIM), [transfers[0], transfers[2]]);
+}
+
 #[test]
 fn a_batch_with_a_false_signature_is_not_held_and_closes_its_lane() {
     let mut net = with_a_lying_packer();

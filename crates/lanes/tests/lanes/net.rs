@@ -85,11 +85,15 @@ impl Net {
     pub fn run(&mut self, ms: u64, mut passes: impl FnMut(&mut Letter) -> bool) {
         for _ in 0..ms / STEP_MS {
             self.now = self.now + STEP_MS;
-            for mut letter in std::mem::take(&mut self.mail) {
-                if passes(&mut letter) {
-                    self.handle(letter.to, Input::Message { from: letter.from, message: letter.message });
-                }
+            let arrive = |mut letter: Letter| {
+                passes(&mut letter)
+                    .then_some((letter.to, Input::Message { from: letter.from, message: letter.message }))
+            };
+            let inputs = Vec::from_iter(std::mem::take(&mut self.mail).into_iter().filter_map(arrive));
+            for (me, lanes) in self.chain.validators().zip(&mut self.lanes) {
+                lanes.foresee(inputs.iter().filter(|(to, _)| *to == me).map(|(_, input)| input));
             }
+            inputs.into_iter().for_each(|(to, input)| self.handle(to, input));
             self.chain.clone().validators().for_each(|me| self.handle(me, Input::Tick));
         }
     }
