@@ -175,7 +175,7 @@ impl Host {
             start: Arc::new(start.into()),
         };
         let mut probe = HostProbe::default();
-        Ok(sampler.start(&self.site.scenario, move |gauges| probe.poll(gauges))?)
+        Ok(sampler.start(&self.site.scenario, move |gauges, _| probe.poll(gauges))?)
     }
 
     fn start_clients(&self, start: Time, progress: Arc<Progress>) -> Result<thread::JoinHandle<Result<()>>> {

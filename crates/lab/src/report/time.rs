@@ -163,6 +163,12 @@ impl<'a> Page<'a> {
             Some(format!("{:.0}", (it.rates("thread_us.all")?.0 - named).max(0.0) / 1e3))
         });
         self.family("thread_wait_us.", |name| format!("`{name}` waits for a core"));
+        for name in ["core", "udp-receive", "udp-send", "lanes", "api"] {
+            let gauge = format!("thread_turns.{name}");
+            self.row(&format!("Times a second that `{name}` gets a core"), |it| {
+                it.mean_and_most(&gauge, 1.0)
+            });
+        }
         self.family("sync_us.", |name| format!("Syncing: {name}"));
         self.family("job_us.", |name| format!("Job: {name}"));
         self.family("step_us.", |name| format!("Step: {name}"));

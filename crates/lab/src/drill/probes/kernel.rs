@@ -14,7 +14,7 @@ use crate::gauges::{Gauges, HOST_STATES};
 /// `/proc/stat` counts in hundredths of a second.
 const STAT_UNIT_US: u64 = 10_000;
 
-/// How long this process's threads ran, and how long they waited for a core, by their names.
+/// How long this process's threads ran, how long they waited for a core and how often they got one, by their names.
 #[derive(Default)]
 pub(super) struct ThreadProbe {
     threads: HashMap<PathBuf, Thread>,
@@ -24,11 +24,11 @@ pub(super) struct ThreadProbe {
 struct Thread {
     name: String,
     schedstat: File,
-    totals_us: Option<[u64; 2]>,
+    totals: Option<[u64; 3]>,
 }
 
 impl ThreadProbe {
-    pub fn poll(&mut self, gauges: &Gauges, [ran, waited]: [&'static str; 2]) {
+    pub fn poll(&mut self, gauges: &Gauges, [ran, waited, turns]: [&'static str; 3]) {
         for folder in fs::read_dir("/proc/self/task").into_iter().flatten().flatten().map(|it| it.path()) {
             if !self.threads.contains_key(&folder)
                 && let Ok(name) = fs::read_to_string(folder.join("comm"))
@@ -36,32 +36,33 @@ impl ThreadProbe {
             {
                 // The threads of a pool count as one.
                 let name = name.trim().trim_end_matches(|it: char| it.is_ascii_digit() || it == '-').into();
-                self.threads.insert(folder, Thread { name, schedstat, totals_us: None });
+                self.threads.insert(folder, Thread { name, schedstat, totals: None });
             }
         }
         // Threads that live for one job are seen only here.
         self.whole.add(gauges, ran, "all", process_us());
-        let mut by_name = BTreeMap::<String, [u64; 2]>::new();
+        let mut by_name = BTreeMap::<String, [u64; 3]>::new();
         self.threads.retain(|_, thread| {
             let Some(now) = thread.read() else { return false };
-            let before = thread.totals_us.replace(now).unwrap_or(now);
+            let before = thread.totals.replace(now).unwrap_or(now);
             let sums = by_name.entry(thread.name.clone()).or_default();
-            *sums = [0, 1].map(|at| sums[at] + now[at].saturating_sub(before[at]));
+            *sums = [0, 1, 2].map(|at| sums[at] + now[at].saturating_sub(before[at]));
             true
         });
-        for (name, [ran_us, waited_us]) in by_name {
+        for (name, [ran_us, waited_us, count]) in by_name {
             gauges.add(ran, &name, ran_us);
             gauges.add(waited, &name, waited_us);
+            gauges.add(turns, &name, count);
         }
     }
 }
 
 impl Thread {
-    fn read(&self) -> Option<[u64; 2]> {
+    fn read(&self) -> Option<[u64; 3]> {
         let mut text = [0; 80];
         let length = self.schedstat.read_at(&mut text, 0).ok()?;
-        let mut nanoseconds = numbers(str::from_utf8(&text[..length]).ok()?);
-        Some([nanoseconds.next()? / 1_000, nanoseconds.next()? / 1_000])
+        let mut totals = numbers(str::from_utf8(&text[..length]).ok()?);
+        Some([totals.next()? / 1_000, totals.next()? / 1_000, totals.next()?])
     }
 }
 
@@ -74,7 +75,7 @@ pub struct HostProbe {
 
 impl HostProbe {
     pub fn poll(&mut self, gauges: &Gauges) {
-        self.threads.poll(gauges, ["client_thread_us", "client_thread_wait_us"]);
+        self.threads.poll(gauges, ["client_thread_us", "client_thread_wait_us", "client_thread_turns"]);
         let read = |file| fs::read_to_string(file).unwrap_or_default();
         let mut add = |family, member: &str, total| self.growth.add(gauges, family, member, total);
         if let [user, nice, system, idle, disk, irq, soft_irq, stolen] =

@@ -17,6 +17,8 @@ use crate::scenario::{Scenario, ms};
 
 /// Prime, so that it falls everywhere in a beat.
 const TICK: Duration = Duration::from_millis(191);
+/// To read every thread of a node at every tick took it 2 ms a second.
+const TICKS_BETWEEN_THOROUGH: u32 = 10;
 /// A process that is killed loses no more than this of its readings.
 const LONGEST_READING_MS: u64 = 20_000;
 
@@ -30,21 +32,25 @@ pub struct Sampler {
 
 impl Sampler {
     /// Starts a thread that polls at every tick, and logs the gauges of each phase, until the load ends.
+    /// `poll` is told whether to be thorough, which it is now and then, and before each logging.
     pub fn start(
         self,
         scenario: &Scenario,
-        mut poll: impl FnMut(&Gauges) + Send + 'static,
+        mut poll: impl FnMut(&Gauges, bool) + Send + 'static,
     ) -> io::Result<thread::JoinHandle<()>> {
         let borders = borders_ms(scenario);
         let (duration_ms, mut since) = (scenario.duration_ms(), clock::now());
         thread::Builder::new().name("lab-gauges".into()).spawn(move || {
+            let mut is_thorough = (0..TICKS_BETWEEN_THOROUGH).map(|tick| tick == 0).cycle();
             while self.start.get().is_none_or(|&start| since < start + duration_ms) {
                 thread::sleep(TICK);
-                poll(&self.gauges);
-                let Some(&start) = self.start.get() else { continue };
-                let ends = borders.iter().map(|&border| start + border).filter(|&border| border > since);
                 let now = clock::now();
-                if ends.fold(since + LONGEST_READING_MS, Time::min) <= now {
+                let is_due = self.start.get().is_some_and(|&start| {
+                    let ends = borders.iter().map(|&border| start + border).filter(|&border| border > since);
+                    ends.fold(since + LONGEST_READING_MS, Time::min) <= now
+                });
+                poll(&self.gauges, is_thorough.next() == Some(true) || is_due);
+                if is_due {
                     let (span, gauges) = (std::mem::replace(&mut since, now)..now, self.gauges.take());
                     // A full disk shows in the logs that the checker needs.
                     _ = self.log.write(&[Line::Reading(Reading { source: self.source, span, gauges })]);

@@ -25,12 +25,14 @@ pub struct NodeProbe {
 
 impl NodeProbe {
     /// Also returns what a sampler should poll once the node runs.
-    pub fn new(gauges: Gauges, validators: usize) -> (Self, impl FnMut(&Vitals, &Gauges) + Send) {
+    pub fn new(gauges: Gauges, validators: usize) -> (Self, impl FnMut(&Vitals, &Gauges, bool) + Send) {
         let (queued, markers) = mpsc::channel();
         let (mut threads, mut growth) = (ThreadProbe::default(), Growth::default());
         let mut is_refused = false;
-        let poll = move |vitals: &Vitals, gauges: &Gauges| {
-            threads.poll(gauges, ["thread_us", "thread_wait_us"]);
+        let poll = move |vitals: &Vitals, gauges: &Gauges, is_thorough: bool| {
+            if is_thorough {
+                threads.poll(gauges, ["thread_us", "thread_wait_us", "thread_turns"]);
+            }
             vitals.counters().iter().for_each(|it| growth.add(gauges, "counted", it.name, it.value));
             // One that found no room is offered again, with its clock still running.
             if is_refused || queued.send(Instant::now()).is_ok() {
