@@ -2,7 +2,7 @@
 //! signature can leave a validator and be missing from the record.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, PoisonError, mpsc};
 use std::{fs, io, path::PathBuf, time::Instant};
 
 use anyhow::Result;
@@ -34,6 +34,8 @@ pub struct Recorder {
     /// Blocks that were reported in the last step. They are copied before the next, which is the first
     /// that could prune them, so that no receipt waits for the copy.
     uncopied: Vec<Header>,
+    /// Where no block can be pruned or lost, a thread copies them instead, so that no vote waits either.
+    copier: Option<mpsc::Sender<Header>>,
     /// The last block that was reported, and whether a snapshot has passed over others since.
     reported: Round,
     has_skipped: bool,
@@ -71,6 +73,7 @@ impl Recorder {
             last_entry: now,
             shelf,
             uncopied: Vec::new(),
+            copier: None,
             reported: Round(0),
             has_skipped: false,
         })
@@ -86,7 +89,10 @@ impl Recorder {
         Arc::clone(&self.seating)
     }
 
-    pub fn around(self, inner: Box<dyn Machine>, store: &Store, mut gate: Gate) -> Box<dyn Machine> {
+    pub fn around(mut self, inner: Box<dyn Machine>, store: &Store, mut gate: Gate) -> Box<dyn Machine> {
+        let keeps_all = self.scenario.faults.is_empty() && self.scenario.keep_bodies.is_none();
+        self.copier =
+            self.shelf.clone().filter(|_| keeps_all).map(|shelf| start_copier(shelf, store.clone()));
         gate.is_following = inner.status().validator.is_none();
         Box::new(Recorded {
             seating: self.reseat(&inner.status().chain),
@@ -110,6 +116,9 @@ impl Recorder {
             shelf.copy_skipped(store, self.reported)?;
         }
         self.reported = headers.last().map_or(self.reported, |header| header.round);
+        if let Some(copier) = &self.copier {
+            return headers.into_iter().try_for_each(|header| Ok(copier.send(header)?));
+        }
         headers.iter().try_for_each(|header| self.probe.time_own("copy_block", || shelf.copy(store, header)))
     }
 
@@ -149,6 +158,21 @@ impl Recorder {
     }
 }
 
+/// What it has not copied when the node stops is found in the store.
+fn start_copier(shelf: Shelf, store: Store) -> mpsc::Sender<Header> {
+    let (copier, headers) = mpsc::channel();
+    let copy =
+        move || headers.iter().try_for_each(|header| shelf.copy(&store, &header)).unwrap_or_else(give_up);
+    std::thread::Builder::new().name("lab-copier".into()).spawn(copy).expect("a thread can be started");
+    copier
+}
+
+/// To go on unrecorded would make the drill prove less than it says.
+fn give_up(error: anyhow::Error) {
+    eprintln!("error: {error:#}");
+    std::process::exit(2);
+}
+
 impl Machine for Recorded {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
         let Some(step) = self.recorder.probe.before(&input) else { return Ok(()) };
@@ -165,9 +189,7 @@ impl Machine for Recorded {
         if let Err(error) =
             copied.and_then(|()| self.recorder.record(&self.seating, began, heard, &out[first..]))
         {
-            // To go on unrecorded would make the drill prove less than it says.
-            eprintln!("error: {error:#}");
-            std::process::exit(2);
+            give_up(error);
         }
         self.gate.narrow(&mut out[first..]);
         // Twins are an attack, and an attacker would not stop for this.

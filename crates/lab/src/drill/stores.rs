@@ -25,6 +25,7 @@ const OWN_LAST_BLOCKS: u32 = 4;
 
 /// A folder of the final blocks that a host's honest validators stored. Each file is named by the hash
 /// of its content, so copies that agree are one file, and one that a power cut tore is known for that.
+#[derive(Clone)]
 pub struct Shelf(PathBuf);
 
 impl Shelf {
