@@ -21,6 +21,8 @@ use crate::{files, handle::Handle};
 
 /// A peer can move often, and each write is synced.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// The core reads the copy four times in a slot.
+const COPY_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
 type Announcements = Vec<(ValidatorId, Announcement)>;
@@ -71,7 +73,7 @@ impl Greeter {
 
     fn run(&self, shared: &Shared) {
         let mut saved = (self.announcements(), Whereabouts::new());
-        let (mut save_at, mut warn_at) = (Instant::now(), Instant::now());
+        let [mut copy_at, mut save_at, mut warn_at] = [Instant::now(); 3];
         // One that is new at its address is not sent to at once.
         let settled_at = Instant::now() + WARN_EVERY / 2;
         while !shared.stopping.load(Relaxed) {
@@ -79,12 +81,10 @@ impl Greeter {
             self.directory.lock().tick(now);
             self.directory.lock().sound(Instant::now(), self.node.clock());
             self.carry_out();
-            if !self.directory.lock().entries().eq(shared.entries.load().iter().map(|(&id, it)| (id, it))) {
-                let entries = self.directory.lock().entries().map(|(id, it)| (id, it.clone())).collect();
-                shared.entries.store(Arc::new(entries));
+            if copy_at <= now {
+                self.copy_to(shared);
+                copy_at = now + COPY_EVERY;
             }
-            let displaced_to = self.directory.lock().displaced_to();
-            *shared.displaced_to.lock() = displaced_to;
             if save_at <= now {
                 self.save(&mut saved);
                 save_at = now + SAVE_EVERY;
@@ -100,6 +100,14 @@ impl Greeter {
             }
         }
         self.save(&mut saved);
+    }
+
+    fn copy_to(&self, shared: &Shared) {
+        let directory = self.directory.lock();
+        if !directory.entries().eq(shared.entries.load().iter().map(|(&id, it)| (id, it))) {
+            shared.entries.store(Arc::new(directory.entries().map(|(id, it)| (id, it.clone())).collect()));
+        }
+        *shared.displaced_to.lock() = directory.displaced_to();
     }
 
     pub fn carry_out(&self) {
