@@ -91,7 +91,7 @@ impl Client {
     /// from the node, "busy" too, is returned as [`Outcome::Refused`].
     pub async fn submit(&self, signed: &SignedTransfer, wait: Duration) -> Result<Outcome, Error> {
         match self.call(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
-            Ok(status) => self.check(signed.transfer.id(), status).await,
+            Ok(status) => self.check(status, Asked::Sent(&signed.transfer)).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -108,7 +108,7 @@ impl Client {
             Ok(BatchStatus { transfers }) if transfers.len() == batch.len() => {
                 let mut outcomes = Vec::new();
                 for (signed, status) in batch.iter().zip(transfers) {
-                    outcomes.push(self.check(signed.transfer.id(), status).await?);
+                    outcomes.push(self.check(status, Asked::Sent(&signed.transfer)).await?);
                 }
                 Ok(outcomes)
             }
@@ -126,7 +126,7 @@ impl Client {
             .json::<TransferStatus>(request.header(CONTENT_TYPE, "application/json").body(body))
             .await
         {
-            Ok(status) => self.check(status.id, status).await,
+            Ok(status) => self.check(status, Asked::Any).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -136,7 +136,7 @@ impl Client {
     pub async fn transfer(&self, id: TransferId, wait: Duration) -> Result<Option<Outcome>, Error> {
         let status = found(self.call(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
         let Some(status) = status else { return Ok(None) };
-        self.check(id, status).await.map(Some)
+        self.check(status, Asked::Id(id)).await.map(Some)
     }
 
     /// The receipt of whatever has used an order's number, which may be its [cancellation](crate::is_cancellation).
@@ -146,13 +146,11 @@ impl Client {
         let Some(status) = found(self.call::<TransferStatus>(request.timeout(PATIENCE)).await)? else {
             return self.none().await;
         };
-        match self.check(status.id, status).await? {
+        match self.check(status, Asked::Any).await? {
             Outcome::Finalized { receipt }
                 if (receipt.transfer.from, receipt.transfer.serial()) == (account, Serial::Order(number)) =>
             {
-                // The node has chosen this transfer, so its last valid slot says nothing of the order's age.
-                let lasting = Transfer { last_valid_slot: Slot(u32::MAX), ..receipt.transfer };
-                self.check_age(&lasting, &receipt.finality.header).await.map(|()| Some(*receipt))
+                Ok(Some(*receipt))
             }
             _ => Err(Error::nonsense("it is about another order")),
         }
@@ -358,14 +356,17 @@ impl Client {
         self.confirm(&headers).await.map(|()| chains)
     }
 
-    /// For a block that has passed [`Self::complete`].
+    /// For a block that has passed [`Self::complete`]. If the transfer `is_chosen` by the node, as an order's first
+    /// payment is, its last valid slot says nothing of its age.
     pub(crate) async fn check_receipt(
         &self,
         receipt: &Receipt,
         block: &Verified<FinalityProof>,
+        is_chosen: bool,
     ) -> Result<(), Error> {
         receipt.verify_with(self.chain(), block)?;
-        self.check_age(&receipt.transfer, &receipt.finality.header).await
+        let last_valid_slot = if is_chosen { Slot(u32::MAX) } else { receipt.transfer.last_valid_slot };
+        self.check_age(&Transfer { last_valid_slot, ..receipt.transfer }, &receipt.finality.header).await
     }
 
     /// A transfer can outlive the keys that settled it. Their block then counts only if hashes lead to it from
@@ -464,18 +465,33 @@ impl Client {
         self.endpoint.request(method, &path).timeout(wait + PATIENCE)
     }
 
-    async fn check(&self, id: TransferId, mut status: TransferStatus) -> Result<Outcome, Error> {
-        let mut named = status.id == id;
+    async fn check(&self, mut status: TransferStatus, asked: Asked<'_>) -> Result<Outcome, Error> {
         if let Outcome::Refused(problem) = &status.outcome {
             self.heed_refusal(problem).await;
         }
+        let paid =
+            if let Outcome::Finalized { receipt } = &status.outcome { Some(receipt.transfer) } else { None };
+        let (is_named, is_chosen) = match (asked, paid) {
+            (Asked::Sent(sent), Some(paid)) => (paid.pays_as(sent), paid != *sent),
+            (Asked::Sent(sent), None) => (status.id == sent.id(), false),
+            (Asked::Id(id), _) => (status.id == id, false),
+            (Asked::Any, _) => (true, true),
+        };
         if let Outcome::Finalized { receipt } = &mut status.outcome {
             self.complete(Arc::make_mut(&mut receipt.finality)).await?;
-            self.check_receipt(receipt, &self.verifier.finality(&receipt.finality)?).await?;
-            named &= receipt.transfer.id() == id;
+            self.check_receipt(receipt, &self.verifier.finality(&receipt.finality)?, is_chosen).await?;
         }
-        named.then_some(status.outcome).ok_or_else(|| Error::nonsense("it is about another transfer"))
+        let is_named = is_named && paid.is_none_or(|it| it.id() == status.id);
+        is_named.then_some(status.outcome).ok_or_else(|| Error::nonsense("it is about another transfer"))
     }
+}
+
+/// What an answer must be about.
+#[derive(Clone, Copy)]
+enum Asked<'a> {
+    Sent(&'a Transfer),
+    Id(TransferId),
+    Any,
 }
 
 fn found<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {

@@ -522,11 +522,10 @@ async fn b1111_a_node_that_was_far_behind_is_asked_again_and_a_current_one_is_no
     }
 }
 
-#[tokio::test]
-async fn b1110_nodes_that_all_vouch_for_a_block_of_retired_keys_settle_no_lasting_transfer() {
+/// A transfer, and nodes that all show its receipt in a block which keys that have left have forged.
+fn forged_receipt(nonce: u64, last_valid_slot: Slot) -> (Transfer, Nodes) {
     let (chain, [from, to]) = (chain(), [0, 1].map(|it| Wallet::dev(it).address()));
-    let (id, last_valid_slot) = (chain.id(), Slot(u32::MAX));
-    let paid = Transfer { chain: id, from, to, amount: 5, fee: 1, nonce: 0, last_valid_slot, tag: None };
+    let paid = Transfer { chain: chain.id(), from, to, amount: 5, fee: 1, nonce, last_valid_slot, tag: None };
     let (real, transfers_root) = (fixture::header(&chain, None, 1), merkle::leaf(&[&paid.id().0]));
     let forged = Header { transfers: 1, transfers_root, ..fixture::header(&chain, None, 2) };
     let terms = fixture::terms(&chain, *chain.parameters(), &[0, 1, 2], &[]);
@@ -546,9 +545,22 @@ async fn b1110_nodes_that_all_vouch_for_a_block_of_retired_keys_settle_no_lastin
         };
         say(&stream, &body.to_string());
     });
-    let nodes = Nodes::new(&[&liar, &liar], &forgetful(chain)).unwrap();
+    (paid, Nodes::new(&[&liar, &liar], &forgetful(chain)).unwrap())
+}
+
+#[tokio::test]
+async fn b1110_nodes_that_all_vouch_for_a_block_of_retired_keys_settle_no_lasting_transfer() {
+    let (paid, nodes) = forged_receipt(0, Slot(u32::MAX));
     let answer = nodes.home().transfer(paid.id(), Duration::ZERO).await;
     assert!(matches!(answer, Err(Error::Proof(_))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn retired_keys_cannot_say_that_an_order_was_paid_in_their_own_time() {
+    let (paid, nodes) = forged_receipt(tessel_protocol::Serial::Order(7).nonce().unwrap(), Slot(9));
+    let sent = Wallet::dev(0).sign(Transfer { last_valid_slot: Slot(50_000), ..paid });
+    let answers = (nodes.home().order(paid.from, 7).await, nodes.home().submit(&sent, Duration::ZERO).await);
+    assert!(matches!(answers, (Err(Error::Proof(_)), Err(Error::Proof(_)))), "{answers:?}");
 }
 
 #[tokio::test]

@@ -14,10 +14,7 @@ const WAIT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// One for each node, in their order.
-pub struct Lines {
-    nodes: Nodes,
-    lines: Vec<Mutex<Line>>,
-}
+pub struct Lines(Vec<Mutex<Line>>);
 
 struct Line {
     node: Client,
@@ -43,15 +40,11 @@ impl Line {
 
 impl Lines {
     pub fn to(nodes: &Nodes) -> Self {
-        let lines = nodes.clients().iter().map(|node| Mutex::new(Line::to(node.clone()))).collect();
-        Self { nodes: nodes.clone(), lines }
+        Self(nodes.clients().iter().map(|node| Mutex::new(Line::to(node.clone()))).collect())
     }
 
-    /// `node` is one of the nodes' own clients.
-    pub fn call<'a>(&self, node: &Client, signed: &'a SignedTransfer, is_busy: bool) -> Call<'a> {
-        let place = self.nodes.clients().iter().position(|it| std::ptr::eq(it, node));
-        let mut line =
-            self.lines[place.expect("it is one of them")].lock().unwrap_or_else(PoisonError::into_inner);
+    pub fn call<'a>(&self, place: usize, signed: &'a SignedTransfer, is_busy: bool) -> Call<'a> {
+        let mut line = self.0[place].lock().unwrap_or_else(PoisonError::into_inner);
         line.since.get_or_insert_with(Instant::now);
         Call {
             node: line.node.clone(),
@@ -63,7 +56,7 @@ impl Lines {
 
     /// A balancer may have tied a connection to a node that lags. Calls that are on their way keep theirs.
     pub fn renew_older_than(&self, age: Duration) {
-        for line in &self.lines {
+        for line in &self.0 {
             let mut line = line.lock().unwrap_or_else(PoisonError::into_inner);
             if line.since.is_some_and(|it| it.elapsed() >= age)
                 && let Ok(node) = line.node.redialled()

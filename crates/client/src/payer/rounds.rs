@@ -92,7 +92,8 @@ impl Payer {
         adds: &'a (impl Fn(&str) -> Option<Extra> + Sync),
         was_pending: &'a AtomicBool,
     ) -> impl Stream<Item = Word<Outcome>> + Send {
-        let call = self.shared.lines.call(node, signed, is_busy);
+        let place = self.shared.nodes.clients().iter().position(|it| std::ptr::eq(it, node));
+        let call = self.shared.lines.call(place.expect("the race is among these nodes"), signed, is_busy);
         stream::unfold((call, false), move |(mut call, is_used)| async move {
             let answer = match is_used {
                 true => self.rival(call.node(), signed.transfer).boxed().await,

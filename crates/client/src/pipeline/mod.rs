@@ -256,7 +256,8 @@ impl Reader {
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
             let receipt = Box::new(inclusion.into_receipt(waiter.signed.transfer, block.shared()));
-            let verdict = self.client.check_receipt(&receipt, &block).await;
+            let verdict =
+                self.client.check_receipt(&receipt, &block, receipt.transfer != waiter.signed.transfer).await;
             waiter.settle(verdict.map(|()| Outcome::Finalized { receipt }));
         }
         Ok(())
