@@ -53,7 +53,8 @@ pub fn write_text(path: &Path, line: &str) -> Result<()> {
 }
 
 fn check_private(path: &Path) -> Result<()> {
-    let (private, name) = (path.metadata()?.permissions().mode() & 0o077 == 0, path.display());
-    ensure!(private, "other users can open {name}; run: chmod 600 {name}");
+    let (mode, name) = (path.metadata()?.permissions().mode() & 0o777, path.display());
+    // No umask gives 0440, so that group was chosen, as for a secret that is mounted in a container.
+    ensure!(mode & 0o077 == 0 || mode == 0o440, "other users can open {name}; run: chmod 600 {name}");
     Ok(())
 }
