@@ -165,7 +165,7 @@ test("B723: a new id is refused if it may be an old one that lost zeros, capital
   assert.deepEqual(ledger.amounts, ["5", "5", "5", "6", "7"]);
 });
 
-const REWRITTEN: Record<"alike" | "apart", [string, string][]> = JSON.parse(
+const { series: SERIES, ...REWRITTEN }: Record<"alike" | "apart" | "series", string[][]> = JSON.parse(
   readFileSync(new URL("../../test/rewritten-ids.json", import.meta.url), "utf8"),
 );
 
@@ -251,6 +251,22 @@ test("B718: ids that count up are all paid, and one with an exponent is not", as
   await Promise.all(orders.map((each) => queue.pay(each)));
   await assert.rejects(queue.pay(order("1.23457E+11")), Invalid);
   assert.equal(ledger.amounts.length, orders.length);
+});
+
+test("B1430: ids that count up are paid one by one or together, though all their terms are equal", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  for (const id of SERIES.flat()) await queue.pay(order(id));
+  await Promise.all(
+    Array.from({ length: 300 }, (_, at) => queue.pay(order(`${10n ** 17n + BigInt(at)}`, "6"))),
+  );
+  assert.equal(ledger.amounts.length, SERIES.flat().length + 300);
+});
+
+test("B1430: an id that lost its last letter is refused only for an equal payment", async () => {
+  await assert.rejects(payAfter("other", "café", "caf?"), /may be/);
+  await payAfter("café", "other", "caf?");
+  await payAfter("007", "other", "7");
 });
 
 /** Pays `before` with other terms and then `paid`, and returns the payment of `again` with the terms of `paid`. */

@@ -128,9 +128,9 @@ export class Books {
   }
 
   /** The id of an order that this one may be, with an id that was changed in typing or saving. */
-  namesakeOf(order: Order): string | undefined {
-    const recent = this.#spellings.namesakeOf(order, (id) => this.orderOf(id));
-    return recent?.id ?? this.closed.foldedLike(order.id, this.#spellings.goesByCase);
+  namesakeOf(order: Order, countsUp: boolean): string | undefined {
+    const recent = this.#spellings.namesakeOf(order, countsUp, (id) => this.orderOf(id));
+    return recent?.id ?? this.closed.foldedLike(order.id, this.#spellings.goesByCase, countsUp);
   }
 
   /** The open orders that another history of the journal may show as paid by the transfer of this one, or of an equal. */

@@ -85,11 +85,11 @@ export class ClosedOrders {
    * A folded id that this one may be a changed copy of. Its payee is gone, so any such id counts. But where ids
    * go by their capitals, most new ones would have such a twin.
    */
-  foldedLike(changed: string, goesByCase: boolean): string | undefined {
+  foldedLike(changed: string, goesByCase: boolean, countsUp: boolean): string | undefined {
     const both = [this.#folded.paid.spellings, this.#folded.cancelled.spellings];
     const isCaseMeant = goesByCase || both.some((each) => each.goesByCase);
     return both
-      .flatMap((each) => each.alike(changed))
+      .flatMap((each) => each.alike(changed, countsUp))
       .find((id) => !(isCaseMeant && differInCase(plain(id), plain(changed))));
   }
 

@@ -34,11 +34,11 @@ let changes: Change[] | undefined;
 const encodeWestern = createSinglebyteEncoder("windows-1252");
 
 /**
- * Encoders write `?` for a letter that they lack. One that begins a query is meant: one with a key, as in
- * `?order-id=5`, or the only one of a URL.
+ * Encoders write `?` for a letter that they lack. One is meant if it follows the id's last word, or begins a query: one
+ * with a key, as in `?order-id=5`, or the only one of a URL.
  */
 export function hasLostALetter(id: string): boolean {
-  const [start = "", ...rest] = id.split("?");
+  const [start = "", ...rest] = id.replace(/(?<=[\p{L}\p{N}])\?$/u, "").split("?");
   const isUrl = start.includes("://") && rest.length === 1 && /^[^ ]+$/.test(rest[0]!);
   return id.includes("\uFFFD") || !(isUrl || rest.every((each) => /^[\w.[\]%-]+=/.test(each)));
 }

@@ -37,20 +37,27 @@ const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0
 /** Exports write an id as a formula, such as `="0017"`. That keeps it only until the file is next saved. */
 export const textOf = (id: string): string | undefined => /^="(.+)"$/.exec(id.trim())?.[1];
 
+/** Whether an id is one of three long numbers in a row. It is then taken for exact, though it may look rounded. */
+export function isInACount(id: string, isUsed: (id: string) => boolean): boolean {
+  if (id.length <= KEPT_DIGITS || !/^[0-9]{1,38}$/.test(id)) return false;
+  const near = [-2n, -1n, 1n, 2n].map((step) => isUsed(String(BigInt(id) + step).padStart(id.length, "0")));
+  return near.some((used, at) => used && near[at + 1]);
+}
+
 /** `form` is an id's plain form. A formula is filed as its text is, and its text is what to seek by. */
-export function valuesOf(form: string): Values {
+export function valuesOf(form: string, countsUp = false): Values {
   const text = textOf(form);
   if (text) return { own: [loose(text), ...valuesOf(text).own], sought: [] };
   const same = [...numbersOf(form), ...timesOf(form)];
   const values = { own: same, sought: [...same] };
-  if (form.length > KEPT_DIGITS && /^[1-9][0-9]{1,19}$/.test(form)) {
+  if (!countsUp && form.length > KEPT_DIGITS && /^[1-9][0-9]{1,19}$/.test(form)) {
     const [number, unit] = [BigInt(form), 10n ** BigInt(form.length - KEPT_DIGITS)];
     const rounded = [number, number + unit / 2n].map((each) => String(each - (each % unit)));
     values.own.push(...rounded.map((each) => `rounds to ${each}`));
     values.sought.push(...rounded, `rounds to ${form}`);
   }
   const whole = /^0*([1-9][0-9]{15,19})(?:\.0)?$/.exec(form)?.[1];
-  if (whole && !Number.isSafeInteger(Number(whole))) {
+  if (!countsUp && whole && !Number.isSafeInteger(Number(whole))) {
     // Programs write a float by the fewest digits, or exactly.
     const floats = [String(Number(whole)), String(BigInt(Number(whole)))];
     values.own.push(...floats.map((each) => `rounds to ${each}`));

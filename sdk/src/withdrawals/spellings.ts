@@ -40,9 +40,9 @@ export class Spellings {
   }
 
   /** The ids that may have been changed into this one, or made from it. */
-  alike(changed: string): string[] {
+  alike(changed: string, countsUp: boolean): string[] {
     const form = plain(changed);
-    const find = (id: string) => this.#keysOf(id).flatMap((key) => this.#under(key));
+    const find = (id: string) => this.#keysOf(id, countsUp).flatMap((key) => this.#under(key));
     const text = textOf(changed) ?? textOf(form);
     // No saving changes the text and leaves the formula, so `="1.1"` is no form of `="1.10"`.
     const mayBeSaved = (other?: string) => !other || loose(other) === loose(plain(text!));
@@ -50,25 +50,21 @@ export class Spellings {
     return ids.filter((id) => !areSwapped(form, plain(id)));
   }
 
-  /** The order that this one is likely to be, with an id that has changed on its way. */
+  /** The equal order that this one may be, with an id that has changed on its way. */
   namesakeOf<T extends Terms & { id: string }>(
     order: T,
+    countsUp: boolean,
     orderOf: (id: string) => T | undefined,
   ): T | undefined {
-    const form = plain(order.id);
-    const isLikely = (other: T) =>
-      /^[0-9]+$/.test(form) && loose(plain(other.id)) === loose(form)
-        ? other.to === order.to
-        : termsOf(other) === termsOf(order);
-    return this.alike(order.id)
+    return this.alike(order.id, countsUp)
       .flatMap((id) => orderOf(id) ?? [])
-      .find(isLikely);
+      .find((other) => termsOf(other) === termsOf(order));
   }
 
-  #keysOf(changed: string): string[] {
+  #keysOf(changed: string, countsUp: boolean): string[] {
     const form = plain(changed);
     const forms = [form, ...recodingsOf(changed), ...this.#withOtherMarks(form)];
-    return [...forms.map(loose), ...valuesOf(form).sought];
+    return [...forms.map(loose), ...valuesOf(form, countsUp).sought];
   }
 
   /** With one `?` more, with none, or with a letter in the place of one that seems to begin a query. */

@@ -1,7 +1,9 @@
 //! Which payment a name means, however it was typed or saved.
 //!
-//! Names that a person cannot tell apart are one id. Names that a person can tell apart, but that a spreadsheet turns
-//! into each other, are different ids. So a new one of those is refused if the journal has its other form.
+//! Names that a person cannot tell apart are one id. Any other name is a new id, and is paid unless an **equal payment**
+//! has a name that saving a file could have turned into it, or made from it.
+//!
+//! A journal holds only the hashes of its ids. So it is searched for each name that this one may have been.
 
 mod dates;
 mod formulas;
@@ -24,7 +26,6 @@ use super::tries::{BAR, OPEN};
 use super::{Journal, Terms};
 use crate::table;
 pub use looks::plain;
-use rewrites::Shared;
 
 /// How many numbers are tried for all of a file's ids that look rounded. Ids that end in zeros by chance need two each.
 const MOST_UNROUNDED: usize = 30_000_000;
@@ -55,7 +56,7 @@ impl Journal {
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         let rows = Rows::from_iter(all.iter().enumerate().map(|(index, it)| (plain(it.name), index)));
-        let mut ids = self.identify_here(all, &rows, false, &at)?;
+        let mut ids = self.identify_here(all, &rows, &at)?;
         for (wanted, (id, _)) in
             all.iter().zip(&mut ids).filter(|(it, (id, known))| *known && *id == hash(it.name))
         {
@@ -65,15 +66,15 @@ impl Journal {
                 *id = plain;
             }
         }
-        check_apart(all, &rows, &ids, &at)?;
         let new = ids.iter().positions(|(_, is_known)| !is_known).collect_vec();
+        check_apart(all, &rows, &ids, &at)?;
         for (chain, folders) in self.places.on_other_chains(&self.folders)? {
             if apart.contains(&chain) {
                 continue;
             }
             let (other, wanted) =
                 (Self::in_folders(self.places, folders), new.iter().map(|&it| all[it]).collect_vec());
-            let there = other.identify_here(&wanted, &rows, true, |index| at(new[index]));
+            let there = other.identify_here(&wanted, &rows, |index| at(new[index]));
             let used = there.and_then(|there| match there.iter().position(|(_, is_known)| *is_known) {
                 Some(index) => bail!("{}: the wallet has used this id there", at(new[index])),
                 None => Ok(()),
@@ -99,12 +100,10 @@ impl Journal {
         Ok(())
     }
 
-    /// Another chain's journal `takes_any_mark`, since this chain's has judged each `?` already.
     fn identify_here(
         &self,
         all: &[Wanted],
         rows: &Rows,
-        takes_any_mark: bool,
         at: impl Fn(usize) -> String,
     ) -> Result<Vec<(Hash, bool)>> {
         // A million rows have too many spellings to keep.
@@ -112,8 +111,9 @@ impl Journal {
         let may_know = |id: &Hash| starts.as_ref().is_none_or(|it| it.contains(&start_of(id)));
         let may_be_respelt =
             |it: &Wanted| starts.as_ref().is_none_or(|all| !all.is_empty() && !may_know(&hash(it.name)));
-        let mut counts = all.iter().scan(0, |count, it| {
-            *count += if may_be_respelt(it) { rewrites::count_unrounded(it.name) } else { 0 };
+        let counts_up = self.find_counts(all, rows, may_know)?;
+        let mut counts = all.iter().zip(&counts_up).scan(0, |count, (it, &counts_up)| {
+            *count += if may_be_respelt(it) && !counts_up { rewrites::count_unrounded(it.name) } else { 0 };
             Some(*count)
         });
         let has_others =
@@ -128,10 +128,10 @@ impl Journal {
             );
         }
         // For each payment, the spellings that may be in the journal, its own first.
-        let spellings = |wanted: &Wanted| {
+        let spellings = |(wanted, &counts_up): (&Wanted, &bool)| {
             let name = plain(wanted.name);
             if !may_be_respelt(wanted) {
-                return vec![(hash(wanted.name), name, Shared::Payee)];
+                return vec![(hash(wanted.name), name)];
             }
             let own = [
                 wanted.name.into(),
@@ -141,43 +141,44 @@ impl Journal {
                 wanted.name.nfd().collect(),
             ];
             let disguises = if has_others { looks::disguises(&name) } else { Vec::new() };
-            let own = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee));
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
             let others = has_others.then(|| {
                 let recoded = formulas::through(wanted.name, |name| {
-                    recodings::other_forms(name).flat_map(|it| [plain(&it), it]).map(|it| (it, Shared::Payee))
+                    recodings::other_forms(name).flat_map(|it| [plain(&it), it])
                 });
-                rewrites::other_forms(&name).chain(recoded)
+                rewrites::other_forms(&name, counts_up).chain(recoded)
             });
-            let all = own
-                .chain(others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0)))
-                .dedup()
-                .map(|(it, shared)| (hash(&it), it, shared));
-            Vec::from_iter(all.filter(|it| may_know(&it.0)).map(|(id, it, shared)| (id, plain(&it), shared)))
+            let others = others.into_iter().flatten().filter(|it| !rows.contains_key(it));
+            let all = own.into_iter().chain(disguises).chain(others).dedup().map(|it| (hash(&it), it));
+            Vec::from_iter(all.filter(|it| may_know(&it.0)).map(|(id, it)| (id, plain(&it))))
         };
-        let spellings: Vec<_> = all.par_iter().map(spellings).collect();
+        let spellings: Vec<_> = all.par_iter().zip(&counts_up).map(spellings).collect();
         let known = self.terms_of(&HashSet::from_iter(spellings.iter().flatten().map(|it| it.0)))?;
-        // Earlier builds took any `?`, so only a new id is refused for one.
-        let is_doubtful = |&index: &usize| {
-            let is_known = |name: String| {
-                spellings[index].iter().any(|(id, other, _)| *other == name && known.contains_key(id))
-            };
-            !takes_any_mark
-                && questions::has_lost_a_letter(all[index].name)
-                && !is_known(plain(all[index].name))
-        };
-        if let Some(index) = (0..all.len()).find(is_doubtful) {
-            bail!(
-                "{}: the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and \
-                 save its file as UTF-8. If the ? is meant, take it out of this id alone, which is not paid as it stands",
-                at(index)
-            );
-        }
         let identify = |(index, (wanted, spellings)): (_, (_, &Vec<_>))| {
             identify(wanted, spellings, &known).map_err(|error| error.context(at(index)))
         };
         all.iter().zip(&spellings).enumerate().map(identify).collect()
     }
+
+    /// Whether each name is one of three long numbers in a row, among the command's and the journal's.
+    fn find_counts(
+        &self,
+        all: &[Wanted],
+        rows: &Rows,
+        may_know: impl Fn(&Hash) -> bool,
+    ) -> Result<Vec<bool>> {
+        let neighbours = all.iter().filter_map(|it| rewrites::neighbours(it.name)).flatten();
+        let sought = HashSet::from_iter(
+            neighbours.filter(|it| !rows.contains_key(it)).map(|it| hash(&it)).filter(may_know),
+        );
+        let known = if sought.is_empty() { HashMap::new() } else { self.terms_of(&sought)? };
+        let is_used = |name: &String| rows.contains_key(name) || known.contains_key(&hash(name));
+        Ok(all.iter().map(|it| is_in_a_count(it.name, is_used)).collect())
+    }
+}
+
+fn is_in_a_count(name: &str, is_used: impl Fn(&String) -> bool) -> bool {
+    rewrites::neighbours(name).is_some_and(|near| near.windows(2).any(|two| two.iter().all(&is_used)))
 }
 
 /// Fails if two of a command's own names are alike, unless the journal has both.
@@ -187,23 +188,23 @@ fn check_apart(
     ids: &[(Hash, bool)],
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
+    let counts_up = |name: &str| is_in_a_count(name, |it| rows.contains_key(it));
     let pair = |(name, &index): (&String, &usize)| {
-        let recoded = formulas::through(all[index].name, |name| {
-            recodings::forward_forms(name).map(|it| (plain(&it), Shared::Payee))
-        });
-        rewrites::forward_forms(name).chain(recoded).find_map(|(form, shared)| {
+        let recoded =
+            formulas::through(all[index].name, |name| recodings::forward_forms(name).map(|it| plain(&it)));
+        rewrites::forward_forms(name, counts_up(name)).chain(recoded).find_map(|form| {
             let other =
                 *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;
             // An id that the journal has would be paid again if it were changed, so the other is the one to name.
             let mut pair = [index, other];
             pair.sort_by_key(|&row| (!ids[row].1, row));
             let [kept, changed] = pair;
-            shared.is_in(all[index].terms, all[other].terms).then_some((changed, kept))
+            (all[index].terms == all[other].terms).then_some((changed, kept))
         })
     };
     let Some((changed, kept)) = rows.par_iter().filter_map(pair).min() else { return Ok(()) };
     bail!(
-        "{}: this id may be {:?}, which another row has for the same payee, but for its zeros, capitals or form. If it \
+        "{}: this id may be {:?}, which another row has for an equal payment, but for its zeros, capitals or form. If it \
          is that payment, delete this row. If not, put a word before this id",
         at(changed),
         all[kept].name
@@ -212,30 +213,36 @@ fn check_apart(
 
 fn identify(
     wanted: &Wanted,
-    spellings: &[(Hash, String, Shared)],
+    spellings: &[(Hash, String)],
     known: &HashMap<Hash, Terms>,
 ) -> Result<(Hash, bool)> {
     let name = plain(wanted.name);
-    for (id, other, shared) in spellings {
-        let Some(terms) = known.get(id) else { continue };
-        // Journals have held names as they were spelt.
-        if *other == name {
-            return Ok((*id, true));
-        }
-        ensure!(
-            !shared.is_in(*terms, wanted.terms),
-            "this id may be {other:?}, changed in typing or saving, which the journal has for the same payee. If it is \
+    let mut found = spellings.iter().filter_map(|(id, other)| Some((id, other, known.get(id)?)));
+    // Journals have held names as they were spelt.
+    if let Some((id, ..)) = found.clone().find(|(_, other, _)| **other == name) {
+        return Ok((*id, true));
+    }
+    check_whole(&name)?;
+    if let Some((_, other, _)) = found.find(|(.., terms)| **terms == wanted.terms) {
+        bail!(
+            "this id may be {other:?}, changed in typing or saving, which the journal has for an equal payment. If it is \
              that payment, spell it so. If not, put a word before it"
         );
     }
+    Ok((hash(&name), false))
+}
+
+/// For a new name. What has lost this much cannot be compared with the earlier ones.
+fn check_whole(name: &str) -> Result<()> {
     ensure!(
-        !name.contains('\u{fffd}'),
-        "the id has lost a letter; fill it in again from its source, and save its file as UTF-8"
+        !questions::has_lost_a_letter(name),
+        "the id has lost a letter, or has a ? that may stand for one; fill it in again from its source, and save its \
+         file as UTF-8. If the ? is meant, take it out of this id alone, which is not paid as it stands"
     );
     ensure!(!name.contains(char::is_control), "the id has a control character; take that out");
     ensure!(
-        !table::has_exponent(&name),
+        !table::has_exponent(name),
         "the id looks like a long number that a spreadsheet has rounded; give all its digits"
     );
-    Ok((hash(&name), false))
+    Ok(())
 }

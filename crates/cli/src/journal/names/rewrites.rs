@@ -6,7 +6,6 @@ use itertools::{Itertools, iproduct};
 
 use super::formulas::{formula, text_of, through};
 use super::{dates, questions};
-use crate::journal::Terms;
 use crate::table::{self, SPREADSHEET_DIGITS};
 
 const LONGEST_NUMBER: usize = 20;
@@ -15,58 +14,44 @@ const MOST_RECASED_WORDS: usize = 3;
 /// How many zeros a number with decimals may have lost at either end.
 const MOST_ZEROS: usize = 5;
 
-/// What two payments must have in common, besides names that are alike, to be taken for one.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Shared {
-    Payee,
-    /// Programs make different ids that are alike in this way, so that alone says little.
-    Terms,
-}
-
-impl Shared {
-    pub fn is_in(self, one: Terms, other: Terms) -> bool {
-        if self == Self::Payee { one.to == other.to } else { one == other }
-    }
-}
-
 /// `name` is in its plain form, and may be among the result.
-pub fn other_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
+pub fn other_forms(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
     through(name, move |text| {
         let longer = other_numbers(text).into_iter().filter(move |it| it.len() > text.len());
-        let longer = longer.chain(before_a_float(text)).map(|it| (it, Shared::Terms));
-        // A spreadsheet that rounds a number does not make a formula of it.
-        let earlier = unrounded(name).chain(questions::earlier_forms(text));
-        rewritten(text).chain(longer).chain(earlier.map(|it| (it, Shared::Payee)))
+        let unrounded = before_a_float(text).into_iter().chain(unrounded(name)).filter(move |_| !counts_up);
+        rewritten(text, counts_up).chain(longer).chain(unrounded).chain(questions::earlier_forms(text))
     })
 }
 
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
-pub fn forward_forms(name: &str) -> impl Iterator<Item = (String, Shared)> {
-    through(name, rewritten)
+pub fn forward_forms(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
+    through(name, move |text| rewritten(text, counts_up))
 }
 
-fn rewritten(name: &str) -> impl Iterator<Item = (String, Shared)> {
+/// The two numbers on either side of a long one. In a count of three, it is taken for exact.
+pub fn neighbours(name: &str) -> Option<[String; 4]> {
+    let number: i128 =
+        name.parse().ok().filter(|_| table::is_digits(name) && name.len() > SPREADSHEET_DIGITS)?;
+    Some([-2, -1, 1, 2].map(|step| format!("{:01$}", number.saturating_add(step), name.len())))
+}
+
+fn rewritten(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
-    let mut sure = vec![unmarked.into(), format!("#{name}"), name.into()];
-    sure.extend(name.contains('?').then(|| name.replace('?', "")));
-    let mut weak = other_cases(name);
-    sure.extend(text_of(name).into_iter().flat_map(padded).map(|it| formula(&it)));
-    sure.extend(padded(name));
+    let mut forms = vec![unmarked.into(), format!("#{name}"), name.into()];
+    forms.extend(name.contains('?').then(|| name.replace('?', "")));
+    forms.extend(other_cases(name));
+    forms.extend(text_of(name).into_iter().flat_map(padded).map(|it| formula(&it)));
+    forms.extend(padded(name));
     if table::is_digits(name) && name.len() <= LONGEST_NUMBER {
         let number = name.trim_start_matches('0');
-        sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
-        weak.extend(rounded(number));
-        weak.extend(as_a_float(number).into_iter().flat_map(|it| [format!("{it}.0"), it]));
-        weak.extend([",", ".", " "].map(|separator| grouped(number, separator)));
+        forms.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
+        forms.extend(as_a_float(number).into_iter().map(|it| format!("{it}.0")));
+        forms.extend(rounded(number).into_iter().chain(as_a_float(number)).filter(|_| !counts_up));
+        forms.extend([",", ".", " "].map(|separator| grouped(number, separator)));
     }
-    weak.extend(other_numbers(name).into_iter().filter(|it| it.len() <= name.len()));
-    // Two numbers, or one, are less surely a date than three.
-    let is_whole_date = |text: &str| text.split(['-', '/', '.']).count() >= 3;
-    for form in dates::other_forms(name) {
-        if is_whole_date(name) && is_whole_date(&form) { &mut sure } else { &mut weak }.push(form);
-    }
-    let with = |forms: Vec<String>, shared| forms.into_iter().map(move |it| (it, shared));
-    with(sure, Shared::Payee).chain(with(weak, Shared::Terms))
+    forms.extend(other_numbers(name).into_iter().filter(|it| it.len() <= name.len()));
+    forms.extend(dates::other_forms(name));
+    forms.into_iter()
 }
 
 /// A whole number with any count of zeros before it.
@@ -173,12 +158,12 @@ mod tests {
 
     #[test]
     fn b718_the_pairs_that_the_sdk_takes_for_alike_are_alike_in_both_directions() {
-        let pairs: HashMap<String, Vec<[String; 2]>> =
+        let pairs: HashMap<String, Vec<Vec<String>>> =
             serde_json::from_str(include_str!("../../../../../sdk/test/rewritten-ids.json")).unwrap();
         for (kind, is_alike) in [("alike", true), ("apart", false)] {
-            for [one, other] in pairs[kind].iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+            for [one, other] in pairs[kind].iter().flat_map(|it| [[&it[0], &it[1]], [&it[1], &it[0]]]) {
                 assert_eq!(
-                    other_forms(&plain(one)).any(|it| it.0 == plain(other))
+                    other_forms(&plain(one), false).any(|it| it == plain(other))
                         || recodings::other_forms(one).any(|it| it == *other),
                     is_alike,
                     "{one} and {other}"
