@@ -25,13 +25,18 @@ pub struct DoubtfulName {
     label: String,
 }
 
-/// The error, without what was typed. The name of an unknown option is kept.
+/// The error, without what was typed. The name of an unknown option is kept, and so is a sum such as `12.50`.
 pub fn without_values(mut error: clap::Error) -> clap::Error {
     let is_option = |text: &str| {
         text.len() < 24
             && text
                 .strip_prefix("--")
                 .is_some_and(|it| it.chars().all(|c| c == '-' || c.is_ascii_lowercase()))
+    };
+    let is_sum = |text: &str| {
+        text.len() < 16
+            && text.contains(['.', ','])
+            && text.chars().all(|it| it.is_ascii_digit() || ".,".contains(it))
     };
     let typed = match error.kind() {
         ErrorKind::UnknownArgument => ContextKind::InvalidArg,
@@ -41,6 +46,7 @@ pub fn without_values(mut error: clap::Error) -> clap::Error {
     if let Some(ContextValue::String(text)) = error.get(typed)
         && !text.is_empty()
         && !is_option(text)
+        && !is_sum(text)
     {
         error.insert(typed, ContextValue::String("...".into()));
         error.remove(ContextKind::Suggested);
@@ -86,9 +92,7 @@ pub fn doubtful_names(command: &Command, matches: &ArgMatches) -> Vec<DoubtfulNa
     let is_plainly_a_file = |path: &Path| {
         path.to_string_lossy().split(['/', '.', '-', '_']).all(is_ordinary)
             || path.ancestors().any(|it| it != Path::new("/") && it.symlink_metadata().is_ok())
-            || path
-                .extension()
-                .is_some_and(|it| EXTENSIONS.iter().any(|known| it.eq_ignore_ascii_case(known)))
+            || has_a_files_extension(path)
     };
     let mut doubtful = Vec::new();
     for argument in command.get_arguments() {
@@ -100,6 +104,10 @@ pub fn doubtful_names(command: &Command, matches: &ArgMatches) -> Vec<DoubtfulNa
         }
     }
     doubtful
+}
+
+pub fn has_a_files_extension(path: &Path) -> bool {
+    path.extension().is_some_and(|it| EXTENSIONS.iter().any(|known| it.eq_ignore_ascii_case(known)))
 }
 
 /// Such as `home`, `v0` or `2027`.

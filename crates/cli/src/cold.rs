@@ -13,7 +13,7 @@ use serde_json::json;
 use tessel_client::{AccountStatus, Client};
 use tessel_node::files::{SMALL, read_json};
 use tessel_node::{founding::read_chain, now, seed};
-use tessel_protocol::{Address, Chain, SignedTransfer, Slot, Transfer, Wallet};
+use tessel_protocol::{Address, Chain, Choice, Serial, SignedTransfer, Slot, Transfer, Wallet};
 
 use crate::mnemonic::Words;
 use crate::printout::{Format, Printout};
@@ -138,11 +138,12 @@ impl Command {
 }
 
 impl Build {
-    async fn run(self) -> Result<Printout> {
+    async fn run(mut self) -> Result<Printout> {
         let (from, to) =
-            (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
+            (Named::parse(&self.from).context("--from")?, Named::payee(&self.to, self.tag).context("--to")?);
+        self.tag = to.1;
         let build = async |client: &Client, from, recency| {
-            self.build(client, from, to.address_on(client.chain()).context("--to")?, recency).await
+            self.build(client, from, to.0.address_on(client.chain()).context("--to")?, recency).await
         };
         self.prover.ask_about(&from, build, || false).await
     }
@@ -279,6 +280,10 @@ impl Submit {
 /// The least fee may have changed since the genesis, so a signer that is offline cannot check that.
 fn check(transfer: &Transfer, chain: &Chain) -> Result<u64> {
     let to = transfer.to;
+    ensure!(
+        !matches!(transfer.serial(), Serial::Settings(_)) || Choice::of(transfer).is_some(),
+        "no payment can have this nonce, which is that of a change of settings"
+    );
     ensure!(transfer.chain == chain.id(), "the transfer is for another chain than this genesis");
     ensure!(!to.is_weak(), "{to} is a key of low order, for which anyone can sign; check the address");
     crate::wallet::check_payee(to, chain)?;

@@ -1,13 +1,13 @@
 //! Verified proofs, in plain words.
 
 use serde_json::{Value, json};
-use tessel_client::Outcome;
+use tessel_client::{Outcome, is_cancellation};
 use tessel_node::devnet::is_development;
 use tessel_protocol::{
-    AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, EpochId, Evidence, TransferId,
+    AccountProof, Certificate, Chain, Charge, Checkpoint, Choice, Conflict, EpochId, Evidence, TransferId,
 };
 use tessel_protocol::{
-    FailureProof, FailureReason, FinalityProof, Offence, Receipt, Transfer, ValidatorId, Vote,
+    FailureProof, FailureReason, FinalityProof, Offence, Receipt, Serial, Transfer, ValidatorId, Vote,
 };
 
 use crate::printout::Printout;
@@ -28,21 +28,39 @@ fn block(finality: &FinalityProof, chain: &Chain) -> String {
     )
 }
 
-pub fn transfer(transfer: &Transfer) -> String {
-    let Transfer { from, to, amount, fee, nonce, tag, .. } = transfer;
-    let tag = tag.map(|tag| format!(", tag {tag}")).unwrap_or_default();
+pub fn choice(Choice { takes_orders, requires_tags, spending_key }: Choice) -> String {
     format!(
-        "  amount  {amount} (fee {fee}, nonce {nonce}{tag})\n  from    {from}\n  to      {to}\n  id      {}",
-        transfer.id()
+        "takes {}orders, requires {}, {}",
+        if takes_orders { "" } else { "no " },
+        if requires_tags { "tags" } else { "no tags" },
+        spending_key.map_or("has no spending key".into(), |key| format!("can be spent by {key}"))
     )
 }
 
+/// A change of settings is spelled like a payment of 0, and whoever is asked to sign one must not take it for that.
+pub fn transfer(transfer: &Transfer) -> String {
+    let (Transfer { from, to, amount, fee, nonce, tag, .. }, id) = (transfer, transfer.id());
+    let serial = match (transfer.serial(), Choice::of(transfer)) {
+        (Serial::Settings(number), Some(new)) => {
+            let new = choice(new);
+            return format!(
+                "  CHANGE  of settings (fee {fee}, number {number})\n  account {from}\n  it then {new}\n  id      {id}"
+            );
+        }
+        (Serial::Order(number), _) if !from.is_weak() => format!("order {number}"),
+        _ => format!("nonce {nonce}"),
+    };
+    let tag = tag.map(|tag| format!(", tag {tag}")).unwrap_or_default();
+    format!("  amount  {amount} (fee {fee}, {serial}{tag})\n  from    {from}\n  to      {to}\n  id      {id}")
+}
+
 pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
-    format!(
-        "This transfer was paid:\n{}\n  block   {}",
-        transfer(&receipt.transfer),
-        block(&receipt.finality, chain)
-    )
+    let what = match receipt.transfer.serial() {
+        Serial::Settings(_) => "This change is final",
+        _ if is_cancellation(&receipt.transfer) => "This order was CANCELLED, and can never be paid",
+        _ => "This transfer was paid",
+    };
+    format!("{what}:\n{}\n  block   {}", transfer(&receipt.transfer), block(&receipt.finality, chain))
 }
 
 /// What a proof assumes if it was reached through handovers.
@@ -111,8 +129,12 @@ pub fn paid(id: TransferId) -> String {
 
 pub fn account(proof: &AccountProof, chain: &Chain) -> String {
     let (account, block) = (proof.account, block(&proof.finality, chain));
+    let settings = proof
+        .settings
+        .map(|it| format!("\n  settings    {}", choice(it.policy.choice())))
+        .unwrap_or_default();
     format!(
-        "{} holds {} units.\n  next nonce  {}\n  as of       {block}",
+        "{} holds {} units.\n  next nonce  {}{settings}\n  as of       {block}",
         account.address, account.balance, account.nonce
     )
 }

@@ -3,13 +3,10 @@
 use anyhow::{Result, ensure};
 use tessel_protocol::Chain;
 
-/// Unless told otherwise, this many times the fee for paying a new account.
-const MOST_FEES: u64 = 10;
-
 // `--max-fee` gains a place in blocks that others have bid up. Off, since a mistyped fee once burned half a wallet. Give
 // it when a high fee is meant. See journal/B180.
 pub fn ceiling(chain: &Chain, max_fee: Option<u64>) -> u64 {
-    max_fee.unwrap_or(chain.fees().with_opening().saturating_mul(MOST_FEES))
+    max_fee.unwrap_or_else(|| tessel_client::default_max_fee(chain))
 }
 
 pub fn check(fee: u64, chain: &Chain, max_fee: Option<u64>) -> Result<()> {

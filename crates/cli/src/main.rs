@@ -1,5 +1,6 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
+mod account;
 mod arguments;
 mod balances;
 mod checked;
@@ -17,6 +18,7 @@ mod keyfile;
 mod keys;
 mod mnemonic;
 mod node;
+mod orders;
 mod parameters;
 mod passwords;
 mod pay;
@@ -74,6 +76,10 @@ enum Command {
     Devnet(devnet::Arguments),
     Send(send::Arguments),
     Pay(pay::Arguments),
+    #[command(subcommand)]
+    Order(orders::Command),
+    #[command(subcommand)]
+    Account(account::Command),
     Request(request::Arguments),
     #[command(subcommand)]
     Transfer(cold::Command),
@@ -116,6 +122,8 @@ impl Command {
                 .enable_all()
                 .build()?
                 .block_on(arguments.run(format)),
+            Self::Order(command) => block_on(command.run()),
+            Self::Account(command) => block_on(command.run()),
             Self::Transfer(command) => block_on(command.run(format)),
             Self::Request(arguments) => arguments.run(format),
             Self::Verify(arguments) => Ok(arguments.run()),

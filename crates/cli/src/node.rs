@@ -73,7 +73,7 @@ impl Init {
         config.follower = (!self.follow.is_empty()).then_some(FollowerConfig { upstreams: self.follow });
         if me.is_none() {
             config.write(&self.home)?;
-            text += "\nIts key has no seat yet. Ask for one with `tessel validator join` or `rotate`.";
+            text += "\nIts key is no founder's. If it has no seat yet, ask for one with `tessel validator join` or `rotate`.";
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
         // The config comes last, so that a run which fails before it can be repeated.

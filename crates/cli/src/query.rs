@@ -42,7 +42,7 @@ pub struct Balance {
 
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
-        let wallet = Named::parse(&self.wallet)?;
+        let wallet = Named::account(&self.wallet)?;
         let look_up = async |client: &Client, address, recency| self.look_up(client, address, recency).await;
         self.prover.ask_about(&wallet, look_up, || false).await
     }
@@ -66,6 +66,7 @@ impl Balance {
         save(self.proof.as_deref(), &proof)?;
         let mut json = json!(proof.account);
         json["proved"] = true.into();
+        proof.settings.iter().for_each(|it| json["settings"] = json!(it));
         json["round"] = json!(proof.finality.header.round);
         Ok(Printout::new(explain::account(&proof, &verifier.chain_in(epoch)?), json))
     }

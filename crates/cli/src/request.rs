@@ -42,11 +42,12 @@ impl Arguments {
     pub fn run(self, format: Format) -> Result<Printout> {
         // Nothing is verified here, so a customer need not wait while every validator's key is checked.
         let genesis: Genesis = files::read_json(&self.genesis, files::LARGE, "a genesis")?;
-        let (payee, is_development) = (Named::parse(&self.to).context("--to")?, genesis.name == devnet::NAME);
+        let ((payee, tag), is_development) =
+            (Named::payee(&self.to, self.tag).context("--to")?, genesis.name == devnet::NAME);
         let to = payee.check_use(is_development).and_then(|()| payee.address()).context("--to")?;
         ensure!(!to.is_weak(), PaymentRequestError::WeakAddress);
         wallet::check_payee_use(to, is_development)?;
-        let uri = PaymentRequest { chain: genesis.id(), to, amount: self.amount, tag: self.tag }.to_string();
+        let uri = PaymentRequest { chain: genesis.id(), to, amount: self.amount, tag }.to_string();
         let code = QrCode::new(&uri)?;
         if let Some(file) = &self.qr {
             let is_svg = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("svg"));

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tessel_client::{Client, Error, MAX_ADDRESSES, Period, Posting, Standing, Utc, Verifier};
-use tessel_protocol::{Address, Height, Receipt, Transfer};
+use tessel_client::{
+    Client, Error, MAX_ADDRESSES, Period, Posting, Standing, Utc, Verifier, is_cancellation,
+};
+use tessel_protocol::{Address, Choice, Height, Receipt, Serial, Transfer};
 
 use crate::explain;
 use crate::printout::{Format, Printout, warn};
 use crate::remote::{Prover, Recency, Remote, diagnose};
 use crate::wallet::Named;
 
-const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag,account,balance\n";
+const CSV_HEADER: &str = "height,time,id,from,to,amount,fee,nonce,tag,account,balance,order\n";
 /// A node whose last block is older than this is behind, or the chain has stalled.
 const STALE: Duration = Duration::from_secs(30);
 /// While a turn brings so many, reading the list from another node too would only take processors from it.
@@ -87,7 +89,7 @@ impl History {
 
     pub async fn run(self, format: Format) -> Result<Printout> {
         let Self { wallet, prover, from, to, since, before, style } = self;
-        let wallet = Named::parse(&wallet.context("name a wallet")?)?;
+        let wallet = Named::account(&wallet.context("name a wallet")?)?;
         ensure!(from.zip(to).is_none_or(|(from, to)| from <= to), "--from is above --to");
         ensure!(
             since.zip(before).is_none_or(|(since, before)| since < before),
@@ -151,7 +153,7 @@ fn summary(address: Address, count: usize, opening: &Standing, closing: &Standin
 
 impl Watch {
     pub async fn run(self, format: Format) -> Result<Printout> {
-        let wallets: Vec<_> = self.wallets.iter().map(|name| Named::parse(name)).collect::<Result<_>>()?;
+        let wallets: Vec<_> = self.wallets.iter().map(|name| Named::account(name)).collect::<Result<_>>()?;
         let nodes = self.remote.connect().await?;
         let addresses: Vec<_> =
             wallets.iter().map(|it| it.address_on(nodes.chain())).collect::<Result<_>>()?;
@@ -218,10 +220,16 @@ impl Style {
         let (transfer, height, time) = (receipt.transfer, receipt.finality.header.height, Utc(time));
         let (Transfer { from, to, amount, fee, nonce, tag, .. }, id) = (transfer, transfer.id());
         let (address, balance) = (account.address, account.balance);
+        let order =
+            if let Serial::Order(number) = transfer.serial() { Some(number.to_string()) } else { None };
+        // A wage has a number in that range too.
+        let order = order.filter(|_| !from.is_weak());
+        let change = Choice::of(&transfer).filter(|_| matches!(transfer.serial(), Serial::Settings(_)));
         if self.csv {
+            let order = order.unwrap_or_default();
             let tag = tag.map(|tag| tag.to_string()).unwrap_or_default();
             return format!(
-                "{height},{time},{id},{from},{to},{amount},{fee},{nonce},{tag},{address},{balance}\n"
+                "{height},{time},{id},{from},{to},{amount},{fee},{nonce},{tag},{address},{balance},{order}\n"
             );
         }
         if format == Format::Json || self.receipts {
@@ -234,18 +242,27 @@ impl Style {
                 "account": address,
                 "balance": balance.to_string(),
             });
+            order.into_iter().for_each(|it| json["order"] = it.into());
             if self.receipts {
                 let handovers = verifier.handovers(receipt.finality.header.epoch());
                 json["receipt"] = json!(Receipt { handovers, ..receipt });
             }
             return format!("{json}\n");
         }
-        let what = match address == from {
-            true => format!("paid {amount} to {to}, fee {fee}"),
-            false => format!("got {amount} from {from}"),
+        let what = match (address == from, change) {
+            (true, Some(choice)) => format!("changed its settings ({}), fee {fee}", explain::choice(choice)),
+            (false, Some(_)) => format!("is the spending key of {from}"),
+            (true, None) if is_cancellation(&transfer) => format!("cancelled an order, fee {fee}"),
+            (true, None) => format!("paid {amount} to {to}, fee {fee}"),
+            (false, None) if from.is_weak() => format!("got {amount} as a validator's wage"),
+            (false, None) => format!("got {amount} from {from}"),
         };
-        let tag = tag.map(|tag| format!(", tag {tag}")).unwrap_or_default();
-        format!("{time}  height {height}  {:.12} {what}{tag}, balance {balance}  {id}\n", address.to_string())
+        let tag = tag.filter(|_| change.is_none()).map(|tag| format!(", tag {tag}")).unwrap_or_default();
+        let order = order.map(|number| format!(", order {number}")).unwrap_or_default();
+        format!(
+            "{time}  height {height}  {:.12} {what}{tag}{order}, balance {balance}  {id}\n",
+            address.to_string()
+        )
     }
 }
 

@@ -156,7 +156,11 @@ pub fn may_name_a_wallet(cell: &str) -> bool {
     let words = cell.split(|it: char| it.is_whitespace() || ",;\"".contains(it));
     words.into_iter().any(|word| {
         let lower = word.to_lowercase();
-        lower.contains("tsl1") || lower.starts_with("dev:") || word.len() > 50 || word.ends_with(".key")
+        lower.contains("tsl1")
+            || lower.contains("tslt1")
+            || lower.starts_with("dev:")
+            || word.len() > 50
+            || word.ends_with(".key")
     }) || Path::new(cell).is_file()
 }
 

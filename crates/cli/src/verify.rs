@@ -91,8 +91,9 @@ impl Arguments {
             request.check_on(&chain)?;
             (self.to, self.amount, self.tag) = (Some(request.to.to_string()), request.amount, request.tag);
         }
-        let to =
-            self.to.as_deref().map(|to| Named::parse(to)?.address_on(&chain)).transpose().context("--to")?;
+        let payee = self.to.as_deref().map(|to| Named::payee(to, self.tag)).transpose().context("--to")?;
+        self.tag = payee.as_ref().map_or(self.tag, |(_, tag)| *tag);
+        let to = payee.map(|(to, _)| to.address_on(&chain)).transpose().context("--to")?;
         let (mut all, mut unwanted, mut only) = (Vec::new(), None, None);
         for (path, file) in self.files.iter().zip(&files) {
             let named = |error: anyhow::Error| {

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
+use tessel_client::{Nodes, Payer};
 use tessel_node::devnet;
 use tessel_node::files::{self, Draft};
-use tessel_protocol::{Address, Chain, DevelopmentWallet, Wallet};
+use tessel_protocol::{Address, Chain, DevelopmentWallet, Payee, SignedTransfer, Transfer, Wallet};
 
 use crate::keyfile::{self, KeyFile};
 use crate::mnemonic::{self, Tree, WALLETS};
 use crate::passwords::Protection;
-use crate::printout::Printout;
+use crate::printout::{Printout, warn};
 use crate::shares;
 
 /// Make a wallet or many, or show an address.
@@ -36,6 +37,9 @@ pub enum Command {
     /// Print the address of a key file, or of dev:K.
     Address {
         wallet: String,
+        /// Print an address that carries this tag, for one customer to pay to.
+        #[arg(long)]
+        tag: Option<u64>,
     },
     /// Create a file of 24 words (BIP-39) from which any number of wallets follow, and print wallet 0's address.
     Mnemonic {
@@ -77,7 +81,15 @@ impl Command {
                 return Ok(Printout::new(&text, json!({ "address": address })).with_essence(text));
             }
             Self::Share(generation) => generation.run()?,
-            Self::Address { wallet } => Named::parse(&wallet)?.address()?,
+            Self::Address { wallet, tag } => {
+                let (wallet, tag) = Named::payee(&wallet, tag)?;
+                let payee = Payee { address: wallet.address()?, tag };
+                let mut json = json!({ "address": payee.address });
+                if let Some(tag) = tag {
+                    (json["tag"], json["tagged"]) = (tag.to_string().into(), payee.to_string().into());
+                }
+                return Ok(Printout::new(payee.to_string(), json));
+            }
             Self::Mnemonic { file } => mnemonic::create(&file)?.wallet(0)?.address(),
             Self::Addresses { words, first, count, out } => return list(&words.open()?, first, count, &out),
             Self::Derive { words, index, file, protection } => {
@@ -121,10 +133,59 @@ pub fn check_payee_use(payee: Address, is_development_chain: bool) -> Result<()>
 /// Even with a typing mistake. A file of that name could hold anything, such as an id that would pass for a key.
 fn is_like_an_address(name: &str) -> bool {
     let name = crate::table::trim(name).to_lowercase();
-    name.starts_with("tsl1") && name.len() > 50 && name.chars().all(char::is_alphanumeric)
+    begins_as_an_address(&name) && name.len() > 50 && name.chars().all(char::is_alphanumeric)
 }
 
-/// A wallet as a person names it. No error quotes the name, which by a slip may be a secret.
+fn begins_as_an_address(name: &str) -> bool {
+    ["tsl1", "tslt1"].iter().any(|prefix| name.to_lowercase().starts_with(prefix))
+}
+
+/// The key that signs a command's payments, and the account that they come from.
+#[derive(clap::Args)]
+pub struct Source {
+    /// The payer: a key file, or dev:K for development wallet K.
+    #[arg(long, value_name = "WALLET")]
+    from: String,
+    /// Pay from this account, whose spending key --from is.
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<String>,
+}
+
+pub struct Signer {
+    pub key: Wallet,
+    pub account: Address,
+}
+
+impl Source {
+    /// The key's name, and the account unless it is the key's own.
+    pub fn parse(&self) -> Result<(Named, Option<Address>)> {
+        let account = self.account.as_deref().map(|it| Named::parse(it)?.address()).transpose();
+        Ok((Named::parse(&self.from).context("--from")?, account.context("--account")?))
+    }
+
+    pub fn open(&self) -> Result<(Named, Signer)> {
+        let (from, account) = self.parse()?;
+        let key = from.open().context("--from")?;
+        Ok((from, Signer { account: account.unwrap_or_else(|| key.address()), key }))
+    }
+}
+
+impl Signer {
+    pub fn payer(self, nodes: &Nodes) -> Payer {
+        Payer::new(nodes.clone(), self.key).for_account(self.account)
+    }
+
+    /// What its transfers name as their signer.
+    pub fn spending_key(&self) -> Option<Address> {
+        Some(self.key.address()).filter(|&key| key != self.account)
+    }
+
+    pub fn sign_with_salt(&self, transfer: Transfer, salt: [u8; 32]) -> SignedTransfer {
+        SignedTransfer { signer: self.spending_key(), ..self.key.sign_with_salt(transfer, salt) }
+    }
+}
+
+/// A wallet as a person names it. By a slip that may be a secret, so no error quotes it unless it is plainly a file's name.
 pub enum Named {
     Development(u32),
     Address(Address),
@@ -132,23 +193,47 @@ pub enum Named {
 }
 
 impl Named {
+    /// Where a tag could only be lost.
     pub fn parse(name: &str) -> Result<Self> {
-        if let Some(number) = name.strip_prefix("dev:") {
-            Ok(Self::Development(number.parse().context("that is not like dev:0")?))
-        } else if !is_like_an_address(name) && Path::new(name).exists() {
-            Ok(Self::File(name.into()))
-        } else {
-            let name = crate::table::trim(name);
-            ensure!(
-                !crate::request::is_uri(name),
-                "that is a payment request, which `send` and `verify` take as --request"
-            );
-            ensure!(
-                name.to_lowercase().starts_with("tsl1"),
-                "that is no file, and is neither like dev:0 nor like tsl1..."
-            );
-            Ok(Self::Address(Address::entered(name)?))
+        let (named, tag) = Self::payee(name, None)?;
+        ensure!(
+            tag.is_none(),
+            "that address carries a tag, so its account is shared; give one that begins with tsl1"
+        );
+        Ok(named)
+    }
+
+    /// For a look at an account. A tagged address means all of it.
+    pub fn account(name: &str) -> Result<Self> {
+        let (named, tag) = Self::payee(name, None)?;
+        if let Some(tag) = tag {
+            warn(&format!("this is about the whole account, and not only its tag {tag}"));
         }
+        Ok(named)
+    }
+
+    /// With the tag that the address carries, or else the one that was given beside it.
+    pub fn payee(name: &str, tag: Option<u64>) -> Result<(Self, Option<u64>)> {
+        if let Some(number) = name.strip_prefix("dev:") {
+            return Ok((Self::Development(number.parse().context("that is not like dev:0")?), tag));
+        }
+        if !is_like_an_address(name) && Path::new(name).exists() {
+            return Ok((Self::File(name.into()), tag));
+        }
+        let name = crate::table::trim(name);
+        ensure!(
+            !crate::request::is_uri(name),
+            "that is a payment request, which `send` and `verify` take as --request"
+        );
+        if !begins_as_an_address(name) {
+            let is_shown = name.len() < 64 && crate::arguments::has_a_files_extension(name.as_ref());
+            bail!(
+                "{} is no file, and is neither like dev:0 nor like tsl1...",
+                if is_shown { name } else { "that" }
+            );
+        }
+        let Payee { address, tag } = Payee::entered(name)?.with_tag(tag)?;
+        Ok((Self::Address(address), tag))
     }
 
     pub fn open(&self) -> Result<Wallet> {

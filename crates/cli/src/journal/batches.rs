@@ -20,12 +20,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Slot, Transfer, Wallet, encode};
+use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Slot, Transfer, encode};
 use tessel_store::fs::{CHECKSUM_BYTES, seal, unseal};
 
 use super::spent::{Purpose, Spender};
 use super::tries::name_of;
 use super::{Journal, Terms, Try, claim, names_in};
+use crate::wallet::Signer;
 
 const BATCHES: &str = "batches";
 const PAID: &str = "paid";
@@ -290,7 +291,7 @@ impl Journal {
 
 impl BatchSigner<'_> {
     /// [`Journal::sign`] for transfers with one last valid slot and ascending nonces.
-    pub fn sign(&mut self, payer: &Wallet, drafts: &[(Hash, Transfer)]) -> Result<Vec<SignedTransfer>> {
+    pub fn sign(&mut self, payer: &Signer, drafts: &[(Hash, Transfer)]) -> Result<Vec<SignedTransfer>> {
         let Some(((_, first), (_, last))) = drafts.first().zip(drafts.last()) else { return Ok(Vec::new()) };
         let nonces = first.nonce..=last.nonce;
         let dated = |draft: &Transfer, last_valid_slot| Transfer { last_valid_slot, ..*draft };

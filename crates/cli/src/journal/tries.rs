@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessel_node::files;
-use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, TransferId, Wallet};
+use tessel_protocol::{Address, ChainId, Hash, SignedTransfer, Slot, Transfer, TransferId};
 
 use super::ids::{receipt_name, terms_name};
 use super::{Journal, Places, Terms, claim, names_in, places, read, unless_missing};
 use crate::home;
+use crate::wallet::Signer;
 
 pub const OPEN: &str = "open";
 pub const SETTLED: &str = "settled";
@@ -193,7 +194,7 @@ impl Journal {
     /// [twins](super::twins).
     pub fn sign(
         &self,
-        payer: &Wallet,
+        payer: &Signer,
         transfer: Transfer,
         owner: &Owner,
         rival: Option<&Transfer>,

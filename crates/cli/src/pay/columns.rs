@@ -5,19 +5,26 @@ use csv::StringRecord;
 
 use crate::table::{self, DELIMITERS, may_name_a_wallet, whole_number};
 
+const REMARKS: [&str; 4] = ["note", "comment", "remark", "description"];
+
 /// A header may put them in any order, among others.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Columns {
     pub id: usize,
+    /// Whether that column holds orders' numbers, and not names.
+    pub is_numbered: bool,
     pub to: usize,
     pub amount: usize,
     pub tag: Option<usize>,
     pub from: Option<usize>,
     pub all: usize,
+    /// A bit for each column of free text, which people often leave out of a row.
+    remarks: u64,
 }
 
 impl Columns {
-    pub const USUAL: Self = Self { id: 0, to: 1, amount: 2, tag: Some(3), from: None, all: 4 };
+    pub const USUAL: Self =
+        Self { id: 0, is_numbered: false, to: 1, amount: 2, tag: Some(3), from: None, all: 4, remarks: 0 };
 
     pub fn named_in(header: &StringRecord) -> Result<Option<Self>> {
         let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
@@ -28,7 +35,12 @@ impl Columns {
             Ok(first)
         };
         let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
-        let (Some(id), Some(to), Some(amount), tag) = (id?, to?, amount?, tag?) else { return Ok(None) };
+        // Beside `id`, a column `order` has always been a remark. To go by it now would pay such a file again.
+        let (id, is_numbered) = match id? {
+            None => (find(&["order"])?, true),
+            id => (id, false),
+        };
+        let (Some(id), Some(to), Some(amount), tag) = (id, to?, amount?, tag?) else { return Ok(None) };
         ensure!(
             !["height", "nonce"].iter().all(|name| names.iter().any(|it| it == name)),
             "this is a statement of transfers that are paid already, by its columns `height` and `nonce`; name the file \
@@ -41,7 +53,14 @@ impl Columns {
         );
         let all = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         let from = names.iter().position(|name| name == "from");
-        Ok(Some(Self { id, to, amount, tag, from, all }))
+        let is_remark = |name: &String| REMARKS.iter().any(|word| name.contains(word));
+        let remarks =
+            names.iter().take(64).rev().fold(0, |bits, name| bits << 1 | u64::from(is_remark(name)));
+        Ok(Some(Self { id, is_numbered, to, amount, tag, from, all, remarks }))
+    }
+
+    pub fn is_remark(&self, column: usize) -> bool {
+        column < 64 && self.remarks >> column & 1 == 1
     }
 
     /// Whether a comment or a title is a list of columns that has the amount or the tag elsewhere.

@@ -2,6 +2,7 @@
 
 mod books;
 mod columns;
+mod numbered;
 mod orders;
 mod payroll;
 mod plan;
@@ -19,11 +20,12 @@ use tessel_node::files::{self, Draft};
 use tessel_protocol::Receipt;
 
 use crate::journal::{Journal, Places};
+use crate::orders::Fees;
 use crate::printout::{Format, Printout};
 use crate::remote::{Remote, diagnose};
 use crate::send::{Books, JOURNAL_VARIABLE};
-use crate::wallet::Named;
-use orders::Order;
+use crate::wallet::Source;
+use orders::{File, Order};
 use payroll::Payroll;
 use plan::Planner;
 use progress::Progress;
@@ -31,14 +33,15 @@ use sending::{Rest, Sender};
 
 /// Pay each row of a CSV file once, and verify every receipt.
 ///
-/// A row is id,to,amount or id,to,amount,tag. A header may name these columns in any order, among others. The whole
-/// file, and the wallet's funds, are checked before anything is paid.
+/// Under the header order,to,amount,tag each row is one of the account's numbered orders, which the chain pays once,
+/// from whichever machines. The tag is optional, and the columns may come in any order, among others. The whole file is
+/// read before anything is paid, and then no row holds up another.
 ///
-/// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left. An id is
-/// paid once, whichever file or `tessel send --id` names it, so never use one for another payment.
+/// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left.
 ///
-/// That rests on the journal of `tessel send`. If the wallet has made a payment that the journal lacks, and a row is
-/// equal to it, nothing is paid.
+/// With a column `id`, or with no header, a row is id,to,amount or id,to,amount,tag, and an id is any name. It is paid
+/// once, whichever file or `tessel send --id` names it. That rests on the journal of `tessel send`. Nothing is paid if
+/// the funds are short, or if a row is equal to a payment of the wallet that the journal lacks.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The payments, up to a million.
@@ -46,9 +49,8 @@ pub struct Arguments {
     file: PathBuf,
     #[command(flatten)]
     remote: Remote,
-    /// The payer: a key file, or dev:K for development wallet K.
-    #[arg(long, value_name = "WALLET")]
-    from: String,
+    #[command(flatten)]
+    source: Source,
     /// Keep the journal in this folder alone. [default: KEY_FILE.signed and ~/.local/state/tessel]
     #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
     journal: Option<PathBuf>,
@@ -62,7 +64,7 @@ pub struct Arguments {
     // each new file. See journal/151.
     #[arg(long, conflicts_with = "receipts")]
     check: bool,
-    /// Once all are paid, write a new file with each row's id and receipt, as JSON on a line.
+    /// Once all are paid, write a new file with each row's id or order, and its receipt, as JSON on a line.
     #[arg(long, value_name = "FILE")]
     receipts: Option<PathBuf>,
     /// Give up once no row has been paid for this long.
@@ -73,15 +75,23 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, format: Format) -> Result<Printout> {
         const UNSENT: &str = "nothing was sent";
-        let from = Named::parse(&self.from).context("--from")?;
-        let (payer, nodes) =
-            (from.open().context("--from")?, self.remote.connect_within(self.timeout).await?);
+        let (from, payer) = self.source.open()?;
+        let nodes = self.remote.connect_within(self.timeout).await?;
         let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
-        let prepare = async {
+        let read = || {
             from.check_on(chain)?;
-            let entries = orders::read(&self.file, chain, payer.address())?;
-            self.receipts.as_deref().map(begin_receipts).transpose()?;
-            let places = Places { chain: chain.id(), wallet: payer.address() };
+            let file = orders::read(&self.file, chain, payer.account)?;
+            self.receipts.as_deref().map(begin_receipts).transpose().map(|_| file)
+        };
+        let entries = match read().context(UNSENT)? {
+            File::Named(entries) => entries,
+            File::Numbered(rows) => {
+                let payer = Fees { fee: None, max_fee: self.max_fee }.apply(payer.payer(&nodes));
+                return Ok(self.pay_numbered(rows, payer, &nodes, format).await?.on(chain));
+            }
+        };
+        let prepare = async {
+            let places = Places { chain: chain.id(), wallet: payer.account };
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;
             journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;

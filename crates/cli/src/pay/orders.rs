@@ -2,7 +2,7 @@
 //!
 //! A row is never passed over if it might have been meant as one, and never read as one if it might not.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,9 +10,10 @@ use csv::StringRecord;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tessel_node::files;
-use tessel_protocol::{Address, Chain, Hash};
+use tessel_protocol::{Address, Chain, Hash, Payee, Serial};
 
 use super::columns::Columns;
+use super::numbered;
 use crate::journal::{self, Journal, Terms, Wanted};
 use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number};
 use crate::wallet::{self, Named};
@@ -23,8 +24,10 @@ const FORM: &str = "id,to,amount or id,to,amount,tag";
 const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 const MARKED: &str =
     "it may be a comment, or a payment; delete the row if it is paid or is not to be, and otherwise its mark";
-const CUT_SHORT: &str =
-    "so the file may have been cut short; get all of it, or if this is all, add a line break after it";
+const CUT_SHORT: &str = "it has no end, and fewer cells than the line above, so the file may have been cut short; get \
+    all of it, or if this is all, add a line break after it";
+const ROUNDED: &str = "every long number ends in zeros, as if a spreadsheet had rounded it; format that column as text \
+    and fill it again from its source, or if they are exact, put + before one";
 const AS_TEXT: &str = "format that column as text, and fill it again from its source";
 
 /// `Id` is `()` until the journal has been asked.
@@ -37,14 +40,21 @@ pub struct Order<Id = Hash> {
 
 pub struct Entries {
     orders: Vec<Order<()>>,
-    /// Whether the file ends where more of an id, an amount or a tag may be missing.
-    is_open_ended: bool,
+    /// The rows that are paid only if the journal has their ids already, and why.
+    doubts: Vec<(usize, &'static str)>,
+}
+
+pub enum File {
+    Named(Entries),
+    Numbered(numbered::Rows),
 }
 
 /// A row, before its payee's address is worked out.
 struct Row {
     line: usize,
+    /// An id as it is written, or an order's number in its shortest form.
     name: String,
+    may_be_rounded: bool,
     /// The wallet in a column `from`, if that names one.
     from: Option<Named>,
     to: Named,
@@ -53,15 +63,9 @@ struct Row {
     cells: usize,
     /// The column whose number may have a comma in it, and go on in the next cell.
     split: Option<usize>,
-    end: End,
-}
-
-/// What shows that a row's last cell is whole.
-#[derive(PartialEq)]
-enum End {
-    Line,
-    Quote,
-    Open,
+    /// The row's first cell, if that begins as a comment does.
+    mark: Option<String>,
+    has_line_break: bool,
 }
 
 #[derive(Default)]
@@ -80,24 +84,33 @@ fn at(path: &Path, line: usize) -> String {
     format!("{}, line {line}", path.display())
 }
 
-pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<Entries> {
+pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<File> {
     let text = files::read_up_to(path, files::LARGE)?;
     let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
     let Some(last) = rows.last() else {
         bail!("{} orders no payment; write a row of {FORM} for each", path.display())
     };
     let narrowest = rows.iter().min_by_key(|row| row.cells).unwrap_or(last);
-    let mut lines = HashMap::new();
+    let (mut lines, is_numbered) = (HashMap::new(), columns.is_some_and(|it| it.is_numbered));
     for row @ Row { name, line, .. } in &rows {
         check_commas(row, narrowest, columns).with_context(|| at(path, *line))?;
         if let Some(first) = lines.insert(journal::plain(name), line) {
-            bail!("{}: line {first} has this id too; give each payment its own", at(path, *line));
+            bail!(
+                "{}: line {first} has this {} too; give each payment its own",
+                at(path, *line),
+                if is_numbered { "number" } else { "id" }
+            );
         }
     }
     drop(lines);
-    let Columns { id, amount, tag, .. } = columns.unwrap_or(Columns::USUAL);
-    let whole_cells = last.cells - usize::from(last.end == End::Open);
-    let is_open_ended = last.end != End::Line && id.max(amount).max(tag.unwrap_or(0)) >= whole_cells;
+    let mut doubts = Vec::from_iter(comments(&rows, columns.is_some()).map(|row| (row, MARKED)));
+    let usual_cells = rows.iter().nth_back(1).map_or(columns.map_or(0, |it| it.all), |it| it.cells);
+    doubts.extend((!last.has_line_break && last.cells < usual_cells).then_some((rows.len() - 1, CUT_SHORT)));
+    // A tenth of all long numbers end in a zero by chance, but all do once a spreadsheet has saved them.
+    let mut long = rows.iter().positions(|it| is_numbered && it.name.len() > table::SPREADSHEET_DIGITS);
+    if long.clone().count() > 1 && long.clone().all(|row| rows[row].may_be_rounded) {
+        doubts.extend(long.next().map(|row| (row, ROUNDED)));
+    }
     let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
         ensure!(
             from.and_then(|it| it.address().ok()).is_none_or(|it| it == payer),
@@ -113,28 +126,35 @@ pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<Entries> {
         );
         Ok(Order { line, id: (), name, terms: Terms { to, amount, tag } })
     };
-    let orders = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
-    Ok(Entries { orders, is_open_ended })
+    let orders: Vec<_> = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
+    if !is_numbered {
+        return Ok(File::Named(Entries { orders, doubts }));
+    }
+    if let Some(&(row, doubt)) = doubts.first() {
+        bail!("{}: {doubt}", at(path, orders[row].line));
+    }
+    let numbered = |Order { line, name, terms: Terms { to, amount, tag }, .. }| {
+        let number = str::parse(&name).expect("it was written from a number");
+        (line, tessel_client::Order { number, to: Payee { address: to, tag }, amount })
+    };
+    Ok(File::Numbered(orders.into_iter().map(numbered).collect()))
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
 pub fn identify(
-    Entries { orders, is_open_ended }: Entries,
+    Entries { orders, doubts }: Entries,
     path: &Path,
     journal: &Journal,
     apart: &[String],
 ) -> Result<Vec<Order>> {
     let wanted = orders.iter().map(|it| Wanted { name: &it.name, terms: it.terms });
-    let place = |Order { line, name, .. }: &Order<()>| match is_marked(name) {
-        true => format!("{}: {MARKED}", at(path, *line)),
-        false => at(path, *line),
+    let doubts = BTreeMap::from_iter(doubts);
+    let place = |row: usize| {
+        at(path, orders[row].line) + &doubts.get(&row).map(|it| format!(": {it}")).unwrap_or_default()
     };
-    let ids = journal.identify(&Vec::from_iter(wanted), apart, |row| place(&orders[row]))?;
-    if is_open_ended && let Some((last, (_, false))) = orders.last().zip(ids.last()) {
-        bail!("{}: it has no end, {CUT_SHORT}", at(path, last.line));
-    }
-    for (order, &(_, is_known)) in orders.iter().zip(&ids) {
-        ensure!(is_known || !is_marked(&order.name), place(order));
+    let ids = journal.identify(&Vec::from_iter(wanted), apart, place)?;
+    if let Some(&row) = doubts.keys().find(|&&row| !ids[row].1) {
+        bail!(place(row));
     }
     let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
     Ok(orders.into_iter().zip(ids).map(order).collect())
@@ -145,7 +165,21 @@ fn is_marked(cell: &str) -> bool {
     COMMENT_MARKS.iter().any(|mark| cell.starts_with(mark))
 }
 
-/// `2,500` is two cells only as an amount and a tag that a header names, in a row that is as long as it should be.
+/// The rows whose marks may be there to take them out. Under a header, ids such as `#1001` have theirs by right, unless
+/// others in the file go without.
+fn comments(rows: &[Row], has_header: bool) -> impl Iterator<Item = usize> {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let has_bare_ids = rows.iter().any(|it| it.mark.is_none());
+    let has_bare_numbers = rows.iter().any(|it| it.mark.is_none() && it.name.starts_with(is_digit));
+    let is_an_id = move |id: &str| match id.starts_with(is_digit) {
+        true => !has_bare_numbers,
+        false => !has_bare_ids && id.starts_with(char::is_alphabetic) && id.contains(is_digit),
+    };
+    let is_comment = move |mark: &String| !(has_header && mark.strip_prefix('#').is_some_and(is_an_id));
+    rows.iter().positions(move |it| it.mark.as_ref().is_some_and(is_comment))
+}
+
+/// `2,500` is two cells only if a header names both, the second holds no remarks, and the row is as long as it should be.
 fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<()> {
     let Some(split) = row.split else { return Ok(()) };
     ensure!(
@@ -153,15 +187,14 @@ fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<
         "it has more cells than line {}; if a number has a comma, {PLAIN_DIGITS}, and otherwise give each row as many",
         narrowest.line
     );
-    let Some(Columns { amount, tag, all, .. }) = columns else {
+    let Some(columns) = columns else {
         bail!(
             "its last two cells may be an amount with a comma, or an amount and a tag; for the first, {PLAIN_DIGITS}, \
              and for the second, begin the file with the line id,to,amount,tag"
         )
     };
-    let is_amount_and_tag = (amount, tag) == (split, Some(split + 1));
     ensure!(
-        is_amount_and_tag && row.cells >= all,
+        row.cells >= columns.all && !columns.is_remark(split + 1),
         "cells {} and {} may be one number with a comma; if so, {PLAIN_DIGITS}, and if not, put the second in quotes, \
          or move its column",
         split + 1,
@@ -224,7 +257,7 @@ impl Table for Rows {
         }
         if let (None, Some(strange)) = (self.columns, self.strange) {
             bail!(
-                "no header above it names the columns id, to and amount, and line {strange} may be a payment or a header; \
+                "no header above it names the columns order or id, to and amount, and line {strange} may be a payment or a header; \
                  mend that line, or delete it"
             );
         }
@@ -241,12 +274,13 @@ impl Table for Rows {
             "it has more cells than the {} expected; if text has a comma, quote it, and if a number has, {PLAIN_DIGITS}",
             columns.all
         );
-        let to = Named::parse(to).context("the payee")?;
         let amount =
             amount.with_context(|| format!("the amount is not a whole number below 2^64; {PLAIN_DIGITS}"))?;
         [cell(columns.amount), tag].into_iter().try_for_each(table::check_exact)?;
-        let tag = read_tag(tag)?;
-        check_name(name)?;
+        let (to, tag) = Named::payee(to, read_tag(tag)?).context("the payee")?;
+        let may_be_rounded = table::may_be_rounded(name);
+        let name =
+            if columns.is_numbered { read_number(name)?.to_string() } else { check_name(name)?.into() };
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
         let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
         let may_split = |column| match source.comma_after(row, column) {
@@ -255,13 +289,22 @@ impl Table for Rows {
             comma => comma.is_some(),
         };
         let split = numbers.find(|&column| may_split(column) && columns.fit_if_joined(row, column));
-        let end = match source.text.chars().next_back() {
-            Some('\n') => End::Line,
-            Some('"') => End::Quote,
-            _ => End::Open,
-        };
         let from = columns.from.and_then(|column| Named::parse(cell(column)).ok());
-        self.rows.push(Row { line, name: name.into(), from, to, amount, tag, cells: row.len(), split, end });
+        let (cells, has_line_break) = (row.len(), source.text.ends_with('\n'));
+        let mark = is_marked(cell(first)).then(|| journal::plain(cell(first)));
+        self.rows.push(Row {
+            line,
+            name,
+            may_be_rounded,
+            from,
+            to,
+            amount,
+            tag,
+            cells,
+            split,
+            mark,
+            has_line_break,
+        });
         Ok(())
     }
 
@@ -270,8 +313,18 @@ impl Table for Rows {
     }
 }
 
+/// Zeros before it, a `#` and an export's `="17"` change no number, so none of these can pay one twice.
+fn read_number(cell: &str) -> Result<u64> {
+    ensure!(!has_exponent(cell), "the order's number has been rounded by a spreadsheet; {AS_TEXT}");
+    let digits = cell.trim_start_matches(['#', '=', '"', '\'']).trim_end_matches('"');
+    table::check_exact(digits)?;
+    whole_number(digits).filter(|&number| number <= Serial::LAST_ORDER).with_context(|| {
+        format!("the order is not a whole number below 2^63; {PLAIN_DIGITS}, or call the column `id` if it holds names")
+    })
+}
+
 /// An id that saving has changed would be paid again.
-fn check_name(name: &str) -> Result<()> {
+fn check_name(name: &str) -> Result<&str> {
     ensure!(!name.is_empty(), "it has no id, by which it is paid only once");
     ensure!(
         !(name.contains('.') && whole_number(name).is_some()),
@@ -287,5 +340,5 @@ fn check_name(name: &str) -> Result<()> {
         "the id has a line break or a control character; take that out"
     );
     ensure!(!has_exponent(name), "the id looks like a long number that a spreadsheet has rounded; {AS_TEXT}");
-    Ok(())
+    Ok(name)
 }

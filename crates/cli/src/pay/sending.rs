@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use tessel_client::{Client, Error, Nodes, Outcome, Settlement, Ticket};
-use tessel_protocol::{Chain, SignedTransfer, Transfer, Wallet};
+use tessel_protocol::{Chain, SignedTransfer, Transfer};
 use tokio::time::{sleep, timeout};
 
 use super::books;
@@ -19,6 +19,7 @@ use super::plan::{Plan, Planner, Proved, Step};
 use super::progress::Progress;
 use crate::journal::{BatchSigner, Terms};
 use crate::send::present_slot;
+use crate::wallet::Signer;
 
 /// How many transfers are signed and noted together, and how many may be on their way: two seconds of a full chain.
 const BATCH: usize = 1_000;
@@ -35,7 +36,7 @@ pub struct Sender<'a> {
     pub payroll: Payroll<'a>,
     pub planner: Planner,
     pub signer: BatchSigner<'a>,
-    pub payer: Wallet,
+    pub payer: Signer,
     pub progress: Progress,
     pub reconciled: u64,
     /// Whether to stop once it is known what the rest costs.
@@ -55,7 +56,7 @@ impl Sender<'_> {
     pub async fn run(&mut self, all: &Nodes, give_up: Duration) -> Result<Rest> {
         let (mut nodes, mut last_paid, mut latest) = (all.clients().to_vec(), Instant::now(), None);
         if nodes.len() > 1 && self.payroll.unpaid().next().is_some() {
-            latest = within(give_up, Proved::latest(all, self.payer.address(), last_paid + give_up)).await?;
+            latest = within(give_up, Proved::latest(all, self.payer.account, last_paid + give_up)).await?;
         }
         let (mut failures, mut refusals) = (0, 0);
         while self.payroll.unpaid().next().is_some() {
@@ -97,7 +98,7 @@ impl Sender<'_> {
         patience: Duration,
     ) -> Result<Rest> {
         let began = Instant::now();
-        let payer = within(patience, Proved::at(node, self.payer.address())).await??;
+        let payer = within(patience, Proved::at(node, self.payer.account)).await??;
         if payer.account.nonce < self.payroll.next_nonce || latest.is_some_and(|it| payer.is_outdated_by(it))
         {
             return Err(not_yet("the node is behind").into());

@@ -1,10 +1,10 @@
 //! Sending one signed transfer, and saying what came of it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 use tessel_client::{Client, Error, Nodes, Outcome, Problem, Settlement, Verifier};
 use tessel_protocol::{FailureProof, Receipt, SignedTransfer, Transfer};
 
@@ -20,7 +20,7 @@ pub struct Delivery {
     /// Save the receipt, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// If the transfer fails for good, save the proof of that.
+    /// If a transfer with no --order fails for good, save the proof of that.
     #[arg(long, value_name = "FILE")]
     failure: Option<PathBuf>,
 }
@@ -96,21 +96,33 @@ impl Delivery {
 
     /// There is no wait if an earlier command signed the transfer.
     pub fn paid(&self, receipt: Receipt, verifier: &Verifier, waited: Option<Duration>) -> Result<Printout> {
-        let (transfer, epoch) = (receipt.transfer, receipt.finality.header.epoch());
-        let (receipt, chain) =
-            (Receipt { handovers: verifier.handovers(epoch), ..receipt }, &verifier.chain_in(epoch)?);
-        save(self.receipt.as_deref(), &receipt).with_context(|| explain::paid(transfer.id()))?;
         let when = waited
-            .map_or("An earlier run signed this payment, and no second was made.".into(), |it| {
-                format!("Final after {:.1} s.", it.as_secs_f64())
+            .map_or("An earlier run signed this payment, and no second was made. ".into(), |it| {
+                format!("Final after {:.1} s. ", it.as_secs_f64())
             });
-        let json = json!({
-            "id": transfer.id(),
-            "transfer": transfer,
-            "wait_ms": waited.unwrap_or_default().as_millis() as u64,
-            "earlier": waited.is_none(),
-        });
-        let text = format!("{when} {}", explain::receipt(&receipt, chain));
-        Ok(explain::outcome(text, json, &Outcome::Finalized { receipt: receipt.into() }).on(chain))
+        let json =
+            json!({ "wait_ms": waited.unwrap_or_default().as_millis() as u64, "earlier": waited.is_none() });
+        self.show(receipt, verifier, &when, json)
     }
+
+    pub fn show(&self, receipt: Receipt, verifier: &Verifier, before: &str, json: Value) -> Result<Printout> {
+        let printout = show(receipt, verifier, self.receipt.as_deref(), before, json)?;
+        Ok(printout.on(verifier.chain()))
+    }
+}
+
+/// Saves a verified receipt if there is a `file`, and adds it to a text and to some JSON.
+pub fn show(
+    receipt: Receipt,
+    verifier: &Verifier,
+    file: Option<&Path>,
+    before: &str,
+    mut json: Value,
+) -> Result<Printout> {
+    let (transfer, epoch) = (receipt.transfer, receipt.finality.header.epoch());
+    let receipt = Receipt { handovers: verifier.handovers(epoch), ..receipt };
+    save(file, &receipt).with_context(|| explain::paid(transfer.id()))?;
+    (json["id"], json["transfer"]) = (json!(transfer.id()), json!(transfer));
+    let text = format!("{before}{}", explain::receipt(&receipt, &verifier.chain_in(epoch)?));
+    Ok(explain::outcome(text, json, &Outcome::Finalized { receipt: receipt.into() }))
 }

@@ -20,11 +20,11 @@ pub struct Intent {
 
 impl Arguments {
     pub(super) fn intent(&self, wallet: Address, terms: Terms, key_file: Option<&Path>) -> Result<Intent> {
-        if self.id.is_some() || self.nonce.is_some() {
+        if self.id.is_some() || self.nonce.is_some() || self.order.is_some() {
             return Ok(Intent::default());
         }
         let parents = parents(key_file, self.journal.as_deref());
-        let bid = Bid { fee: self.fee.unwrap_or(0), again: self.again };
+        let bid = Bid { fee: self.fees.fee.unwrap_or(0), again: self.again };
         let running = Running::announce(wallet, terms, bid, parents.clone());
         let open = || Journal::plain_tries(wallet, terms, &parents);
         // A try that is open both before and after no command is seen to run has been left by its own.

@@ -9,16 +9,18 @@ mod turn;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use tessel_client::Order;
 use tessel_node::now;
-use tessel_protocol::{Chain, Slot};
+use tessel_protocol::{Chain, Payee, Slot};
 
 use crate::journal::{self, Journal, Places, Terms};
 use crate::keyfile::KeyFile;
+use crate::orders::{self, Fees};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
-use crate::wallet::{self, Named};
+use crate::wallet::{self, Named, Signer, Source};
 use crate::{fees, request};
-pub use delivery::{Delivery, Sent};
+pub use delivery::{Delivery, Sent, show};
 use payment::Payment;
 
 pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
@@ -28,10 +30,13 @@ pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
 /// Exits 0 only with a verified receipt. Unless it is proved to have failed, the transfer may still be paid,
 /// even if the node refused it.
 ///
-/// In a script, give each payment an --id. It is then paid once, however often the command is run. Without one,
-/// if an equal payment was made and no command has shown its end, this pays nothing and fails, unless you give --again.
+/// In a script, give each payment an --order. The chain then pays it once, however often the command is run and on
+/// whichever machines. The account must allow that first, with `tessel account set --orders`.
 ///
-/// Both rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. An --id is refused if the wallet
+/// An --id does the same for any name, on one machine. With neither, if an equal payment was made and no command has
+/// shown its end, this pays nothing and fails, unless you give --again.
+///
+/// Those two rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. An --id is refused if the wallet
 /// has made an equal payment that this journal lacks. Commands on two machines need one --journal, or a --nonce each.
 ///
 /// Give several nodes, and it also calls the next as soon as one is down, silent, or slow to get it paid.
@@ -39,30 +44,28 @@ pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
 pub struct Arguments {
     #[command(flatten)]
     remote: Remote,
-    /// The payer: a key file, or dev:K for development wallet K.
-    #[arg(long, value_name = "WALLET")]
-    from: String,
+    #[command(flatten)]
+    source: Source,
     /// A payee's request, or a file that holds one. It gives the payee, the amount and the tag.
     #[arg(long, value_name = "URI", conflicts_with_all = ["to", "tag"])]
     request: Option<String>,
-    /// The payee: an address, a key file, or dev:K.
+    /// The payee: an address, which may carry its tag, a key file, or dev:K.
     #[arg(long, value_name = "WALLET", required_unless_present = "request")]
     to: Option<String>,
     /// What the payee gets. A request for another amount is refused.
     #[arg(long, required_unless_present = "request")]
     amount: Option<u64>,
-    /// What is burned on top of that: exactly this, whatever the node says. [default: the chain's least
-    /// fee, plus its opening fee unless the node proves that the payee has an account; or what the
-    /// node says would get in, if blocks are full]
-    #[arg(long)]
-    fee: Option<u64>,
-    /// The most to burn, even with --fee. [default: ten times the fee for paying a new account]
-    #[arg(long)]
-    max_fee: Option<u64>,
+    #[command(flatten)]
+    fees: Fees,
     /// A number for the payee, such as the one by which an exchange knows your account.
     #[arg(long)]
     tag: Option<u64>,
-    /// Your name for this payment, such as an order's number. The wallet pays once for it.
+    /// The payment's number among the account's orders. A repeat gets the first payment's receipt, and one with another
+    /// payee, amount or tag is refused.
+    #[arg(long, value_name = "N", value_parser = orders::number())]
+    #[arg(conflicts_with_all = ["id", "again", "nonce", "reconciled", "apart_from", "valid_for", "failure"])]
+    order: Option<u64>,
+    /// Your name for this payment. The wallet pays once for it.
     #[arg(long, value_name = "NAME", value_parser = payment_name)]
     id: Option<String>,
     /// Pay although an equal payment, whose end no command saw, has been or may be paid.
@@ -103,18 +106,20 @@ pub struct Books {
 
 impl Arguments {
     pub async fn run(self, format: Format) -> Result<Printout> {
-        let from = Named::parse(&self.from).context("--from")?;
+        let (from, account) = self.source.parse()?;
         let request = self.request.as_deref().map(|it| request::read(it, self.amount)).transpose()?;
         let (payee, amount, tag) = match request {
             Some(request) => (Named::Address(request.to), request.amount, request.tag),
             None => {
-                (Named::parse(self.to.as_deref().unwrap_or_default()).context("--to")?, self.amount, self.tag)
+                let (payee, tag) =
+                    Named::payee(self.to.as_deref().unwrap_or_default(), self.tag).context("--to")?;
+                (payee, self.amount, tag)
             }
         };
         let amount = amount.context("the request leaves the amount to you; give --amount")?;
         // A pipe can be read only once.
         let key = from.file().map(KeyFile::read).transpose().context("--from")?;
-        let wallet = key.as_ref().map_or_else(|| from.address(), |key| Ok(key.address()))?;
+        let wallet = account.or(key.as_ref().map(KeyFile::address)).map_or_else(|| from.address(), Ok)?;
         let to = payee.address().context("--to")?;
         ensure!(
             !to.is_weak(),
@@ -122,18 +127,31 @@ impl Arguments {
         );
         let terms = Terms { to, amount, tag };
         let mut intent = self.intent(wallet, terms, from.file()).context("nothing was sent")?;
-        let payer =
+        let key =
             key.map_or_else(|| from.open(), |key| key.wallet(crate::passwords::of)).context("--from")?;
+        let payer = Signer { key, account: wallet };
         self.delivery.check()?;
         let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
-        let prepare = async {
+        let check = || {
             request.map_or(Ok(()), |request| request.check_on(chain))?;
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
-            wallet::check_payee(to, chain)?;
-            if let Some(fee) = self.fee.filter(|&fee| fee > fees::ceiling(chain, self.max_fee)) {
+            wallet::check_payee(to, chain)
+        };
+        check().context("nothing was sent")?;
+        if let Some(number) = self.order {
+            let order = Order { number, to: Payee { address: to, tag }, amount };
+            return orders::send(self.fees.apply(payer.payer(&nodes)), order, &nodes, &self.delivery, format)
+                .await;
+        }
+        let prepare = async {
+            if let Some(fee) = self.fees.fee.filter(|&fee| fee > fees::ceiling(chain, self.fees.max_fee)) {
                 // A handover may have raised the fees since the genesis.
-                fees::check(fee, &nodes.ask(deadline, |client| client.present_chain()).await?, self.max_fee)?;
+                fees::check(
+                    fee,
+                    &nodes.ask(deadline, |client| client.present_chain()).await?,
+                    self.fees.max_fee,
+                )?;
             }
             let places = Places { chain: chain.id(), wallet };
             let is_optional = self.id.is_none() && self.nonce.is_some();

@@ -89,7 +89,7 @@ impl Payment<'_> {
         }
         let may_replace =
             !again && self.owner == Owner::Plain && other.owner == Owner::Plain && standing.is_live(other);
-        if may_replace && Some(transfer.fee) < self.arguments.fee {
+        if may_replace && Some(transfer.fee) < self.arguments.fees.fee {
             return Ok(Verdict::Replace);
         }
         let kept_for_later = self.deadline.saturating_duration_since(Instant::now()) / 2;

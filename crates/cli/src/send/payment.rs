@@ -7,13 +7,14 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_client::Nodes;
-use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
+use tessel_protocol::{Receipt, Slot, Transfer};
 
 use super::delivery::Sent;
 use super::intent::Intent;
 use super::{Arguments, present_slot};
 use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, outside_advice};
 use crate::printout::{Format, Printout};
+use crate::wallet::Signer;
 use crate::{explain, fees};
 
 pub const AGAIN: &str = "to pay once more, give --again";
@@ -22,7 +23,7 @@ const SURELY_LATER: Duration = Duration::from_secs(60);
 
 pub struct Payment<'a> {
     pub arguments: &'a Arguments,
-    pub payer: Wallet,
+    pub payer: Signer,
     pub terms: Terms,
     pub owner: Owner,
     pub resumed: Vec<Try>,
@@ -142,7 +143,11 @@ impl Payment<'_> {
         let present = draft.last_valid_slot - self.arguments.valid_for;
         let is_as_good =
             |it: &Transfer| (it.nonce, it.fee) == (draft.nonce, draft.fee) && it.last_valid_slot > present;
-        match own.iter().any(|it| is_as_good(&it.signed.transfer)) || !self.has_turn {
+        // One that an earlier spending key has signed is of no use.
+        let signer = self.payer.spending_key();
+        match own.iter().any(|it| it.signed.signer == signer && is_as_good(&it.signed.transfer))
+            || !self.has_turn
+        {
             true => self.report(refused),
             false => self.try_anew(Some(draft.nonce), own).await,
         }
@@ -151,7 +156,7 @@ impl Payment<'_> {
     /// Fails unless the live tries may be sent. Returns a new one to send first, if `--fee` asks for that.
     async fn prepare_to_resend(&self, own: &[Try], standing: &Standing) -> Result<Option<Try>> {
         let live = Vec::from_iter(own.iter().filter(|it| standing.is_live(it)).map(|it| it.signed.transfer));
-        let (nonce, fee) = (live[0].nonce, self.arguments.fee);
+        let (nonce, fee) = (live[0].nonce, self.arguments.fees.fee);
         ensure!(
             live.iter().all(|it| it.nonce == nonce),
             "nothing new was sent: this payment has tries with different nonces, and either may be on its way; run \
@@ -171,7 +176,7 @@ impl Payment<'_> {
     /// With the slot of the nodes' latest proof. That may be older than a receipt which the journal has had, as when one
     /// URL leads to several nodes.
     async fn next_nonce(&self) -> Result<(u64, Option<Slot>)> {
-        let (proved, slot) = self.nodes.next_nonce(self.payer.address(), self.deadline).await?;
+        let (proved, slot) = self.nodes.next_nonce(self.payer.account, self.deadline).await?;
         let Some((unpaid, noted)) = self.journal.least_unpaid_nonce()?.filter(|it| it.0 > proved) else {
             return Ok((proved, slot));
         };
@@ -287,7 +292,7 @@ impl Payment<'_> {
 
     /// A transfer with this nonce, or else with the payer's next.
     async fn draft(&self, nonce: Option<u64>) -> Result<Transfer> {
-        let (Self { nodes, deadline, arguments, .. }, from) = (self, self.payer.address());
+        let (Self { nodes, deadline, arguments, .. }, from) = (self, self.payer.account);
         let Terms { to, amount, tag } = self.terms;
         // This comes first, since it leaves a stale node, whose fees may be old.
         let (nonce, proved) = match nonce {
@@ -295,8 +300,8 @@ impl Payment<'_> {
             None => self.next_nonce().await?,
         };
         // Asking for the fee may bring handovers, and with them other fees.
-        let most = || fees::ceiling(&nodes.home().verifier().latest(), arguments.max_fee);
-        let fee = match arguments.fee {
+        let most = || fees::ceiling(&nodes.home().verifier().latest(), arguments.fees.max_fee);
+        let fee = match arguments.fees.fee {
             Some(fee) => fee,
             None => nodes.ask(*deadline, |client| client.fee_within(to, most())).await?,
         };
@@ -317,7 +322,7 @@ impl Payment<'_> {
     /// One whose fee is more than this command may burn is only looked up.
     async fn resend(&self, one: &Try) -> Result<Sent> {
         let transfer = one.signed.transfer;
-        if transfer.fee > fees::ceiling(&self.nodes.home().verifier().latest(), self.arguments.max_fee) {
+        if transfer.fee > fees::ceiling(&self.nodes.home().verifier().latest(), self.arguments.fees.max_fee) {
             return Ok(Sent::watch(&self.nodes, transfer, self.deadline).await);
         }
         self.journal.note(one).context("nothing new was sent")?;

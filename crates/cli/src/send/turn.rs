@@ -25,13 +25,13 @@ impl Arguments {
         format: Format,
     ) -> Result<Turn> {
         let mut resumed = Vec::new();
-        if self.id.is_some() && self.fee.is_some() {
+        if self.id.is_some() && self.fees.fee.is_some() {
             let owner = self.owner(journal, terms)?;
             resumed = journal.open_tries()?;
             resumed.retain(|it| it.owner == owner && Terms::of(&it.signed.transfer) == terms);
         }
         let hurried =
-            resumed.iter().find(|it| Some(it.signed.transfer.fee) < self.fee).map(|it| it.owner.clone());
+            resumed.iter().find(|it| Some(it.signed.transfer.fee) < self.fees.fee).map(|it| it.owner.clone());
         if self.nonce.is_none() && journal.take_turn(Instant::now()).await.is_err() {
             // A payroll gives an id any nonce, so an id is hurried only while none runs.
             if let Some(Owner::Id(id)) = hurried

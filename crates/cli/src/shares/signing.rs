@@ -44,7 +44,7 @@ impl Share {
             let responses = round.so_far();
             let commitments = self.by_holder(Round::new(folder, "commitment", count).so_far(), transfer)?;
             let is_last = [responses.len(), commitments.len()] == [usize::from(count); 2];
-            let package = SigningPackage::new(commitments, &transfer.id().0);
+            let package = SigningPackage::new(commitments, &transfer.message().0);
             is_last.then(|| self.finish(transfer, &package, &responses, folder)).transpose()
         };
         sign()
@@ -63,7 +63,7 @@ impl Share {
         let place = round.join(&Commitment { transfer, holder, commitments })?;
         let place =
             place.context("it has enough signers already, so take it back to those who are waiting")?;
-        let package = SigningPackage::new(self.by_holder(round.all(), transfer)?, &transfer.id().0);
+        let package = SigningPackage::new(self.by_holder(round.all(), transfer)?, &transfer.message().0);
         let share = round2::sign(&package, &nonces, &self.own).context("a commitment has been replaced")?;
         Ok((place, share))
     }

@@ -58,9 +58,7 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     scene.refuses(&[
         ("id,to,amount\n\"a\",\"dev:1\",\"31", "line 2: a quote opens here and never closes"),
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it has no end"),
-        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it has no end"),
-        ("a,dev:1,25\nb,dev:1,31", "line 2: it has no end"),
-        ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it has no end"),
+        ("id,to,amount,tag\nb,dev:1,31", "line 2: it has no end"),
         ("a,dev:1,25,7\nb,dev:1,31", "line 2: it has no end"),
         ("id,to,amount,note\na,dev:1,2,500\nb,dev:1,3,gift\n", "line 2: cells 3 and 4 may be one number"),
         ("id,to,amount,tag,note\na,dev:1,2000,40,417\n", "line 2: cells 4 and 5 may be one number"),
@@ -80,7 +78,7 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
 }
 
 #[test]
-fn b832_a_file_that_is_cut_anywhere_orders_no_payment_that_the_whole_one_does_not() {
+fn b832_a_file_that_is_cut_before_a_rows_last_cell_orders_no_payment_that_the_whole_one_does_not() {
     let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
     let orders = |text: &str| {
         let checked = shell.output(format!("{} --check --json", scene.pay_file(text)).split(' '), []);
@@ -88,13 +86,24 @@ fn b832_a_file_that_is_cut_anywhere_orders_no_payment_that_the_whole_one_does_no
     };
     for text in [
         "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,4017\n",
-        "\"a\",\"dev:1\",\"25\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
+        "\"a\",\"dev:1\",\"25\",\"7\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
         "to;amount;id;tag;note\ndev:1;31;ab;4017;gift\n",
     ] {
         let whole = orders(text).unwrap();
-        (0..text.len())
+        let cells = |text: &str| text.rsplit('\n').next().unwrap().split([',', ';']).count();
+        (text.find('\n').unwrap()..text.len())
+            .filter(|&end| cells(&text[..end]) < cells(text.trim_end()))
             .for_each(|end| assert!(whole.starts_with(&orders(&text[..end]).unwrap_or_default()), "{end}"));
     }
+}
+
+/// The amount was 3100.
+#[test]
+fn known_b832_a_file_that_is_cut_within_its_last_cell_is_taken_and_the_whole_one_then_pays_no_more() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("a,dev:1,25\nb,dev:1,31"));
+    scene.refuses(&[("a,dev:1,25\nb,dev:1,3100\n", "line 2: this id is for another payment")]);
+    assert_eq!(scene.paid(), [(25, 1), (31, 1)].into());
 }
 
 /// More rows followed.
@@ -256,7 +265,7 @@ fn b1161_a_lost_letter_does_not_pass_for_the_start_of_a_query() {
 #[test]
 fn known_b1161_a_rare_letter_that_is_lost_where_a_query_may_begin_is_paid_again() {
     let scene = Scene::with_wallets(2);
-    for id in ["2027Δt=1", "2027?t=1"] {
+    for id in ["2027元t=1", "2027?t=1"] {
         scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
     }
     assert_eq!(scene.paid(), [(5, 2)].into(), "B1161 is mended: take it out of docs/known-issues.md");
@@ -465,4 +474,64 @@ fn known_b719_a_decimal_comma_before_a_missing_tag_is_read_as_an_amount_and_a_ta
         "12",
         "B719 seems to be mended"
     );
+}
+
+#[test]
+fn b1430_ordinary_files_are_paid() {
+    let scene = &Scene::with_wallets(2);
+    let files = [
+        "id,to,amount\n#1001,dev:1,5\n#1002,dev:1,5\nrefund-7,dev:1,5\n",
+        "id,to,amount\n#INV-1,dev:1,5\n",
+        "to,amount,id\ndev:1,5,#3\ndev:1,5,4\n",
+        "id,to,amount,dept\nd1,dev:1,5,42\nd2,dev:1,5,100\nd3,dev:1,5,HR\n",
+        "id,to,amount\ne1,dev:1,5\ne2,dev:1,5",
+        "id,to,amount,tag\nf1,dev:1,5,7\nf2,dev:1,5,",
+        "g1,dev:1,5",
+        "why so late?,dev:1,5\n",
+    ];
+    files.iter().chain(&files).for_each(|text| _ = scene.shell.ok(&scene.pay_file(text)));
+    scene.refuses(&[
+        ("id,to,amount\n#2001,dev:1,5\n2002,dev:1,5\n", "line 2: it may be a comment"),
+        ("id,to,amount\n#w-1,dev:1,5\nw-2,dev:1,5\n", "line 2: it may be a comment"),
+        ("#2001,dev:1,5\n", "line 1: it may be a comment"),
+        ("id,to,amount\n1001,dev:1,5\n", "this id may be"),
+        ("id,to,amount\n#4,dev:1,5\n", "this id may be"),
+        ("id,to,amount,dept\nh1,dev:1,5,42,7\n", "more cells"),
+        ("id,to,amount,dept\nh1,dev:1,5,42\nh2,dev:1,5\n", "more cells than line 3"),
+        ("why so late,dev:1,5\n", "this id may be"),
+    ]);
+    assert_eq!(scene.paid(), [(5, 15)].into());
+}
+
+/// The SDK's queue is given the same series.
+#[test]
+fn b1430_ids_that_count_up_are_paid_one_by_one_or_in_a_file_though_all_their_terms_are_equal() {
+    let (scene, ids) = (&Scene::with_wallets(2), include_str!("../../../../sdk/test/rewritten-ids.json"));
+    let series: Vec<Vec<String>> =
+        serde_json::from_value(serde_json::from_str::<Value>(ids).unwrap()["series"].take()).unwrap();
+    let count = series.concat().len();
+    for id in series.concat() {
+        scene.shell.ok(&scene.line(&format!("send --to dev:1 --amount 5 --id {id}")));
+    }
+    scene.shell.ok(&scene
+        .pay_file(&String::from_iter((0..300_u64).map(|it| format!("{},dev:1,6\n", 10_u64.pow(17) + it)))));
+    assert_eq!(scene.paid(), [(5, count), (6, 300)].into());
+}
+
+#[test]
+fn b1430_an_id_that_lost_its_last_letter_is_refused_only_for_an_equal_payment() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("café,dev:1,5\n17Б,dev:1,5\n007,dev:1,5\n"));
+    scene.refuses(&[("caf?,dev:1,5\n", "this id may be"), ("17?,dev:1,5\n", "this id may be")]);
+    scene.shell.ok(&scene.pay_file("caf?,dev:1,6\n7,dev:1,6\n"));
+}
+
+/// The last id was 2027011000000009 before it was rounded.
+#[test]
+fn known_b1431_a_rounded_id_that_is_the_next_of_a_count_is_paid_again() {
+    let scene = &Scene::with_wallets(2);
+    for id in [2027011000000008_u64, 2027011000000009, 2027011000000010] {
+        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
+    }
+    assert_eq!(scene.paid(), [(5, 3)].into());
 }

@@ -66,7 +66,7 @@ fn the_guide_works_as_it_is_written() {
     let [checked, paid, text, csv] = &printed[..] else { panic!("{printed:?}") };
     assert!(checked.contains("Nothing was sent") && paid.starts_with("3 of 3 rows are paid"));
     assert_eq!((text.lines().count(), csv.lines().count()), (3, 4));
-    assert!(csv.ends_with(&format!(",{}", 1_000_000_000 - 7_350 - 3)), "{csv}");
+    assert!(csv.ends_with(&format!(",{},", 1_000_000_000 - 7_350 - 3)), "{csv}");
 
     let received = tokio::runtime::Runtime::new()
         .unwrap()

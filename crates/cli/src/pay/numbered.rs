@@ -1,0 +1,148 @@
+//! Paying a file of numbered orders. The chain knows which are paid, so this keeps nothing.
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use serde_json::json;
+use tessel_client::{Error, Nodes, Order, Paid, PayError, Payer};
+use tessel_protocol::Receipt;
+
+use super::progress::Progress;
+use super::{Arguments, begin_receipts};
+use crate::orders::status_of;
+use crate::printout::{Format, Printout};
+
+/// So many of the rows that are not paid are named in the text. The JSON has all.
+const MOST_NAMED: usize = 10;
+
+/// Each order, with its line.
+pub type Rows = Vec<(usize, Order)>;
+
+impl Arguments {
+    pub(super) async fn pay_numbered(
+        &self,
+        rows: Rows,
+        payer: Payer,
+        nodes: &Nodes,
+        format: Format,
+    ) -> Result<Printout> {
+        let (began, patience) = (Instant::now(), Duration::from_secs(self.timeout.into()));
+        let total: u128 = rows.iter().map(|(_, order)| u128::from(order.amount)).sum();
+        let about = format!("Rows in the file: {}, for {total} units.", rows.len());
+        if self.check {
+            return check(&rows, &about, total, &payer, nodes, began + patience).await;
+        }
+        format.progress(&format!("{about} Paying those that are not paid yet..."));
+        let draft = self.receipts.as_deref().map(begin_receipts).transpose()?;
+        let mut file = draft.as_ref().map(|it| BufWriter::new(it.file()));
+        let mut progress = Progress::new(0, rows.len(), format);
+        let (mut paid, mut earlier, mut failures) = (0, 0, BTreeMap::new());
+        let mut ends = pin!(payer.pay_all(rows.iter().map(|(_, order)| *order), patience));
+        while let Some((order, end)) = ends.next().await {
+            match end {
+                Ok(Paid { receipt, is_repeat }) => {
+                    (paid, earlier) = (paid + 1, earlier + usize::from(is_repeat));
+                    progress.show(paid);
+                    let Some(file) = &mut file else { continue };
+                    let handovers = nodes.home().verifier().handovers(receipt.finality.header.epoch());
+                    let line = json!({ "order": order.number.to_string(), "receipt": Receipt { handovers, ..receipt } });
+                    writeln!(file, "{line}").context("cannot write --receipts; run this command again")?;
+                }
+                Err(error) => {
+                    // Every later row would wait as long, or meet the same fork or the same refusal.
+                    let is_hopeless = match &error {
+                        PayError::Undecided(Error::Forked(_)) => true,
+                        PayError::Refused(it)
+                            if ["no_orders", "old_rules", "not_spending_key"].contains(&&*it.code) =>
+                        {
+                            true
+                        }
+                        PayError::Undecided(_) | PayError::Refused(_) => {
+                            progress.last_change().elapsed() >= patience
+                        }
+                        PayError::OtherTerms(_) | PayError::Cancelled(_) => false,
+                    };
+                    failures.insert(order.number, error);
+                    if is_hopeless {
+                        break;
+                    }
+                }
+            }
+        }
+        drop(progress);
+        file.map(|mut it| it.flush())
+            .transpose()
+            .context("cannot write --receipts; run this command again")?;
+        if paid == rows.len() {
+            draft
+                .map(|it| it.create())
+                .transpose()
+                .context("every row is paid, but --receipts cannot be written")?;
+        }
+
+        let seconds = began.elapsed().as_secs_f64();
+        let mut text = format!(
+            "{paid} of {} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.",
+            rows.len(),
+            paid - earlier
+        );
+        let failed =
+            rows.iter().filter_map(|(line, order)| Some((line, order.number, failures.get(&order.number)?)));
+        text.extend(
+            failed
+                .clone()
+                .take(MOST_NAMED)
+                .map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}")),
+        );
+        let ended = failures
+            .values()
+            .filter(|it| matches!(it, PayError::OtherTerms(_) | PayError::Cancelled(_)))
+            .count();
+        if let open @ 1.. = rows.len() - paid - ended {
+            text += &format!(
+                "\n{open} rows have no proved end, and may be paid; run this command again, which pays none twice."
+            );
+        }
+        let unpaid = failed.map(|(_, number, why)| json!({ "order": number.to_string(), "status": status_of(why), "error": why.to_string() }));
+        let json = json!({
+            "rows": rows.len(),
+            "paid": paid,
+            "earlier": earlier,
+            "amount": total.to_string(),
+            "unpaid": Vec::from_iter(unpaid),
+            "wait_ms": began.elapsed().as_millis() as u64,
+        });
+        Ok(Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows.len()).into()))
+    }
+}
+
+/// Only sending a row shows whether it is paid, so this cannot say what the rest would cost.
+async fn check(
+    rows: &Rows,
+    about: &str,
+    total: u128,
+    payer: &Payer,
+    nodes: &Nodes,
+    deadline: Instant,
+) -> Result<Printout> {
+    let proof = nodes.ask(deadline, |node| node.account_proof(payer.account())).await?;
+    let proof = proof.context("the node says that the wallet was never paid")?;
+    ensure!(
+        proof.settings.is_some_and(|it| it.policy.takes_orders),
+        "the wallet does not take orders; its own key can allow them with `tessel account set --orders`"
+    );
+    let balance = proof.account.balance;
+    let short =
+        if total > balance.into() { ", which is too little unless some are paid already" } else { "" };
+    let orders = rows.iter().map(|(_, Order { number, to, amount })| {
+        json!({ "order": number.to_string(), "to": to.address, "amount": amount.to_string(), "tag": to.tag.map(|it| it.to_string()) })
+    });
+    Ok(Printout::new(
+        format!("{about} The wallet holds {balance}{short}. Nothing was sent."),
+        json!({ "orders": Vec::from_iter(orders), "amount": total.to_string(), "balance": balance.to_string() }),
+    ))
+}
