@@ -7,24 +7,24 @@ import type { AccountProof, Transfer } from "./formats.js";
 import { withHandovers } from "./handovers.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { verifyAccount, verifyReceipt, verifyReceiptIn } from "./proofs.js";
-import { hasUsed } from "./serial.js";
+import { hasUsed, paysAs, serialOf } from "./serial.js";
 import { breathe } from "./steps.js";
 
-const MAX_BATCH_TRANSFERS = 1000;
+export const MAX_BATCH_TRANSFERS = 1000;
 /** The headers that one batch's receipts should hold together: about 5 MB among 1,200 validators. */
 const BATCH_HEADERS = 4000;
 /** A batch is this many times smaller after one that failed, and at most this many times larger otherwise. */
 const BATCH_FACTOR = 8;
 
 /** The proofs that have passed in one answer, by height. The receipts of a block share one. */
-type Blocks = Map<number, [Chain, Finality]>;
+export type Blocks = Map<number, [Chain, Finality]>;
 
 /** A transfer that is valid for this long after an epoch's end is not of its time. It is half of the usual epoch. */
 const OUTLIVING_MS = 12 * 3_600_000;
 
-/** The receipt in a node's answer about the transfer with this id. */
+/** The receipt in a node's answer about a transfer, or the one with this id. An order's may be that of an earlier signing. */
 export async function receiptOf(
-  id: string,
+  sent: string | Transfer,
   { receipt: json }: Record<string, any>,
   ask: Ask,
   blocks?: Blocks,
@@ -34,8 +34,19 @@ export async function receiptOf(
   const chain = known?.[0] ?? (await ask.complete(json?.finality));
   const receipt = known ? verifyReceiptIn(...known, json) : verifyReceipt(chain, json);
   blocks?.set(receipt.finality.header.height, [chain, receipt.finality]);
-  ensure(transferId(receipt.transfer) === id, "the receipt is for another transfer");
-  if (chain.isRetiredBy(ask.epochs.latest)) {
+  const isOrder = serialOf(receipt.transfer).series === "order";
+  const isSame = (id: string) => transferId(receipt.transfer) === id;
+  ensure(
+    typeof sent === "string"
+      ? isSame(sent)
+      : isOrder
+        ? paysAs(receipt.transfer, sent)
+        : isSame(transferId(sent)),
+    "the receipt is for another transfer",
+  );
+  // No count shows that an order's number is used, and the node has chosen this signing of it.
+  if (chain.isRetiredBy(ask.epochs.latest) && isOrder) await ask.tie(receipt.finality.header);
+  else if (chain.isRetiredBy(ask.epochs.latest)) {
     await checkNonceUsed(receipt.transfer, ask);
     // A rival may have used it.
     const slots = receipt.transfer.last_valid_slot - ask.epochs.chainIn(chain.epoch.number + 1).epoch.slot;
@@ -81,6 +92,11 @@ export class Batches {
     [this.#nodes, this.#waitMs] = [nodes, waitMs];
   }
 
+  /** How many transfers the next batch may have. */
+  get size(): number {
+    return this.#batchSize;
+  }
+
   /** As `Client.sendAll`. */
   async send(
     transfers: SignedTransfer[],
@@ -94,11 +110,11 @@ export class Batches {
       let refusal: string | undefined;
       while (due.length > 0) {
         const batch = due.splice(0, this.#batchSize);
-        const answers = await this.#submit(batch, ask, waitMs);
+        const answers = await this.submit(batch, ask, waitMs);
         const blocks: Blocks = new Map();
         for (const [at, signed] of batch.entries()) {
           if (answers[at]?.status !== "finalized" || !unpaid.has(placeOf(signed))) continue;
-          const receipt = await receiptOf(transferId(signed.transfer), answers[at], ask, blocks);
+          const receipt = await receiptOf(signed.transfer, answers[at], ask, blocks);
           // Another node's turn may have brought it meanwhile.
           if (unpaid.has(placeOf(signed))) onReceipt(receipt);
           unpaid.delete(placeOf(signed));
@@ -150,7 +166,7 @@ export class Batches {
    * leaves them out, so the answer to a full batch can be too long or too slow. Sizes need no trust: the
    * worst that a liar can do is to cost a few more requests.
    */
-  async #submit(transfers: SignedTransfer[], ask: Ask, waitMs: number): Promise<any[]> {
+  async submit(transfers: SignedTransfer[], ask: Ask, waitMs: number): Promise<any[]> {
     const size = this.#batchSize;
     const answer = await ask(`/v1/transfers/batch?wait_ms=${waitMs}`, { transfers }).catch((trouble) => {
       // A wait that is cut short says nothing about the answer's length.

@@ -22,13 +22,14 @@ export type {
 export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
 export { openWallet } from "./keyfile.js";
+export { type NumberedOrder, Payer, type PayerOptions } from "./payer.js";
 export { type PaymentRequest, readRequest, requestQr, requestUri } from "./payment-request.js";
 export { type Expected, verifyFeedBlock } from "./proofs.js";
 export { chainOf, verifyAccount, verifyEvidence, verifyFailure, verifyFeed, verifyReceipt } from "./saved.js";
-export { type Serial, nonceOfOrder, serialOf } from "./serial.js";
+export { type Choice, type Serial, isCancellation, nonceOfOrder, serialOf } from "./serial.js";
 export type { AccountStatement, Posting, Standing } from "./statements/audit.js";
 export type { Period } from "./statements/history.js";
-export { Forked, Problem, Unavailable } from "./trouble.js";
+export { Cancelled, Forked, OtherTerms, Problem, Unavailable } from "./trouble.js";
 export { RemoteWallet, type SignId, type Signer, Wallet, isDevelopment } from "./wallet.js";
 
 // For a verifier that runs elsewhere, such as a contract, and must be handed the bytes that are hashed.

@@ -7,6 +7,6 @@ export { type LoadOptions, loadChain, loadChainAsync, readText } from "./load.js
 export { type Block, Blocked } from "./withdrawals/blocks.js";
 export type { Order } from "./withdrawals/facts.js";
 export { FolderJournal, type Journal, type Pruning } from "./withdrawals/journal.js";
-export { AlreadyPaid, Cancelled, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
+export { AlreadyPaid, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
 export { replaceFile } from "./platform/files.js";
 export { proxyFor } from "./platform/proxy.js";

@@ -5,7 +5,7 @@ import { encodeQR } from "qr";
 import type { Chain } from "./chain.js";
 import { address as Address, Invalid, ensure, isAddress, parse } from "./encoding.js";
 import { requests } from "./proofs.js";
-import { checkNoDevWallet, payee } from "./wallet.js";
+import { checkNoDevWallet, withPayee } from "./wallet.js";
 
 const SCHEME = "tessel:";
 const MAX_LENGTH = 1024;
@@ -22,13 +22,18 @@ export interface PaymentRequest {
 }
 
 /** The URI that asks for this payment on this chain. */
-export function requestUri(chain: Chain, { to, amount, tag, ...others }: PaymentRequest): string {
+export function requestUri(chain: Chain, request: PaymentRequest): string {
+  const { to, amount, tag, ...others } = {
+    ...request,
+    amount: request.amount,
+    ...withPayee({ to: request.to, tag: request.tag }),
+  };
   const [unknown] = Object.keys(others);
   if (unknown !== undefined) throw new TypeError(`a request has to, amount and tag, and no ${unknown}`);
-  checkNoDevWallet(chain, payee(to));
+  checkNoDevWallet(chain, to);
   const given = Object.entries({ amount, tag }).filter(([, value]) => value !== undefined);
   const query = given.map(([name, value]) => `${name}=${number(name, value)}&`).join("");
-  return `${SCHEME}${payee(to)}?${query}chain=${chain.id}`;
+  return `${SCHEME}${to}?${query}chain=${chain.id}`;
 }
 
 /** A request's QR code, as the text of an SVG file, or to print at a terminal. */

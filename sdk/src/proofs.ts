@@ -3,7 +3,7 @@
 
 import { fromHex } from "@exodus/bytes/hex.js";
 
-import { spelled } from "./address.js";
+import { readPayee, spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
@@ -88,9 +88,17 @@ function checkExpected(transfer: Transfer, expected: Expected): void {
     throw new TypeError("give what is expected as an object with from, to, amount or tag");
   for (const name of given) {
     const value = expected[name] as string;
-    const wanted = name === "from" || name === "to" ? spelled(value) : String(value ?? "none");
-    const found = transfer[name] ?? "none";
-    ensure(found === wanted, `the receipt is for another payment: "${name}" is ${found}, and not ${wanted}`);
+    const terms =
+      name === "to"
+        ? readPayee(value)
+        : { [name]: name === "from" ? spelled(value) : String(value ?? "none") };
+    for (const [field, wanted] of Object.entries(terms)) {
+      const found = transfer[field as keyof Expected] ?? "none";
+      ensure(
+        found === wanted,
+        `the receipt is for another payment: "${field}" is ${found}, and not ${wanted}`,
+      );
+    }
   }
 }
 

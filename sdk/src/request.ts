@@ -73,6 +73,10 @@ export async function request(
   for (const line of isStream ? linesIn(text) : [text]) objects.push(await objectIn(line));
   const json = (isStream && objects.at(-1)?.problem) || objects[0];
   if (typeof json.code !== "string") return isStream ? { events: objects } : json;
+  throw problemOf(node, json);
+}
+
+export function problemOf(node: Endpoint, json: Record<string, any>): Problem {
   const code = /^[a-z_]+$/.test(json.code) ? json.code : node.hide(json.code);
-  throw new Problem(quoted(code), quoted(node.hide(String(json.message))), json.retry === true);
+  return new Problem(quoted(code), quoted(node.hide(String(json.message))), json.retry === true);
 }

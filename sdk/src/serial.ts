@@ -18,10 +18,58 @@ export function serialOf({ nonce }: Pick<Transfer, "nonce">): Serial {
 }
 
 /** The nonce of the transfer that pays this order. Throws `Invalid` unless its number is from 0 to 2^63 − 1. */
-export function nonceOfOrder(number: bigint | string): string {
-  const order = BigInt(parse(u64, typeof number === "bigint" ? String(number) : number));
+export function nonceOfOrder(number: bigint | number | string): string {
+  ensure(
+    typeof number !== "number" || Number.isSafeInteger(number),
+    "give a large order's number as a bigint",
+  );
+  const order = BigInt(
+    parse(u64, typeof number === "string" || typeof number === "object" ? number : String(number)),
+  );
   ensure(order < FIRST.order, "an order's number is below 2^63");
   return String(FIRST.order + order);
+}
+
+type Terms = Pick<Transfer, "from" | "nonce" | "to" | "amount" | "tag">;
+
+/** Whether two transfers are signings of one payment. Their fees and last valid slots may differ. */
+export function paysAs(one: Terms, other: Terms): boolean {
+  return (["from", "nonce", "to", "amount", "tag"] as const).every(
+    (name) => (one[name] ?? null) === (other[name] ?? null),
+  );
+}
+
+/** Whether an order's transfer only uses its number up. */
+export function isCancellation(transfer: Terms): boolean {
+  return serialOf(transfer).series === "order" && transfer.to === transfer.from && transfer.amount === "0";
+}
+
+/** An account's settings, as its owner chooses them. */
+export interface Choice {
+  /** Whether it takes numbered orders. */
+  orders: boolean;
+  /** Whether the chain refuses transfers to it that have no tag. */
+  requireTag: boolean;
+  /** The address of a key that may pay from it too. */
+  spendingKey: string | null;
+}
+
+/** The terms of an account's change of this number. */
+export function changeOf(
+  account: string,
+  number: bigint,
+  { orders, requireTag, spendingKey }: Choice,
+): Omit<Terms, "from"> {
+  const tag = String((orders ? 1 : 0) + (requireTag ? 2 : 0));
+  return { to: spendingKey ?? account, amount: "0", tag, nonce: String(FIRST.change + number) };
+}
+
+export function choiceOf({ from, to, tag }: Terms): Choice {
+  return {
+    orders: Number(tag) % 2 === 1,
+    requireTag: Number(tag) >= 2,
+    spendingKey: to === from ? null : to,
+  };
 }
 
 /** What is signed. Only a plain transfer's is its id, so a wallet that knows no other kind cannot be made to sign one. */

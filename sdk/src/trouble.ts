@@ -1,6 +1,7 @@
 // Why a call gets no answer: what nodes say, when that ends the call, and how it is told if nobody listens.
 
 import type { Verdict } from "./evidence.js";
+import type { Receipt } from "./formats.js";
 
 /** A node that keeps failing gets a line this often. */
 const REPEAT_MS = 30_000;
@@ -56,6 +57,29 @@ export class Unavailable extends Error {
     message: string,
   ) {
     super(message);
+  }
+}
+
+/** The order was cancelled, and will never be paid. */
+export class Cancelled extends Error {
+  override name = "Cancelled";
+
+  constructor(
+    message: string,
+    /** What proves that of a numbered order. */
+    readonly receipt?: Receipt,
+  ) {
+    super(message);
+  }
+}
+
+/** The order's number has paid another payee, amount or tag, as `receipt` proves. This payment needs a new one. */
+export class OtherTerms extends Error {
+  override name = "OtherTerms";
+
+  constructor(readonly receipt: Receipt) {
+    const { amount, to, tag } = receipt.transfer;
+    super(`this order was PAID with other terms: ${amount} to ${to}${tag ? ` with tag ${tag}` : ""}`);
   }
 }
 

@@ -3,7 +3,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 
 import { crypto } from "#crypto";
 
-import { isAddress, spelled } from "./address.js";
+import { isAddress, readPayee, spelled } from "./address.js";
 import type { Chain } from "./chain.js";
 import { devWalletsLike } from "./dev-endings.js";
 import { address as Address, addressOf, encode, ensure, hash, u32 } from "./encoding.js";
@@ -45,8 +45,21 @@ export function payee(address: string): string {
   return spelled(address);
 }
 
+/** The same terms with a plain address, and with the tag that theirs may carry. Throws `Invalid` if it has another. */
+export function withPayee<T extends { to: string; tag?: string | null | undefined }>(
+  terms: T,
+): T & { tag?: T["tag"] | string } {
+  const { to, tag } = /^tslt1/i.test(terms.to) ? readPayee(terms.to) : { to: terms.to, tag: undefined };
+  ensure(
+    tag === undefined || (terms.tag ?? tag) === tag,
+    `the address carries the tag ${tag}, and another was given too`,
+  );
+  return { ...terms, to: payee(to), ...(tag && { tag }) };
+}
+
 type Payment = Omit<Transfer, "from">;
-type Limit = { maxFee?: bigint };
+/** `account` is one whose spending key signs. */
+type Limit = { maxFee?: bigint; changesSettings?: boolean; account?: string };
 
 /** What a client and a queue sign with: a `Wallet`, or a `RemoteWallet`. */
 export interface Signer {
@@ -55,16 +68,27 @@ export interface Signer {
 }
 
 /** The transfer, and the bytes to sign for it. */
-function prepared(from: string, payment: Payment, { maxFee = MOST_FEE }: Limit): [Transfer, Uint8Array] {
-  const transfer = { ...payment, to: payee(payment.to), from };
+function prepared(
+  key: string,
+  payment: Payment,
+  limit: Limit,
+): [Omit<SignedTransfer, "signature">, Uint8Array] {
+  const { maxFee = MOST_FEE, changesSettings = false, account = key } = limit;
+  const transfer = { ...withPayee(payment), from: account };
+  ensure(!changesSettings || account === key, "only the account's own key can change its settings");
   const message = messageOf(transfer);
   ensure(
-    serialOf(transfer).series !== "change",
+    changesSettings || serialOf(transfer).series !== "change",
     "that nonce would change the account's settings, and is no payment's",
   );
   if (!(BigInt(transfer.fee) <= maxFee))
     throw new RangeError(`the fee of ${transfer.fee} is over ${maxFee}: if that is meant, give maxFee`);
-  return [transfer, fromHex(message)];
+  return [{ transfer, ...(account !== key && { signer: key }) }, fromHex(message)];
+}
+
+function spending(key: Signer, from: string): Signer {
+  const account = spelled(from);
+  return { address: account, sign: (payment, limit) => key.sign(payment, { ...limit, account }) };
 }
 
 /** A secret key. It is held in a private field, which neither JSON nor a log shows. */
@@ -100,9 +124,14 @@ export class Wallet {
    * one over `maxFee` throws `RangeError`.
    */
   sign(payment: Payment, limit: Limit = {}): SignedTransfer {
-    const [transfer, id] = prepared(this.address, payment, limit);
+    const [unsigned, id] = prepared(this.address, payment, limit);
     this.#sign ??= crypto.signerOf(this.#seed, encode(Address, this.address));
-    return { transfer, signature: toHex(this.#sign(id)) };
+    return { ...unsigned, signature: toHex(this.#sign(id)) };
+  }
+
+  /** Signs for the account whose spending key this is. */
+  spendingFrom(account: string): Signer {
+    return spending(this, account);
   }
 }
 
@@ -123,10 +152,15 @@ export class RemoteWallet {
 
   /** As `Wallet.sign`. It also throws if the signature that comes back is not this address's. */
   async sign(payment: Payment, limit: Limit = {}): Promise<SignedTransfer> {
-    const [transfer, id] = prepared(this.address, payment, limit);
-    const signature = await this.#signId(id.slice(), { ...transfer });
+    const [unsigned, id] = prepared(this.address, payment, limit);
+    const signature = await this.#signId(id.slice(), { ...unsigned.transfer });
     if (!(signature instanceof Uint8Array && signature.length === 64 && this.#isSigned(id, signature)))
       throw new Error(`the signer did not return the 64 bytes of an Ed25519 signature by ${this.address}`);
-    return { transfer, signature: toHex(signature) };
+    return { ...unsigned, signature: toHex(signature) };
+  }
+
+  /** Signs for the account whose spending key this is. */
+  spendingFrom(account: string): Signer {
+    return spending(this, account);
   }
 }

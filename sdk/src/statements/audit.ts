@@ -28,6 +28,8 @@ export interface Entry {
 export interface Posting extends Entry {
   /** The sender or the recipient, just after the transfer. */
   account: Account;
+  /** The number of the order that this account has paid or cancelled by it. */
+  order?: bigint;
 }
 
 /** The transfers of some accounts in the blocks after `opening` and up to `closing`, oldest first. */
@@ -71,11 +73,11 @@ export class Audit {
     this.#last = { height, index };
     const named = [...new Set([transfer.from, transfer.to])].filter((address) => this.#running.has(address));
     ensure(named.length > 0, "a transfer is of another account");
+    const { series, number } = serialOf(transfer);
     for (const address of named) {
       const sums = this.#running.get(address)!;
       if (address === transfer.from) {
         sums.balance -= BigInt(transfer.amount) + BigInt(transfer.fee);
-        const { series, number } = serialOf(transfer);
         const isNext = number === sums[series]++ || series === "order";
         ensure(isNext && sums.balance >= 0n, "a transfer is left out");
       }
@@ -83,6 +85,7 @@ export class Audit {
       this.postings.push({
         ...entry,
         account: { address, balance: String(sums.balance), nonce: String(sums.plain) },
+        ...(address === transfer.from && series === "order" && { order: number }),
       });
     }
   }
