@@ -232,8 +232,8 @@ fn a_proposer_gets_no_more_relayed_in_many_bodies_than_in_its_largest() {
         let share = relayed(800_000, 1).len();
         assert!(share > 0 && relayed(800_001, 1).is_empty());
         for bytes in [800_000, 150_000] {
- assert_eq!(relayed(bytes, 10), relayed(bytes, 1));
-}
+            assert_eq!(relayed(bytes, 10), relayed(bytes, 1));
+        }
         let mut small = relayed(100, 10);
         small.dedup();
         assert_eq!(small.len(), 1);

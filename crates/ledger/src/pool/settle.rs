@@ -46,12 +46,11 @@ impl Pool {
     /// The same for a snapshot, which does not tell which transfer used a nonce.
     pub fn skip_to(&mut self, slot: Slot, state: State) -> Vec<(TransferId, Refusal)> {
         self.enter(slot);
-        let is_used = |(key, entry): &(&Key, &Box<Entry>)| {
-            is_numbered(key.nonce)
-                && state.check_settings(&self.chain, &entry.signed) == Err(Refusal::NonceUsed)
-        };
+        let is_used =
+            |entry: &Entry| state.check_settings(&self.chain, &entry.signed) == Err(Refusal::NonceUsed);
+        let used = self.entries.iter().filter(|(key, entry)| is_numbered(key.nonce) && is_used(entry));
         let unknown = Refusal::HistoryUnavailable;
-        let mut dead = Vec::from_iter(self.entries.iter().filter(is_used).map(|(&key, _)| (key, unknown)));
+        let mut dead = Vec::from_iter(used.map(|(&key, _)| (key, unknown)));
         dead.extend(self.move_to(state, true, &Vec::from_iter(self.senders.keys().copied()), unknown));
         self.fail_all(dead)
     }

@@ -67,4 +67,3 @@ fn a_refusal_costs_a_vote_and_a_failed_disk_stops_the_node() {
     assert!(matches!(unless_refused::<()>(Err(SignerError::NoRecord)), Ok(None)));
     assert!(unless_refused::<()>(Err(SignerError::Poisoned)).is_err());
 }
-
