@@ -65,13 +65,17 @@ impl Pool {
         Ok(())
     }
 
-    /// The account's own signature takes the place of a spending key's, which may be about to be replaced.
+    /// The account's own signature takes the place of a spending key's, which may be about to be replaced. So does the
+    /// signature of the key that has replaced it.
     fn admit_again(&mut self, key: Key, signed: Verified<SignedTransfer>) {
-        if let Some(entry) = self.entries.get_mut(&key).filter(|it| it.signed.signer.is_some())
-            && signed.signer.is_none()
+        let held = self.entries.get(&key).and_then(|entry| entry.signed.signer);
+        if held.is_some_and(|held| signed.signer != Some(held))
+            && (signed.signer.is_none() || self.screen(&signed).is_ok())
+            && let Some(entry) = self.entries.get_mut(&key)
         {
             entry.signed = signed;
-            self.release.queue(key, entry, false);
+            // A lane may hold it under the other signature.
+            self.release.queue(key, entry, true);
         }
     }
 

@@ -277,9 +277,13 @@ impl Pool {
                 let rank =
                     runs.map_or_else(|| sender.rank_waiting(transfer, entry.since, is_new), |(_, rank)| rank);
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
+                let could_run = entry.runnable;
                 entry.begin_to_run(self.slot);
                 place += u32::from(is_numbered(key.nonce));
                 self.room.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce, place));
+                if runs.is_some() && !could_run {
+                    self.release.wake(key, entry);
+                }
             }
         }
     }

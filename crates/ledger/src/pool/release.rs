@@ -161,9 +161,17 @@ impl Pool {
             (false, true) => 2 * lately(),
             (false, false) => paid,
         };
-        let most = most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED);
-        let mut released = Vec::new();
-        loop {
+        self.release_within(most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED), is_wary, usize::MAX)
+    }
+
+    /// Up to so many transfers for an upstream, whose own pool paces them.
+    pub fn release_next(&mut self, count: usize) -> Vec<Released> {
+        self.release_within(usize::MAX, false, count)
+    }
+
+    fn release_within(&mut self, most: usize, is_wary: bool, count: usize) -> Vec<Released> {
+        let (release, mut released) = (&mut self.release, Vec::new());
+        while released.len() < count {
             let best = release.due.peek().map(|Reverse((rank, ..))| bid_of(*rank));
             let next = match best {
                 Some(bid) if !release.has_room(bid, most) => None,

@@ -206,3 +206,38 @@ fn three_payrolls_of_many_slots_still_leave_room_for_others() {
         assert_eq!(nonce_of(&node, fresh.start - 1), 1, "in {:?}", node.slot);
     }
 }
+
+/// Slow leaders cut their blocks at a few transfers, all of which pay 7.
+#[test]
+fn known_b813_fee_now_stays_at_the_least_at_a_node_that_holds_nothing_which_short_blocks_leave_out() {
+    let (mut node, mut idle) = (Node::new(201, RICH_BALANCE), Node::new(201, RICH_BALANCE));
+    node.submit(0, 0).unwrap();
+    (1..=200).for_each(|wallet| offer(&mut node, wallet, 0, 7).unwrap());
+    for _ in 0..5 {
+        let block = node.build(2_000);
+        assert_eq!(block.transfers.list().iter().map(|it| it.fee).min(), Some(7));
+        node.settle(&block);
+        idle.settle(&block);
+    }
+    assert_eq!(node.pool.fee_now(), 8, "the node that holds the backlog knows");
+    assert_eq!(idle.pool.fee_now(), 1, "B813 seems to be mended");
+}
+
+/// Why B813 cannot be mended from the blocks. One leader is slow and has a backlog. The other is quick, and is offered
+/// just what the first pays.
+#[test]
+fn the_same_blocks_are_made_where_the_least_fee_gets_in_and_where_it_does_not() {
+    let (mut slow, mut quick) = (Node::new(201, RICH_BALANCE), Node::new(201, RICH_BALANCE));
+    (1..=200).for_each(|wallet| offer(&mut slow, wallet, 0, 7).unwrap());
+    for _ in 0..5 {
+        let short = slow.build(2_000);
+        short.transfers.list().iter().for_each(|&it| quick.admit(it).unwrap());
+        assert_eq!(quick.step().0.transfers.list(), short.transfers.list());
+        slow.settle(&short);
+    }
+    let gets_in = |mut leader: Node, most_bytes| {
+        _ = leader.submit(0, 0);
+        leader.build(most_bytes).transfers.list().iter().any(|it| it.fee == 1)
+    };
+    assert_eq!([gets_in(slow, 2_000), gets_in(quick, 2_000_000)], [false, true]);
+}

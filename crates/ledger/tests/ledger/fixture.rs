@@ -5,18 +5,18 @@ use tessel_protocol::fixture::PARAMETERS;
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
-use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
+use tessel_protocol::{Rules, Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
 use tessel_protocol::{ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
 
 pub const RICH_BALANCE: u64 = 1_000_000_000;
 pub const PACKER: ValidatorId = ValidatorId(3);
 const LEAST_FEES: Fees = Fees { least: 1, opening: 0 };
 
-/// A transfer's signature is its id, twice. It still binds every field.
+/// A transfer's signature is what it signs, twice. It still binds every field.
 struct Echo;
 
 pub fn sign(transfer: Transfer) -> SignedTransfer {
-    let id = transfer.id().0;
+    let id = transfer.message().0;
     SignedTransfer::new(transfer, WalletSignature(std::array::from_fn(|i| id[i % 32])))
 }
 
@@ -82,13 +82,15 @@ impl Node {
 
     /// On a chain of 20 beats and 8 MB in a slot.
     pub fn quick(wallets: u32) -> Self {
-        Self::quick_among(16, wallets)
-    }
-
-    pub fn quick_among(validators: u16, wallets: u32) -> Self {
         let parameters =
             Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
-        Self::under(parameters, validators, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT)
+        Self::under(parameters, 16, wallets, RICH_BALANCE, Pool::DEFAULT_LIMIT)
+    }
+
+    /// On a chain with orders.
+    pub fn newest(wallets: u32, balance: u64, limit: usize) -> Self {
+        let parameters = Parameters { rules: Rules::NEWEST, blocks_per_slot: 1, fees: LEAST_FEES, ..PARAMETERS };
+        Self::under(parameters, 16, wallets, balance, limit)
     }
 
     fn under(parameters: Parameters, validators: u16, wallets: u32, balance: u64, limit: usize) -> Self {

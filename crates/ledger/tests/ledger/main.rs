@@ -6,6 +6,7 @@ mod blocks;
 mod crowding;
 mod fees;
 mod fixture;
+mod orders;
 mod pool;
 mod release;
 mod state;

@@ -1,9 +1,9 @@
 //! When the pool hands a transfer to the lanes, and when it does so again (P2).
 
 use tessel_ledger::Released;
-use tessel_protocol::{Transfer, ValidatorId};
+use tessel_protocol::{MAX_BODY_BYTES, Transfer, ValidatorId};
 
-use crate::fixture::{Node, PACKER, RICH_BALANCE};
+use crate::fixture::{Node, PACKER, RICH_BALANCE, address};
 
 const LIFETIME: u32 = 15;
 
@@ -89,4 +89,139 @@ fn b1402_while_the_lanes_seem_crowded_a_packer_is_blamed_only_if_a_block_had_roo
         assert_eq!(blamed, Vec::from_iter(had_room.then_some(PACKER)));
         assert_eq!(pack(&mut node, true).len(), usize::from(had_room));
     }
+}
+
+fn submit_all(node: &mut Node, wallet: u32, nonces: std::ops::Range<u64>, fee: u64) {
+    nonces.for_each(|nonce| node.admit(Transfer { fee, ..node.transfer(wallet, 0, 1, nonce) }).unwrap());
+}
+
+fn transfers(released: Vec<Released>) -> Vec<Transfer> {
+    released.iter().map(|it| it.signed.transfer).collect()
+}
+
+/// Wallets 1 and 2 have paid so many transfers elsewhere, each with this fee.
+fn after_paying(paid: [(u64, u64); 2]) -> Node {
+    let (mut node, mut elsewhere) = (Node::new(603, RICH_BALANCE), Node::new(603, RICH_BALANCE));
+    (1..).zip(paid).for_each(|(wallet, (count, fee))| submit_all(&mut elsewhere, wallet, 0..count, fee));
+    node.settle(&elsewhere.step().0);
+    node
+}
+
+#[test]
+fn offering_a_parked_transfer_again_does_not_have_it_spread_again() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    let sent = [(); 2 * LIFETIME as usize].map(|()| {
+        submit_all(&mut node, 1, 1..21, 1);
+        pass_over(&mut node);
+        pack(&mut node, false).len()
+    });
+    assert_eq!((sent[0], sent.iter().sum()), (20, 20));
+}
+
+#[test]
+fn a_burst_that_a_packer_has_lost_goes_again_whole() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    submit_all(&mut node, 1, 0..8_000, 1);
+    assert_eq!(node.drain().len(), 8_000);
+    (0..4).for_each(|_| _ = pass_over(&mut node));
+    assert_eq!(node.drain().len(), 8_000);
+}
+
+/// Its first nonces went to another node, which has them paid only when this one's batches have expired.
+#[test]
+fn a_wallet_that_has_changed_its_node_goes_again_whole_once_the_gap_is_paid() {
+    let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
+    submit_all(&mut node, 1, 1_100..2_100, 1);
+    assert_eq!(node.drain().len(), 1_000);
+    (0..=LIFETIME).for_each(|_| _ = pass_over(&mut node));
+    submit_all(&mut elsewhere, 1, 0..1_100, 1);
+    node.settle(&elsewhere.step().0);
+    pass_over(&mut node);
+    assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(1_100..2_100));
+}
+
+/// Wallet 1 claims fees that it need never pay: behind a missing nonce, or in a run that one rival can void.
+/// Wallet 2 is busy, and wallet 3 pays once.
+#[test]
+fn b679_claimed_fees_keep_nobody_out_of_the_first_release() {
+    for first_nonce in [1_001, 1_000] {
+        let mut node = after_paying([(1_000, 2), (30, 1)]);
+        submit_all(&mut node, 1, first_nonce..3_000, 1_000);
+        submit_all(&mut node, 2, 30..80, 1);
+        node.submit(3, 0).unwrap();
+        let sent = transfers(node.pool.release(node.now));
+        let counts = [2, 3].map(|wallet| sent.iter().filter(|it| it.from == address(wallet)).count());
+        assert_eq!(counts, [50, 1], "from nonce {first_nonce}");
+    }
+}
+
+/// Another node has its first nonce, and every transfer is useless until those before it have gone.
+#[test]
+fn b679_a_payroll_with_two_fees_goes_in_order_though_it_cannot_run_here() {
+    let mut node = after_paying([(1_000, 1), (0, 1)]);
+    (1_001..2_000).for_each(|nonce| submit_all(&mut node, 1, nonce..nonce + 1, 1 + nonce % 2 * 10));
+    assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(1_001..2_000));
+}
+
+/// The payroll's first nonce is at another node, and each of 600 wallets offers only 1.
+#[test]
+fn b942_cheap_transfers_take_no_turns_from_a_payroll_that_offers_more() {
+    let mut node = after_paying([(1_000, 100), (0, 5)]);
+    (3..603).for_each(|wallet| node.submit(wallet, 0).unwrap());
+    submit_all(&mut node, 1, 1_001..2_000, 100);
+    assert!(node.drain()[..999].iter().all(|it| it.transfer.fee == 100));
+}
+
+#[test]
+fn b682_a_cancellation_is_spread_at_once_however_long_the_original_has_waited() {
+    for blocks in [1, 5, 3 * LIFETIME] {
+        let mut node = Node::new(2, RICH_BALANCE);
+        node.submit(1, 1).unwrap();
+        node.drain();
+        (0..blocks).for_each(|_| _ = pass_over(&mut node));
+        let rival = Transfer { fee: 10, ..node.transfer(1, 1, 0, 1) };
+        node.admit(rival).unwrap();
+        assert_eq!(transfers(pack(&mut node, false)), [rival], "after {blocks}");
+    }
+}
+
+#[test]
+fn a_transfer_goes_again_once_the_rival_that_outbid_it_turns_out_to_be_an_overdraft() {
+    let mut node = Node::new(2, 100);
+    node.submit(1, 1).unwrap();
+    node.admit(Transfer { fee: 10, ..node.transfer(1, 0, 90, 1) }).unwrap();
+    node.drain();
+    (0..=LIFETIME).for_each(|_| _ = pass_over(&mut node));
+    node.submit(1, 0).unwrap();
+    assert_eq!(transfers(pack(&mut node, false)), [0, 1].map(|nonce| node.transfer(1, 0, 1, nonce)));
+}
+
+/// Two minutes at 3,000 a second pile up on 16 nodes, a tenth of it from one wallet.
+#[test]
+fn a_backlog_drains_in_nearly_full_blocks() {
+    const WALLETS: u32 = 20_000;
+    let mut nodes: Vec<_> = (0..16).map(|_| Node::new(WALLETS, RICH_BALANCE)).collect();
+    let (mut nonces, mut seed) = (vec![0; WALLETS as usize], 1u64);
+    let mut draw = |below: u32| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (seed >> 33) as u32 % below
+    };
+    for _ in 0..360_000 {
+        let wallet = if draw(10) == 0 { 1 } else { draw(WALLETS) };
+        nodes[draw(16) as usize].submit(wallet, nonces[wallet as usize]).unwrap();
+        nonces[wallet as usize] += 1;
+    }
+    let (mut lanes, mut spread, mut blocks) = (Vec::new(), 0, 0);
+    while nodes.iter().any(|node| !node.pool.is_empty()) && blocks < 40 {
+        let released = Vec::from_iter(nodes.iter_mut().flat_map(|node| pack(node, false)).map(|it| it.signed));
+        spread += released.len();
+        lanes.extend(released);
+        let mut draft = nodes[0].draft();
+        draft.take(&[&nodes[0].batch(&lanes)], &mut Vec::new(), MAX_BODY_BYTES);
+        let block = draft.finish();
+        lanes.retain(|it| block.transfers.position(&it.transfer.id()).is_none());
+        assert!(nodes.iter_mut().all(|node| node.settle(&block).is_empty()));
+        blocks += 1;
+    }
+    assert!(blocks <= 16 && spread == 360_000, "{blocks} blocks, and {spread} spread");
 }

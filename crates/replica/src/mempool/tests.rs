@@ -4,6 +4,8 @@ use super::*;
 use crate::interface::Phase;
 use crate::testing::{Bench, Ledger};
 
+mod following;
+
 const PEER: ValidatorId = ValidatorId(1);
 
 fn mempool() -> (Mempool, Bench) {
