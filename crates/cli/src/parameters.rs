@@ -12,7 +12,7 @@ pub struct FoundingOptions {
     #[arg(long)]
     pub blocks_per_slot: Option<u8>,
     /// How many bytes the blocks of a slot may take together. None takes over 2,000,000.
-    /// [default: 400000 for each block, from 2000000 to 8000000]
+    /// [default: 1600000 for each block, from 2000000 to 32000000]
     #[arg(long, value_name = "BYTES")]
     pub slot_bytes: Option<u32>,
     /// Close an epoch after so many slots. Only then can validators change, so with 0 they never do. [default: a day's]

@@ -88,10 +88,10 @@ impl Parameters {
     };
     /// Those of a new chain, before it is given [seats](Self::with_seats).
     pub const DEFAULT: Self =
-        Self { rules: Rules::V4, blocks_per_slot: 20, slot_bytes: 8_000_000, ..Self::V3 };
+        Self { rules: Rules::V4, blocks_per_slot: 20, slot_bytes: 32_000_000, ..Self::V3 };
 
     /// The same for slots of any length, with what the founders have asked for. Shorter slots keep the beat of 200 ms, and
-    /// fewer blocks their 400 kB each, down to the four blocks and 2 MB of version 3.
+    /// fewer blocks their 1.6 MB each, down to the four blocks of version 3.
     pub fn paced(slot_ms: u32, blocks_per_slot: Option<u8>, slot_bytes: Option<u32>) -> Self {
         let (least, most) = (Self::V3, Self::DEFAULT);
         let beats = u8::try_from(slot_ms / Self::USUAL_BEAT_MS).unwrap_or(u8::MAX);

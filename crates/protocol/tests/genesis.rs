@@ -175,10 +175,11 @@ fn a_new_chain_keeps_its_beat_and_each_beats_bytes_in_shorter_slots() {
         (parameters.blocks_per_slot, parameters.slot_bytes, parameters.block_scale(), parameters.byte_scale())
     };
     assert_eq!(Parameters::paced(4_000, None, None), Parameters::DEFAULT);
-    assert_eq!(paced(3_600_000, None, None), (20, 8_000_000, 5, 4));
-    assert_eq!(paced(2_000, None, None), (10, 4_000_000, 3, 2));
-    assert_eq!(paced(50, None, None), (4, 2_000_000, 1, 1));
-    assert_eq!(paced(4_000, Some(4), None), (4, 2_000_000, 1, 1));
-    assert_eq!(paced(4_000, Some(40), None), (40, 8_000_000, 10, 4));
+    assert_eq!(paced(3_600_000, None, None), (20, 32_000_000, 5, 16));
+    assert_eq!(paced(2_000, None, None), (10, 16_000_000, 3, 8));
+    assert_eq!(paced(50, None, None), (4, 6_400_000, 1, 4));
+    assert_eq!(paced(4_000, Some(4), None), (4, 6_400_000, 1, 4));
+    assert_eq!(paced(4_000, Some(40), None), (40, 32_000_000, 10, 16));
+    assert_eq!(paced(4_000, Some(1), None), (1, 2_000_000, 1, 1));
     assert_eq!(paced(4_000, Some(1), Some(8_000_000)), (1, 8_000_000, 1, 1));
 }

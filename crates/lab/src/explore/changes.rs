@@ -24,7 +24,7 @@ pub fn with_changes(mut scenario: Scenario, seed: u64, funds: &Funds) -> Scenari
     if scenario.epoch_slots == 0 && rng.random() {
         let Parameters { rules, blocks_per_slot, slot_bytes, .. } = Parameters::V3;
         scenario.blocks_per_slot = Some(scenario.parameters().blocks_per_slot.min(blocks_per_slot));
-        (scenario.rules, scenario.slot_bytes) = (rules, Some(slot_bytes));
+        (scenario.rules, scenario.slot_bytes) = (Some(rules), Some(slot_bytes));
     }
     let (slot_s, duration_s) = (f64::from(scenario.slot_ms) / 1_000.0, scenario.duration_s);
     let aimed_s = scenario.faults.choose(&mut rng).map_or(duration_s / 3.0, |fault| fault.at_s);

@@ -14,7 +14,7 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
     let aimed = scenario.faults.choose(&mut rng).filter(|_| rng.random());
     let aimed = aimed.map(|fault| (fault.at_ms() / u64::from(scenario.slot_ms)) as u32).filter(|&it| it > 0);
     scenario.epoch_slots = aimed.or(EPOCH_SLOTS.choose(&mut rng).copied()).unwrap_or(1);
-    scenario.rules = Rules::V5;
+    scenario.rules = Some(Rules::V5);
     allow_handovers(&mut scenario);
     scenario
 }
@@ -28,7 +28,7 @@ pub fn with_lanes(mut scenario: Scenario, seed: u64) -> Scenario {
         let drawn = Behaviour::AGAINST_LANES.choose(&mut rng).filter(|_| rng.random());
         group.behaviour = drawn.copied().unwrap_or(group.behaviour);
     }
-    scenario.rules = Rules::V8;
+    scenario.rules = Some(Rules::V8);
     allow_handovers(&mut scenario);
     scenario
 }

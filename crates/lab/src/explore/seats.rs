@@ -19,7 +19,7 @@ const MOST_WISHES: usize = 6;
 pub fn with_seats(mut scenario: Scenario, seed: u64, funds: &Funds) -> Scenario {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ 0x5ea7);
     allow_handovers(&mut scenario);
-    (scenario.rules, scenario.wallets) = (Rules::V6, Some(WALLETS_WITH_OWNERS));
+    (scenario.rules, scenario.wallets) = (Some(Rules::V6), Some(WALLETS_WITH_OWNERS));
     scenario.epoch_slots = EPOCH_SLOTS[rng.random_range(0..EPOCH_SLOTS.len())];
     scenario.standby = rng.random_range(0..=3);
     let epoch_s = f64::from(scenario.epoch_slots * scenario.slot_ms) / 1_000.0;

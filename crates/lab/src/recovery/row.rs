@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::Serialize;
-use tessel_protocol::{Parameters, Rules, ValidatorId};
+use tessel_protocol::{Rules, ValidatorId};
 
 use crate::scenario::{
     Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario, Tactics, Traffic,
@@ -76,7 +76,7 @@ pub struct Setting {
     #[arg(long)]
     pub tactics: Option<Tactics>,
     /// The version of the chain's rules. Each draws other leaders for the same seed
-    #[arg(long, default_value_t = Parameters::DEFAULT.rules.0, value_parser = clap::value_parser!(u32).range(3..=4))]
+    #[arg(long, default_value_t = Rules::NEWEST.0, value_parser = clap::value_parser!(u32).range(3..=i64::from(Rules::NEWEST.0)))]
     pub rules: u32,
 }
 
@@ -88,7 +88,7 @@ impl Row {
         let mut scenario = Scenario {
             validators,
             network: Network::World,
-            rules: Rules(setting.rules),
+            rules: Some(Rules(setting.rules)).filter(|&it| it < Rules::NEWEST),
             ..Scenario::default()
         };
         let mut order: Vec<_> = scenario.ids().collect();

@@ -38,7 +38,7 @@ impl Scenario {
         self.faults.iter().filter_map(move |fault| {
             let Action::Change(amendment) = fault.action else { return None };
             parameters = amendment.after(parameters);
-            if parameters.rules >= Rules::V6 {
+            if parameters.rules >= Rules::V6 && self.has_seats() {
                 parameters = self.with_seats(parameters);
             }
             Some((fault, amendment, parameters))

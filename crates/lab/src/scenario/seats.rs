@@ -57,10 +57,10 @@ impl Scenario {
         self.faults.iter().any(|it| matches!(it.action, Action::Change(to) if to.rules >= Some(Rules::V6)))
     }
 
-    /// Epochs bring seats, unless the scenario names other rules.
+    /// If the scenario names no rules, epochs bring seats.
     pub(super) fn is_founded_with_seats(&self) -> bool {
         let wants = self.epoch_slots > 0 || self.standby > 0 || self.wishes().next().is_some();
-        self.rules >= Rules::V6 || (self.rules == Rules::V4 && wants && !self.votes_for_seats())
+        self.rules.map_or(wants, |rules| rules >= Rules::V6)
     }
 
     pub(super) fn with_seats(&self, parameters: Parameters) -> Parameters {
