@@ -17,7 +17,7 @@ and all 28 for the sixth or so that comes last. That is about 10 µs, and so rou
 | No last part: cut only what has left | A vote already waits for its parent's keep certificate, so the block would be final no sooner, and hold less. Not built |
 | Date a full block a beat later, for its room | The next leader would wait for its beat, which holds rounds at 400 ms. Not built |
 
-[The manual](../docs/protocol/wire.md#parts) has the rules. A part is as good as cut, since otherwise one client that outbids itself could make every leader send its block twice.
+The manual of release 0.3 has the rules. A part is as good as cut, since otherwise one client that outbids itself could make every leader send its block twice.
 Voters hash the state after each part, since the roots are half of executing.
 
 A relay has one budget for a round, that of the largest body, however the leader splits it. So the bound on junk is still [about 90 Mbit/s](140-what-larger-slots-let-a-peer-cost.md). We did not lower it.

@@ -52,7 +52,7 @@ These are all fixes, and [the known issues](../docs/known-issues.md) are still o
 ## Since 1f00fe2
 
 - Receipts come sooner, above all when validators are down, and a chain carries over 10,000 transfers a second. A large payroll no longer holds up other payers.
-- Busy blocks travel [in parts](../docs/protocol/wire.md#parts), which shortens the wait where validators have cores to spare, and takes up to 15% more bandwidth and processor time.
+- Busy blocks travel [in parts](170-a-body-in-parts.md), which shortens the wait where validators have cores to spare, and takes up to 15% more bandwidth and processor time.
 - A running chain can [change its fees, capacity and rules](../docs/operate/upgrades.md).
 - Under version 6 of the rules, [validators join, leave and change keys](../docs/operate/seats.md). Give each some upstreams, since it also looks for a fork there.
 - `tessel pay`, `tessel history` and `tessel watch` give [payrolls and verified statements](../docs/use/statements.md), and `tessel send --id` pays an order once.

@@ -5,6 +5,7 @@ import os
 import shutil
 from asyncio import sleep
 from pathlib import Path
+from typing import Any
 
 import machine
 from harness.stage import RETURN_S, story, until
@@ -14,6 +15,8 @@ from stories.witnesses import expect_a_wait
 
 # The name of the one earlier program that wrote no mirror of its signing record.
 NO_MIRROR = "earlier-1f00fe2"
+# For so long a chain runs with each mix of two releases.
+MIXED_S = 24
 
 
 def release(name):
@@ -70,6 +73,33 @@ async def upgrade_beside_the_dead(s):
         await s.recover(f"{name} reboots")
         await s.reach(lambda name=name: s.crowd.status[name].get("sure"), RETURN_S, f"{name} is sure")
     await s.drain()
+
+
+async def one_by_one(s: Any, size: int) -> None:
+    present, s.net.program = s.net.program, release("earlier")
+    await s.open(rate=500, size=size)
+    first = s.height()
+    for name in s.all:
+        await restart(s, name, present)
+        await s.await_vote(name)
+        await s.recover(f"{name} is upgraded", least=MIXED_S)
+    for name in s.net.nodes.keys() - s.all:
+        await restart(s, name, present)
+        await s.recover(f"{name} is upgraded", least=3)
+    await s.drain()
+    await s.expect_every_slot(s.all[0], first)
+
+
+@story(cores=1, needs=("earlier",))
+async def upgrade_four_one_by_one(s: Any) -> None:
+    """Four validators and their followers leave a release with no lanes in turn, under load. Each mix runs for some slots."""
+    await one_by_one(s, 4)
+
+
+@story(cores=2, needs=("earlier",))
+async def upgrade_seven_one_by_one(s: Any) -> None:
+    """The same among seven."""
+    await one_by_one(s, 7)
 
 
 def take_over(s, program):

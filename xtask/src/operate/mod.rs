@@ -11,11 +11,12 @@ use crate::shell;
 
 /// Whatever these stored must open in every later release.
 /// Each comes with the stories that earlier ones cannot begin.
-const EARLIER: [(&str, &[&str]); 4] = [
+const EARLIER: [(&str, &[&str]); 5] = [
     ("1f00fe2", &[]),
     ("bc055182", &[]),
     ("48dd9897", &["upgrade_with_epochs"]),
     ("bf61214a", &["upgrade_beside_the_dead"]),
+    ("71f73975", &["upgrade_beside_the_dead", "upgrade_four_one_by_one", "upgrade_seven_one_by_one"]),
 ];
 const STORED_DATA: [&str; 5] =
     ["upgrade", "upgrade_and_change", "upgrade_stopped", "upgrade_stalled", "upgrade_halted"];
