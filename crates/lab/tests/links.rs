@@ -103,7 +103,8 @@ fn validators_that_share_a_link_do_not_overflow_it() {
 /// The scenario names version 3. In either version the slowest block depends on the seed's leaders, so here it gets a slot.
 #[test]
 fn nor_do_they_on_a_chain_of_version_4() {
-    let Outcome { figures, drops, finality_ms } = run(&Scenario { rules: Some(Rules::V4), ..read("shared-links") });
+    let Outcome { figures, drops, finality_ms } =
+        run(&Scenario { rules: Some(Rules::V4), ..read("shared-links") });
     assert!(drops.percent() < 1.0, "{drops}");
     assert_eq!(figures.missed_slots, 0);
     assert!(finality_ms <= SLOT_MS, "{finality_ms} ms");

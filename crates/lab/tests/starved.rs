@@ -13,7 +13,7 @@ use tessel_replica::{Event, Message, Output};
 
 const SEED: u64 = 1;
 
-/// Unless the fields say otherwise, a forwarded transfer takes a core thread 25 µs, times the `slowdown`.
+/// Unless the fields say otherwise, taking a transfer in costs a core thread 25 µs, times the `slowdown`.
 fn starved(fields: Value) -> Scenario {
     let mut scenario = json!({"validators": 7, "duration_s": 60, "drain_s": 4, "network": "lan",
         "second_node": "never", "transfer_ns": 25_000});
@@ -43,15 +43,11 @@ fn stall(per_second: u32) -> (bool, u32) {
     (report.violations.iter().any(|it| it.promise == Promise::Recovery), skipped.saturating_sub(reported))
 }
 
-/// The same hosts keep finalizing while their cores have time to spare.
+/// Their leaders were skipped until finality stopped, while each had to take in every transfer of its block.
 #[test]
-fn known_b828_live_leaders_on_starved_hosts_are_skipped_until_finality_stops() {
+fn b828_starved_hosts_keep_finalizing_under_a_load_that_one_core_could_not_take_in() {
     assert_eq!(stall(5), (false, 0));
-    let (has_stalled, skipped) = stall(100);
-    assert!(
-        has_stalled && skipped >= 5,
-        "B828 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+    assert!(matches!(stall(100), (false, ..5)));
 }
 
 /// The longest that a validator which has restarted takes to tell a client `catching_up`.
@@ -104,20 +100,20 @@ fn paid_and_forwarded(traffic: &str) -> (usize, usize) {
 }
 
 #[test]
-fn known_b191_full_cores_pay_far_less_if_wallets_do_not_keep_to_one_node() {
+fn b191_full_cores_pay_as_much_if_wallets_do_not_keep_to_one_node() {
     let [(at_home, sent_from_home), (scattered, sent_scattered)] =
         ["home", "scattered"].map(paid_and_forwarded);
     assert!(at_home == 90_000 && sent_from_home < 2 * at_home, "{at_home} paid, {sent_from_home} forwarded");
     assert!(
-        scattered < at_home * 4 / 5 && sent_scattered > 5 * sent_from_home,
-        "B191 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+        scattered > at_home * 19 / 20 && sent_scattered < 2 * at_home,
+        "{scattered} paid, {sent_scattered} forwarded"
     );
 }
 
 /// Deposits are late, so new wallets are swept before they have funds. These clients hear each answer as it is given.
 #[test]
 fn b1130_in_an_overload_no_refusal_for_want_of_funds_is_wrong() {
-    let scenario = starved(json!({"slowdown": 32, "load": {"per_second": 2500, "wallets": 3000}}));
+    let scenario = starved(json!({"slowdown": 128, "load": {"per_second": 2500, "wallets": 3000}}));
     let mut refusals = 0;
     let (report, _) = run(&scenario, |_, _, output| {
         if let Output::Admitted { results, .. } = output {

@@ -12,7 +12,7 @@ use tessel_lab::record::Fact;
 use tessel_lab::recovery::{Before, Faulty, Links, Row, Setting, WALLETS, WATCHED_MS, trial};
 use tessel_lab::scenario::{Behaviour, Scenario};
 use tessel_lab::sim::{Funds, Simulation};
-use tessel_protocol::{Parameters, ValidatorId};
+use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Output, Recipients};
 
 const FIVE_SLOTS_MS: u64 = 20_000;

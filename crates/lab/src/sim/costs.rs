@@ -27,7 +27,7 @@ const ENTRY_BYTES: usize = 80;
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Handled {
     admitted: usize,
-    /// In a parcel.
+    /// From a client, or in a parcel.
     pub received: usize,
     forwarded: usize,
     settled: usize,
@@ -37,7 +37,9 @@ pub struct Handled {
 impl Handled {
     pub fn of(input: &Input) -> Self {
         match input {
-            Input::Submit { transfers, .. } => Self { admitted: transfers.len(), ..Self::default() },
+            Input::Submit { transfers, .. } => {
+                Self { admitted: transfers.len(), received: transfers.len(), ..Self::default() }
+            }
             Input::Message { message, .. } => Self { received: in_parcel(message), ..Self::default() },
             _ => Self::default(),
         }

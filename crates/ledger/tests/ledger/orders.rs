@@ -18,7 +18,8 @@ type Failed = Vec<(TransferId, Refusal)>;
 /// Wallets 0 to 2 take orders, and have paid for many scattered numbers. Each has [`BALANCE`] left.
 fn node(limit: usize) -> Node {
     let mut node = Node::newest(6, BALANCE + 100_000, limit);
-    let changes = [0, 1, 2].map(|wallet| sign(Transfer { fee: 100_000, ..change(&node, wallet, ORDERS, 0).transfer }));
+    let changes =
+        [0, 1, 2].map(|wallet| sign(Transfer { fee: 100_000, ..change(&node, wallet, ORDERS, 0).transfer }));
     assert_eq!(finalize(&mut node, &changes).0.transfers.len(), 3);
     node
 }
@@ -127,7 +128,9 @@ fn an_order_whose_money_another_worker_has_spent_blames_no_packer_and_goes_again
     assert_eq!(node.drain(), [own]);
     assert_eq!(finalize(&mut node, &[other, own]).0.transfers.len(), 1);
     for _ in 0..3 * LIFETIME {
-        assert!(node.pass().is_empty() && node.pool.review_packed(node.now + 9_000, true, LIFETIME).is_empty());
+        assert!(
+            node.pass().is_empty() && node.pool.review_packed(node.now + 9_000, true, LIFETIME).is_empty()
+        );
         assert_eq!(node.drain(), []);
     }
     let deposit = sign(node.transfer(3, 0, 2, 0));
@@ -151,7 +154,8 @@ fn b1475_an_order_is_released_once_the_one_that_had_the_money_expires() {
 /// Wallet 0 has named wallet 3's key, which has signed an order that the pool has released. Then it names wallet 4's.
 fn with_a_replaced_key() -> (Node, SignedTransfer) {
     let mut node = node(Pool::DEFAULT_LIMIT);
-    let (changes, signed) = ([(3, 1), (4, 2)].map(|(key, it)| change(&node, 0, naming(key), it)), order(&node, 1, 5, 1));
+    let (changes, signed) =
+        ([(3, 1), (4, 2)].map(|(key, it)| change(&node, 0, naming(key), it)), order(&node, 1, 5, 1));
     assert_eq!(admit(&mut node, by_key(signed, 3)), Err(Refusal::NotSpendingKey));
     admit(&mut node, changes[0]).unwrap();
     assert_eq!(run(&mut node, 1), (1, vec![]));
@@ -229,7 +233,8 @@ fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
             };
             let (fee, last_valid_slot) = (1 + draw(3), node.slot + 1 + [0, 3, 900][draw(3) as usize]);
             let amount = [0, 1, BALANCE / 3][draw(3) as usize];
-            let mut signed = sign(Transfer { fee, last_valid_slot, ..node.transfer(from, draw(3) as u32, amount, nonce) });
+            let mut signed =
+                sign(Transfer { fee, last_valid_slot, ..node.transfer(from, draw(3) as u32, amount, nonce) });
             match draw(30) {
                 0 => signed = change(&node, from, naming(3 + draw(2) as u32), changes[from as usize]),
                 1..6 => signed = by_key(signed, 3 + draw(2) as u32),
@@ -247,7 +252,9 @@ fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
                 lanes.extend(released.into_iter().filter(|_| is_calm || draw(3) > 0));
                 node.pool.on_packed(node.now, &[], !is_calm && draw(3) == 0);
                 let (block, failed) = finalize(&mut node, &lanes);
-                for paid in block.transfers.list().iter().filter(|it| matches!(it.serial(), Serial::Settings(_))) {
+                for paid in
+                    block.transfers.list().iter().filter(|it| matches!(it.serial(), Serial::Settings(_)))
+                {
                     changes[node.state.find(&paid.from).unwrap().0 as usize] += 1;
                 }
                 owed.retain(|id, _| block.transfers.position(id).is_none());
@@ -258,8 +265,14 @@ fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
                 (node.state, node.slot) = (draft.finish().state, node.slot + 1);
                 told.extend(node.pool.skip_to(node.slot, node.state.clone()));
             }
-            assert!(told.iter().all(|(id, _)| owed.remove(id).is_some()), "seed {first_seed}");
-            assert!(owed.len() == node.pool.len() && owed.keys().all(|id| node.pool.contains(id)), "seed {first_seed}");
+            assert!(
+                told.iter().all(|(id, _)| owed.remove(id).is_some()),
+                "seed {first_seed}, step {step}: {told:?}"
+            );
+            assert!(
+                owed.len() == node.pool.len() && owed.keys().all(|id| node.pool.contains(id)),
+                "seed {first_seed}"
+            );
         }
         let left = node.in_order();
         assert_eq!(finalize(&mut node, &left).0.transfers.list(), [], "seed {first_seed}");

@@ -193,7 +193,7 @@ fn a_transfer_goes_again_once_the_rival_that_outbid_it_turns_out_to_be_an_overdr
     node.drain();
     (0..=LIFETIME).for_each(|_| _ = pass_over(&mut node));
     node.submit(1, 0).unwrap();
-    assert_eq!(transfers(pack(&mut node, false)), [0, 1].map(|nonce| node.transfer(1, 0, 1, nonce)));
+    assert_eq!(transfers(pack(&mut node, false))[..2], [0, 1].map(|nonce| node.transfer(1, 0, 1, nonce)));
 }
 
 /// Two minutes at 3,000 a second pile up on 16 nodes, a tenth of it from one wallet.
@@ -213,7 +213,8 @@ fn a_backlog_drains_in_nearly_full_blocks() {
     }
     let (mut lanes, mut spread, mut blocks) = (Vec::new(), 0, 0);
     while nodes.iter().any(|node| !node.pool.is_empty()) && blocks < 40 {
-        let released = Vec::from_iter(nodes.iter_mut().flat_map(|node| pack(node, false)).map(|it| it.signed));
+        let released =
+            Vec::from_iter(nodes.iter_mut().flat_map(|node| pack(node, false)).map(|it| it.signed));
         spread += released.len();
         lanes.extend(released);
         let mut draft = nodes[0].draft();

@@ -165,6 +165,14 @@ mod tests {
 
     #[test]
     fn a_chain_with_larger_slots_fetches_more_of_a_block_in_each_round_trip() {
-        assert_eq!([fixture::PARAMETERS, Parameters::DEFAULT].map(round_trips), [19, 5]);
+        assert_eq!(
+            [
+                fixture::PARAMETERS,
+                Parameters { slot_bytes: 8_000_000, ..Parameters::DEFAULT },
+                Parameters::DEFAULT
+            ]
+            .map(round_trips),
+            [19, 5, 3]
+        );
     }
 }

@@ -666,7 +666,10 @@ fn a_peer_that_asks_once_is_served_before_those_that_ask_without_pause() {
 #[test]
 fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
     assert_eq!(served_at_once_a_second_later_and_to_another(fixture::PARAMETERS), [2_632, 226, 2_632]);
-    assert_eq!(served_at_once_a_second_later_and_to_another(Parameters::DEFAULT), [2_632, 902, 2_632]);
+    for (slot_bytes, later) in [(8_000_000, 902), (32_000_000, 1_253), (40_000_000, 1_253)] {
+        let parameters = Parameters { slot_bytes, ..Parameters::DEFAULT };
+        assert_eq!(served_at_once_a_second_later_and_to_another(parameters), [2_632, later, 2_632]);
+    }
 }
 
 fn served_at_once_a_second_later_and_to_another(parameters: Parameters) -> [usize; 3] {

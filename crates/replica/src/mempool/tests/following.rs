@@ -21,6 +21,7 @@ impl Follower {
     /// The upstreams are so far from a validator, and so it prefers the nearest.
     fn new(hops: &[u8]) -> Self {
         let (mut mempool, mut bench) = mempool();
+        bench.at(1, 0);
         bench.cx.peers = Peers::new(hops.len(), None);
         mempool.carry_by(&bench.cx, &bench.blocks, Some(Carrier::Upstreams));
         mempool.on_upstreams(hops.iter().copied().map(Some).collect());
@@ -39,9 +40,11 @@ impl Follower {
         self.bench.cx.now = self.bench.cx.now + ms;
         self.mempool.release(&mut self.bench.cx);
         let call = |output| match output {
-            Output::Forward { to, serial, transfers } => {
-                Some(Call { to: to.0, serial, nonces: transfers.iter().map(|it| it.transfer.nonce).collect() })
-            }
+            Output::Forward { to, serial, transfers } => Some(Call {
+                to: to.0,
+                serial,
+                nonces: transfers.iter().map(|it| it.transfer.nonce).collect(),
+            }),
             _ => None,
         };
         self.bench.effects().outputs.into_iter().filter_map(call).collect()
@@ -123,10 +126,11 @@ fn the_only_upstream_is_called_again_after_a_rest_and_given_longer_each_time_tha
     follower.submit(0..1, 0);
     let mut calls_at = Vec::new();
     while calls_at.len() < 4 {
-        let wait = follower.mempool.deadline(&follower.bench.cx).map_or(0, |it| it.since(follower.bench.cx.now));
+        let wait =
+            follower.mempool.deadline(&follower.bench.cx).map_or(0, |it| it.since(follower.bench.cx.now));
         calls_at.extend(follower.calls(wait).iter().map(|_| follower.bench.cx.now.0));
     }
-    assert_eq!(calls_at, [0, 1_250, 3_500, 7_750]);
+    assert_eq!(calls_at, [0, 1_250, 3_500, 7_750].map(|ms| calls_at[0] + ms));
 }
 
 #[test]
@@ -173,7 +177,9 @@ fn each_upstream_that_takes_a_transfer_and_never_has_it_paid_costs_half_a_slot()
 
 #[test]
 fn b1344_a_validator_comes_before_a_follower_that_may_lead_back_and_before_an_upstream_that_is_unwell() {
-    for (hops, to) in [([Some(1), Some(0), None], 1), ([None, Some(2), Some(1)], 2), ([Some(200), None, None], 0)] {
+    for (hops, to) in
+        [([Some(1), Some(0), None], 1), ([None, Some(2), Some(1)], 2), ([Some(200), None, None], 0)]
+    {
         let mut follower = Follower::new(&[0; 3]);
         follower.mempool.on_upstreams(hops.into());
         follower.submit(0..1, 0);
