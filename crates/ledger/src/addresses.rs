@@ -4,17 +4,20 @@ use std::sync::Arc;
 
 use tessel_protocol::{AccountNumber, Address};
 
-/// A block that opens accounts copies up to this many addresses, and the list of segments if it fills one.
-const SEGMENT_ADDRESSES: usize = 4_096;
+use crate::slabs::{Pool, Shared};
 
-/// Boxed, so that it takes exactly 128 KiB, which an allocator does not round up.
-type Segment = Arc<Box<[Address]>>;
+/// A block that opens accounts copies up to this many addresses, and the list of segments if it fills one.
+const SEGMENT_ADDRESSES: usize = 1_024;
+
+type Segment = [Address; SEGMENT_ADDRESSES];
+
+pub(crate) static SEGMENTS: Pool<Segment> = Pool::new();
 
 /// All that old bodies need of a state. To hold it long costs nothing, unlike a whole state.
 #[derive(Clone, Default)]
 pub struct Addresses {
-    full: Arc<[Segment]>,
-    rest: Segment,
+    full: Arc<[Shared<Segment>]>,
+    rest: Arc<[Address]>,
 }
 
 impl AsRef<Self> for Addresses {
@@ -24,6 +27,7 @@ impl AsRef<Self> for Addresses {
 }
 
 impl Addresses {
+    #[inline]
     pub fn get(&self, number: AccountNumber) -> Option<Address> {
         self.starting_at(number).first().copied()
     }
@@ -38,9 +42,14 @@ impl Addresses {
     }
 
     /// From that of an account to the end of its segment. None if there is no such account.
+    #[inline]
     pub(crate) fn starting_at(&self, number: AccountNumber) -> &[Address] {
-        let segment = self.full.get(number as usize / SEGMENT_ADDRESSES).unwrap_or(&self.rest);
-        if number < self.len() { &segment[number as usize % SEGMENT_ADDRESSES..] } else { &[] }
+        match self.full.get(number as usize / SEGMENT_ADDRESSES) {
+            Some(segment) => &segment[number as usize % SEGMENT_ADDRESSES..],
+            None => {
+                self.rest.get(number as usize - self.full.len() * SEGMENT_ADDRESSES..).unwrap_or_default()
+            }
+        }
     }
 
     /// One list after another. Each but the last must fill its segments.
@@ -57,8 +66,12 @@ impl Addresses {
         let (filled, rest) = end.as_chunks::<SEGMENT_ADDRESSES>();
         let full = match filled {
             [] => Arc::clone(&self.full),
-            _ => self.full.iter().cloned().chain(filled.iter().map(|it| Arc::new(it[..].into()))).collect(),
+            _ => {
+                let new =
+                    SEGMENTS.take(filled.len()).into_iter().zip(filled).map(|(room, it)| room.fill(*it));
+                self.full.iter().cloned().chain(new).collect()
+            }
         };
-        Self { full, rest: Arc::new(rest.into()) }
+        Self { full, rest: rest.into() }
     }
 }

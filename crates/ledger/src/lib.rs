@@ -23,6 +23,7 @@ mod refusal;
 mod replay;
 mod rewind;
 mod settings;
+mod slabs;
 mod state;
 mod taking;
 mod threads;

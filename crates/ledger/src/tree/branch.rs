@@ -1,14 +1,16 @@
 //! Making a tree from nothing, from the bottom up, in branches that do not depend on each other.
 
 use std::array::from_fn;
-use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
-use super::{Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, Tree, hash_groups};
+use super::{
+    FORKS, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, LEAVES, Node, Quartered, Span, Tree, hash_groups,
+};
+use crate::slabs::{Pool, Shared};
 use crate::{Addresses, Records};
 
-const BRANCH_LEVEL: u32 = LEAF_LEVEL + 8;
+const BRANCH_LEVEL: u32 = LEAF_LEVEL + 10;
 
 /// A subtree of [`BRANCH_LEVEL`], with its addresses.
 pub(crate) struct Branch {
@@ -27,9 +29,8 @@ impl Branch {
         let (contents, firsts) =
             (Vec::from_iter(accounts.iter().map(Account::leaf_content)), first..AccountNumber::MAX);
         let mut funds = accounts.iter().map(|&Account { balance, nonce, .. }| Funds { balance, nonce });
-        let leaves = above(&hash_groups(&contents, firsts.step_by(1 << GROUP_LEVEL), records), |hashes| {
-            Node::Leaf(Arc::new(Quartered { content: from_fn(|_| funds.next().unwrap_or_default()), hashes }))
-        });
+        let groups = hash_groups(&contents, firsts.step_by(1 << GROUP_LEVEL), records);
+        let leaves = above(&groups, &LEAVES, Node::Leaf, || from_fn(|_| funds.next().unwrap_or_default()));
         let addresses: Vec<Address> = accounts.iter().map(|account| account.address).collect();
         Self {
             top: raise(leaves, LEAF_LEVEL, BRANCH_LEVEL),
@@ -58,20 +59,26 @@ impl Tree {
 fn raise(level: Level, from: u32, to: u32) -> Level {
     (from..to).step_by(2).fold(level, |(nodes, quarters), _| {
         let mut nodes = nodes.into_iter();
-        above(&quarters, |hashes| {
-            Node::Fork(Arc::new(Quartered { content: from_fn(|_| nodes.next().unwrap_or_default()), hashes }))
-        })
+        above(&quarters, &FORKS, Node::Fork, || from_fn(|_| nodes.next().unwrap_or_default()))
     })
 }
 
 /// A node for each four of these hashes.
-fn above(quarters: &[Hash], mut node: impl FnMut(Hashes) -> Node) -> Level {
+fn above<T>(
+    quarters: &[Hash],
+    pool: &'static Pool<Quartered<T>>,
+    wrap: fn(Shared<Quartered<T>>) -> Node,
+    mut content: impl FnMut() -> T,
+) -> Level {
     fn padded<const N: usize>(hashes: &[Hash]) -> [Hash; N] {
         from_fn(|place| hashes.get(place).copied().unwrap_or(Hash::ZERO))
     }
     let halves = merkle::above(quarters);
-    let nodes = quarters.chunks(4).zip(halves.chunks(2));
+    let hashes = quarters.chunks(4).zip(halves.chunks(2));
+    let hashes =
+        hashes.map(|(quarters, halves)| Hashes { quarters: padded(quarters), halves: padded(halves) });
+    let rooms = pool.take(hashes.len()).into_iter();
     let nodes =
-        nodes.map(|(quarters, halves)| node(Hashes { quarters: padded(quarters), halves: padded(halves) }));
+        rooms.zip(hashes).map(|(room, hashes)| wrap(room.fill(Quartered { content: content(), hashes })));
     (nodes.collect(), merkle::above(&halves))
 }

@@ -1,24 +1,23 @@
 //! Balances and nonces, in a Merkle tree whose versions share every subtree that they agree on.
 //!
 //! The hashes are those of the protocol's binary tree. But a block's time goes to waiting for memory, once for each
-//! pointer that it follows or counts. So a node here holds two levels of that tree, and a leaf five.
+//! pointer that it follows or counts. So a node here holds two levels of that tree, and a leaf four.
 
 mod branch;
 mod rehash;
 mod release;
-
-use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, Settings, merkle};
 
 pub(crate) use self::branch::Branch;
 use self::rehash::{Edit, rehash};
 pub use self::release::free_states_aside;
-use crate::prefetch::{prefetch, prefetch_bytes};
+use crate::prefetch::prefetch;
+use crate::slabs::{Pool, Shared};
 use crate::{Addresses, Records, Threads};
 
-/// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
-const GROUP_LEVEL: u32 = 3;
+/// No hash is kept within a group of 2^2 accounts. Groups of eight would save 9 bytes an account, and take a fifth longer to hash.
+const GROUP_LEVEL: u32 = 2;
 const LEAF_LEVEL: u32 = GROUP_LEVEL + 2;
 
 /// An account's new value. Lists of changes are sorted by number.
@@ -38,16 +37,19 @@ enum Node {
     /// Beyond the last account.
     #[default]
     Empty,
-    Leaf(Arc<Leaf>),
-    Fork(Arc<Fork>),
+    Leaf(Shared<Leaf>),
+    Fork(Shared<Fork>),
 }
 
 type Leaf = Quartered<[Funds; 1 << LEAF_LEVEL]>;
 type Fork = Quartered<[Node; 4]>;
 
-/// The content comes first, so that it shares a cache line with the count of references.
-#[derive(Clone, Copy, Default)]
-#[repr(C)]
+static LEAVES: Pool<Leaf> = Pool::new();
+static FORKS: Pool<Fork> = Pool::new();
+
+/// It fills whole cache lines.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
 struct Quartered<T> {
     content: T,
     hashes: Hashes,
@@ -145,21 +147,6 @@ impl Hashes {
     const NONE: Self = Self { quarters: [Hash::ZERO; 4], halves: [Hash::ZERO; 2] };
 }
 
-impl Default for Hashes {
-    fn default() -> Self {
-        Self::NONE
-    }
-}
-
-/// An `Arc` keeps two counts just before its value. If it did not, this would only be slower.
-fn prefetch_count<T>(node: &Arc<T>) {
-    prefetch_bytes(Arc::as_ptr(node).cast::<u8>().wrapping_sub(2 * size_of::<usize>()), 0);
-}
-
-fn prefetch_node<T>(node: &Arc<T>) {
-    prefetch(&**node);
-}
-
 impl Node {
     fn hashes(&self) -> Option<&Hashes> {
         match self {
@@ -173,8 +160,8 @@ impl Node {
     fn prefetch(&self) {
         match self {
             Self::Empty => {}
-            Self::Leaf(leaf) => prefetch_node(leaf),
-            Self::Fork(fork) => prefetch_node(fork),
+            Self::Leaf(leaf) => prefetch(&**leaf),
+            Self::Fork(fork) => prefetch(&**fork),
         }
     }
 
@@ -182,8 +169,8 @@ impl Node {
     fn prefetch_count(&self) {
         match self {
             Self::Empty => {}
-            Self::Leaf(leaf) => prefetch_count(leaf),
-            Self::Fork(fork) => prefetch_count(fork),
+            Self::Leaf(leaf) => leaf.prefetch_count(),
+            Self::Fork(fork) => fork.prefetch_count(),
         }
     }
 
@@ -256,12 +243,10 @@ impl Tree {
             .addresses
             .with(&Vec::from_iter(self.opened_by(changes).iter().map(|(_, account)| account.address)));
         let (span, mut top) = (Span::whole(addresses.len()), self.top.clone());
-        for _ in (Span::whole(self.len()).level..span.level).step_by(2) {
+        for room in FORKS.take((span.level - Span::whole(self.len()).level) as usize / 2) {
             let hashes = Hashes { quarters: [self.root; 4], halves: [self.root; 2] };
-            top = Node::Fork(Arc::new(Quartered {
-                content: [top, Node::Empty, Node::Empty, Node::Empty],
-                hashes,
-            }));
+            top =
+                Node::Fork(room.fill(Fork { content: [top, Node::Empty, Node::Empty, Node::Empty], hashes }));
         }
         let (top, root) =
             rehash(&[Edit::new(&top, span, changes)], (&addresses, &records), threads).swap_remove(0);

@@ -4,14 +4,15 @@
 //! ones come from memory. Each is written once, where it will stay.
 
 use std::array::from_fn;
-use std::sync::Arc;
 
 use tessel_protocol::{Account, Hash, merkle};
 
-use super::prefetch_node;
-use super::release::{SPARE_FORKS, SPARE_LEAVES, Spares};
-use super::{Change, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, Node, Quartered, Span, hash_groups};
+use super::{
+    Change, FORKS, Fork, Funds, GROUP_LEVEL, Hashes, LEAF_LEVEL, LEAVES, Leaf, Node, Quartered, Span,
+    hash_groups,
+};
 use crate::prefetch::prefetch;
+use crate::slabs::{Pool, Room, Shared};
 use crate::{Addresses, Records, Threads};
 
 /// Fewer changes than this are not worth a thread.
@@ -91,15 +92,15 @@ fn forks(edits: &[Edit], tables: Tables, threads: Threads) -> Vec<(Node, Hash)> 
     let mut below = rehash(&quarters, tables, threads).into_iter();
     let kept = |edit: &Edit| places(edit.stale ^ 15);
     let foresee = |edit: &Edit| kept(edit).for_each(|which| edit.old.child(which).prefetch_count());
-    renew(edits, &SPARE_FORKS, Node::Fork, foresee, |edits, forks| {
-        for (edit, fork) in edits.iter().zip(forks) {
-            kept(edit).for_each(|which| fork.content[which] = edit.old.child(which).clone());
-            fork.hashes = *edit.old_hashes();
-            for (which, new) in edit.stale_quarters().zip(&mut below) {
-                (fork.content[which], fork.hashes.quarters[which]) = new;
-            }
+    let copy = |edit: &Edit, room: Room<Fork>| {
+        let mut fork = Fork { content: Default::default(), hashes: *edit.old_hashes() };
+        kept(edit).for_each(|which| fork.content[which] = edit.old.child(which).clone());
+        for (which, new) in edit.stale_quarters().zip(&mut below) {
+            (fork.content[which], fork.hashes.quarters[which]) = new;
         }
-    })
+        room.fill(fork)
+    };
+    renew(edits, (&FORKS, Node::Fork), foresee, copy, |_, _| {})
 }
 
 fn leaves(edits: &[Edit], (addresses, records): Tables) -> Vec<(Node, Hash)> {
@@ -110,14 +111,14 @@ fn leaves(edits: &[Edit], (addresses, records): Tables) -> Vec<(Node, Hash)> {
     };
     let foresee = |edit: &Edit| edit.stale_quarters().for_each(|which| prefetch(owners(edit, which)));
     let (mut contents, mut firsts) = (Vec::new(), Vec::new());
-    renew(edits, &SPARE_LEAVES, Node::Leaf, foresee, |edits, leaves| {
+    let copy = |edit: &Edit, room: Room<Leaf>| match edit.old {
+        Node::Leaf(old) => room.fill(**old),
+        _ => room.fill(Leaf { content: from_fn(|_| Funds::default()), hashes: Hashes::NONE }),
+    };
+    renew(edits, (&LEAVES, Node::Leaf), foresee, copy, |edits, leaves| {
         contents.clear();
         firsts.clear();
         for (edit, leaf) in edits.iter().zip(&mut *leaves) {
-            match edit.old {
-                Node::Leaf(old) => **leaf = **old,
-                _ => **leaf = Quartered { content: from_fn(|_| Funds::default()), hashes: Hashes::NONE },
-            }
             for &(number, Account { balance, nonce, .. }) in edit.changes {
                 leaf.content[number as usize % (4 * GROUP)] = Funds { balance, nonce };
             }
@@ -135,29 +136,31 @@ fn leaves(edits: &[Edit], (addresses, records): Tables) -> Vec<(Node, Hash)> {
     })
 }
 
-/// Makes the nodes of one level. `fill` writes all of some but the hashes of their halves, and `foresee` asks for the
-/// memory that this will need beside the old node and the new.
-fn renew<T: Clone + Default>(
+/// Makes the nodes of one level. `copy` makes one, and `finish` leaves some with all but the hashes of their halves.
+/// `foresee` asks for the memory that those will need beside the old node and the new.
+fn renew<T>(
     edits: &[Edit],
-    spares: &Spares<Quartered<T>>,
-    wrap: fn(Arc<Quartered<T>>) -> Node,
+    (pool, wrap): (&'static Pool<Quartered<T>>, impl Fn(Shared<Quartered<T>>) -> Node),
     foresee: impl Fn(&Edit),
-    mut fill: impl FnMut(&[Edit], &mut [&mut Quartered<T>]),
+    mut copy: impl FnMut(&Edit, Room<Quartered<T>>) -> Shared<Quartered<T>>,
+    mut finish: impl FnMut(&[Edit], &mut [&mut Quartered<T>]),
 ) -> Vec<(Node, Hash)> {
-    let (mut nodes, mut wholes, mut pairs) = (spares.take(edits.len()), Vec::new(), Vec::new());
-    nodes.resize_with(edits.len(), Arc::default);
-    let ask_for = |start: usize, nodes: &[Arc<Quartered<T>>]| {
-        for (edit, node) in edits.iter().zip(nodes).skip(start).take(NODES_AT_ONCE) {
+    let (mut rooms, mut made) = (pool.take(edits.len()).into_iter(), Vec::with_capacity(edits.len()));
+    let (mut nodes, mut pairs) = (Vec::new(), Vec::new());
+    let ask_for = |edits: &[Edit], rooms: &[Room<_>]| {
+        for (edit, room) in edits.iter().zip(rooms).take(NODES_AT_ONCE) {
             edit.old.prefetch();
-            prefetch_node(node);
+            room.prefetch();
             foresee(edit);
         }
     };
-    ask_for(0, &nodes);
-    for (start, edits) in (0..).step_by(NODES_AT_ONCE).zip(edits.chunks(NODES_AT_ONCE)) {
-        ask_for(start + NODES_AT_ONCE, &nodes);
-        let mut new = Vec::from_iter(nodes[start..][..edits.len()].iter_mut().map(Arc::make_mut));
-        fill(edits, &mut new);
+    ask_for(edits, rooms.as_slice());
+    let mut rest = edits;
+    while let Some(edits) = rest.split_off(..rest.len().clamp(1, NODES_AT_ONCE)) {
+        nodes.extend(edits.iter().zip(&mut rooms).map(|(edit, room)| copy(edit, room)));
+        let mut new = Vec::from_iter(nodes.iter_mut().map(|it| it.get_mut().expect("it is new")));
+        finish(edits, &mut new);
+        ask_for(rest, rooms.as_slice());
         // A hash that has no partner moves up as it is.
         pairs.clear();
         for (edit, node) in edits.iter().zip(&new) {
@@ -173,9 +176,9 @@ fn renew<T: Clone + Default>(
             pairs.push(hashes.halves);
         }
         let parents = edits.iter().zip(&pairs).zip(merkle::above(pairs.as_flattened()));
-        wholes.extend(
-            parents.map(|((edit, pair), it)| if edit.span.quarter(2).is_empty() { pair[0] } else { it }),
-        );
+        let wholes =
+            parents.map(|((edit, pair), it)| if edit.span.quarter(2).is_empty() { pair[0] } else { it });
+        made.extend(nodes.drain(..).map(&wrap).zip(wholes));
     }
-    nodes.into_iter().map(wrap).zip(wholes).collect()
+    made
 }

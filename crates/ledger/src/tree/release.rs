@@ -1,45 +1,21 @@
 //! Freeing the nodes that only one version of a tree had. After a full block that takes milliseconds.
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 
-use super::{Fork, Leaf, Node, Tree};
+use super::{FORKS, LEAVES, Node, Tree};
+use crate::addresses::SEGMENTS;
 
 /// So many nodes stay in the processor's cache.
 const RELEASED_AT_ONCE: usize = 256;
 /// With more waiting, whoever drops a state frees it.
 const WAITING_STATES: usize = 16;
 
-/// Of leaves, and again of forks.
-const MOST_SPARE_BYTES: usize = 16 << 20;
+/// With fewer leaves freed at once, no slab is likely to be empty that the next blocks will not need.
+const MANY_LEAVES: usize = 1 << 16;
 
 /// Takes the children of a version's top node.
 static ASIDE: OnceLock<mpsc::SyncSender<[Node; 4]>> = OnceLock::new();
-
-pub(super) static SPARE_LEAVES: Spares<Leaf> = Spares(Mutex::new(Vec::new()));
-pub(super) static SPARE_FORKS: Spares<Fork> = Spares(Mutex::new(Vec::new()));
-
-/// Nodes that no tree has, and that have no children. They lie all over the memory, so the allocator would wait for its
-/// own records of each, once to free it and once to hand it out again.
-pub(super) struct Spares<T>(Mutex<Vec<Arc<T>>>);
-
-impl<T> Spares<T> {
-    /// So many, or all that there are.
-    pub fn take(&self, count: usize) -> Vec<Arc<T>> {
-        let mut spares = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let kept = spares.len().saturating_sub(count);
-        spares.split_off(kept)
-    }
-
-    /// Frees those that there is no room for.
-    fn keep(&self, nodes: &mut Vec<Arc<T>>) {
-        let mut spares = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let room = MOST_SPARE_BYTES / size_of::<T>() - spares.len();
-        spares.extend(nodes.drain(..room.min(nodes.len())));
-        drop(spares);
-        nodes.clear();
-    }
-}
 
 /// From now on one thread frees the states that this process drops, so that no vote waits for that.
 pub fn free_states_aside() {
@@ -53,8 +29,8 @@ pub fn free_states_aside() {
 
 impl Drop for Tree {
     fn drop(&mut self) {
-        let Node::Fork(top) = std::mem::take(&mut self.top) else { return };
-        let Some(Fork { content: children, .. }) = Arc::into_inner(top) else { return };
+        let Node::Fork(top) = &mut self.top else { return };
+        let Some(children) = top.get_mut().map(|top| std::mem::take(&mut top.content)) else { return };
         let Some(aside) = ASIDE.get() else { return free(children) };
         if let Err(mpsc::TrySendError::Full(children) | mpsc::TrySendError::Disconnected(children)) =
             aside.try_send(children)
@@ -66,25 +42,31 @@ impl Drop for Tree {
 
 /// A level at a time, so that the waits for memory overlap.
 fn free(children: [Node; 4]) {
-    let (mut level, mut leaves, mut forks) = (vec![children], Vec::new(), Vec::new());
+    let (mut level, mut forks, mut leaves) = (vec![children], Vec::new(), 0);
     while !level.is_empty() {
         let mut below = Vec::with_capacity(2 * level.len());
         for nodes in level.as_flattened_mut().chunks_mut(RELEASED_AT_ONCE) {
             nodes.iter().for_each(Node::prefetch_count);
-            for node in nodes.iter_mut().map(std::mem::take) {
-                match node {
-                    Node::Leaf(leaf) if Arc::strong_count(&leaf) == 1 => leaves.push(leaf),
-                    Node::Fork(mut fork) if Arc::strong_count(&fork) == 1 => {
-                        below.push(std::mem::take(&mut Arc::make_mut(&mut fork).content));
-                        forks.push(fork);
-                    }
-                    _ => {}
+            for mut node in nodes.iter_mut().map(std::mem::take) {
+                match &mut node {
+                    Node::Leaf(leaf) => leaves += usize::from(leaf.get_mut().is_some()),
+                    Node::Fork(fork) => forks.extend(fork.get_mut().is_some().then_some(node)),
+                    Node::Empty => {}
                 }
             }
-            SPARE_LEAVES.keep(&mut leaves);
-            SPARE_FORKS.keep(&mut forks);
+            forks.iter().for_each(Node::prefetch_children);
+            for node in forks.drain(..) {
+                if let Node::Fork(mut fork) = node {
+                    below.extend(fork.get_mut().map(|fork| std::mem::take(&mut fork.content)));
+                }
+            }
         }
         level = below;
+    }
+    if leaves >= MANY_LEAVES {
+        LEAVES.trim();
+        FORKS.trim();
+        SEGMENTS.trim();
     }
 }
 
@@ -101,20 +83,26 @@ mod tests {
     #[test]
     fn what_is_handed_aside_is_freed_and_what_is_shared_stays() {
         free_states_aside();
-        let accounts = [Account { address: Address([1; 32]), balance: 1, nonce: 0 }; 128];
+        let accounts = [Account { address: Address([1; 32]), balance: 1, nonce: 0 }; 64];
         let old = Tree::of(vec![Branch::of(0, &accounts, &Records::default())], Records::default()).unwrap();
         let new =
             old.with(&[(0, Account { balance: 2, ..accounts[0] })], Records::default(), crate::Threads::ONE);
-        let [changed, shared] = [0, 1].map(|which| match old.top.child(which) {
-            Node::Leaf(leaf) => Arc::clone(leaf),
-            _ => panic!("128 accounts fill four leaves"),
+        let [mut changed, mut shared] = [0, 1].map(|which| match old.top.child(which) {
+            Node::Leaf(leaf) => leaf.clone(),
+            _ => panic!("64 accounts fill four leaves"),
         });
         let deadline = Instant::now() + Duration::from_secs(60);
         drop(old);
-        while [&changed, &shared].map(Arc::strong_count) != [1, 2] {
+        while changed.get_mut().is_none() {
             assert!(Instant::now() < deadline);
             thread::yield_now();
         }
-        assert_eq!(new.get(32), Some(accounts[32]));
+        assert!(shared.get_mut().is_none());
+        assert_eq!(new.get(16), Some(accounts[16]));
+        drop(new);
+        while shared.get_mut().is_none() {
+            assert!(Instant::now() < deadline);
+            thread::yield_now();
+        }
     }
 }

@@ -39,7 +39,7 @@ proptest! {
             tree.prefetch([0, tree.len(), u32::MAX].into_iter());
             prop_assert!((0..).map_while(|number| tree.get(number)).eq(accounts.iter().copied()));
             prop_assert!((0..tree.len()).rev().step_by(13).all(|it| tree.path(it, 0) == plain.path(it)));
-            for level in [3, 4, 7, 8] {
+            for level in [2, 3, 4, 7, 8] {
                 let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree, empty()).root());
                 prop_assert!(roots.eq(tree.roots(level)));
             }
