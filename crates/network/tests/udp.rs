@@ -153,6 +153,28 @@ fn a_path_with_a_small_mtu_loses_no_datagram() {
     }
 }
 
+#[test]
+fn every_message_passes_a_path_of_1280_bytes_that_drops_fragments() {
+    let setup = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1280 && cd /proc/sys/net/ipv4 \
+        && echo 0 >ipfrag_low_thresh && echo 0 >ipfrag_high_thresh";
+    if !is_in_namespace(setup, "every_message_passes") {
+        return;
+    }
+    let ends = network(3);
+    let pass = |from: usize, to: u16, priority, bytes| {
+        ends[from].transport.send(vec![ValidatorId(to)], priority, Purpose::Own, noise(bytes, 0).into());
+        let delivery = ends[usize::from(to)].deliveries.recv_timeout(PATIENCE).unwrap();
+        assert_eq!(delivery.message, noise(bytes, 0));
+    };
+    // The last of these is behind the notice that says what its sender reads.
+    for (from, to) in [(0, 1), (1, 0), (1, 0)] {
+        pass(from, to, Priority::Urgent, 100);
+    }
+    for (priority, bytes) in [(Priority::Urgent, 1_300), (Priority::Block, 1_417), (Priority::Bulk, 5_640)] {
+        pass(0, 1, priority, bytes);
+    }
+}
+
 /// The cap is Linux's default. Sources are hashed at random, and all but never put 185 of these on one socket of 16.
 #[test]
 #[cfg(target_os = "linux")]

@@ -7,7 +7,7 @@ use tessel_lanes::BatchId;
 use tessel_ledger::{Draft, Page, State, Transfers};
 use tessel_network::shards::{Assembler, Gathered};
 use tessel_network::transport::{Intake, Seals, cut};
-use tessel_network::{MAX_MESSAGE_BYTES, Priority};
+use tessel_network::{MAX_MESSAGE_BYTES, Priority, transport::Width};
 use tessel_protocol::{Hash, Height, Round, Time, ValidatorId, encode};
 use tessel_replica::{Input, Leg, Message, Outline, Piece, Request, Source, Trail, serve};
 
@@ -38,7 +38,8 @@ pub fn datagram(input: &[u8]) -> bool {
 pub fn datagram_seeds() -> Vec<Vec<u8>> {
     let frames =
         |bytes, count| cut(Priority::Block, &vec![9; bytes]).iter().take(count).flat_map(encode).collect();
-    vec![frames(0, 1), frames(200, 1), frames(1_418, 2), frames(2_900, 3)]
+    let wide = Width::Wide.cut(Priority::Block, &[9; 1_418]).iter().flat_map(encode).collect();
+    vec![frames(0, 1), frames(200, 1), frames(1_418, 2), frames(2_900, 3), wide]
 }
 
 /// One message, with each check that needs no replica.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
-use tessel_network::transport::{DEFAULT_PACE_MBIT_S, PACKET_OVERHEAD_BYTES, datagrams};
+use tessel_network::transport::{DEFAULT_PACE_MBIT_S, PACKET_OVERHEAD_BYTES, Width};
 use tessel_network::transport::{Datagrams, Departure, Outbox, Parcel, Purpose, Quota, Rate};
 use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients, inbox::Lane};
@@ -128,7 +128,7 @@ impl Simulation<'_> {
             return;
         }
         let Ok(bytes) = borsh::object_length(&*message) else { return };
-        let Some(datagrams) = datagrams(bytes) else { return };
+        let Some(datagrams) = Width::Wide.datagrams(message.priority(), bytes) else { return };
         debug_assert_eq!(Lane::of(&message), Lane::of_encoded(&encode(&*message)), "{message:?}");
         let order = (to == Recipients::Everyone).then(|| process.machine.broadcast_order()).flatten();
         let mut to = match to {

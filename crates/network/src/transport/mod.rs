@@ -1,7 +1,7 @@
 //! Opaque messages between validators, as UDP datagrams.
 //!
 //! A message is delivered whole or not at all, in any order, and now and then twice. Nothing is
-//! acknowledged or sent again: whoever needs an answer asks again. No message is longer than four datagrams.
+//! acknowledged or sent again: whoever needs an answer asks again. No message is longer than five datagrams.
 //!
 //! ```text
 //! send -> outbox (lanes, rations, pace) -> frames -> the path's credit -> seal -> wire
@@ -34,7 +34,7 @@ use tessel_protocol::ValidatorId;
 
 use budget::Budget;
 pub use counters::{Counters, Tally};
-pub use frame::{Datagrams, cut, datagrams, echo_of, whole_message};
+pub use frame::{Datagrams, Width, cut, echo_of, whole_message};
 pub use intake::{Delivery, Intake};
 pub use listener::Listener;
 pub use outbox::{Departure, Outbox, Parcel, Purpose};
@@ -43,9 +43,9 @@ pub use seal::{Opened, Seals};
 pub use socket::UdpWire;
 pub use threads::{Sender, Setup, Transport};
 
-/// What fits a 1,500-byte packet under IPv6.
+/// The longest that is read, which fits a 1,500-byte packet under IPv6. See [`Width`] for what is sent.
 pub const MAX_DATAGRAM_BYTES: usize = 1_452;
-/// The longest message that travels in one datagram.
+/// The longest message that fits such a datagram.
 pub const MAX_SHORT_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - seal::OVERHEAD_BYTES - 1;
 /// The longest message of all.
 pub const MAX_MESSAGE_BYTES: usize = 4 * frame::MAX_PIECE_BYTES;

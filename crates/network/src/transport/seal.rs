@@ -15,7 +15,7 @@
 //! An odd `sequence` says that the datagram can wait, so that the receiver's kernel can tell without opening it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use hkdf::Hkdf;
 use parking_lot::RwLock;
@@ -23,6 +23,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
 use tessel_protocol::{Chain, NetworkKey, ValidatorId, bls, encode, variants};
 
+use super::Width;
 use crate::{NetworkSecret, Versions};
 
 const HEADER_BYTES: usize = 18;
@@ -46,6 +47,7 @@ struct Link {
     /// The incoming keys of those who had the number before, once they have been needed.
     earlier: OnceLock<Vec<Key>>,
     next_sequence: AtomicU64,
+    is_narrow: AtomicBool,
 }
 
 /// One validator's keys for every other, during one run.
@@ -158,7 +160,7 @@ impl Seals {
         };
         let (outgoing, incoming) = (derive(self.me, peer)?, derive(peer, self.me)?);
         let (earlier, next_sequence) = (OnceLock::new(), self.first_sequence.into());
-        Some(Link { peers_key, outgoing, incoming, earlier, next_sequence })
+        Some(Link { peers_key, outgoing, incoming, earlier, next_sequence, is_narrow: false.into() })
     }
 
     /// The same under another version's number, for a test that plays another release.
@@ -248,6 +250,19 @@ impl Seals {
         let links =
             earlier.take(EARLIER_HOLDERS).filter_map(|(_, it)| self.agree(&chain, peer, it.network_key));
         links.map(|it| it.incoming).collect()
+    }
+
+    /// What the peer's last notice asked for.
+    pub fn width(&self, peer: ValidatorId) -> Width {
+        if self.link(peer, |it| it.is_narrow.load(Relaxed)) == Some(true) {
+            Width::Narrow
+        } else {
+            Width::Wide
+        }
+    }
+
+    pub(super) fn set_width(&self, peer: ValidatorId, width: Width) {
+        self.link(peer, |it| it.is_narrow.store(width == Width::Narrow, Relaxed));
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::frame::{cut, is_notice, note_frame};
+use super::frame::{Width, is_notice, note_frame};
 use super::paths::Paths;
 use super::{Counters, Datagram, Delivery, Intake, Listener, Priority, Purpose, Rate, Seals};
 use super::{Departure, Outbox, Parcel, Wire, socket};
@@ -227,11 +227,21 @@ impl Shared {
         message: Bytes,
         can_wait: bool,
     ) {
-        let frames =
-            Vec::from_iter(cut(priority, &message).into_iter().map(|bytes| Outgoing { bytes, can_wait }));
-        let queued =
-            !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, Instant::now());
-        self.counters.unsent_messages.add((!queued).into());
+        let is_long = message.len() > Width::Narrow.whole_bytes();
+        let (wide, narrow) = match is_long {
+            true => to.into_iter().partition(|&peer| self.seals.width(peer) == Width::Wide),
+            false => (Vec::new(), to),
+        };
+        for (width, to) in
+            [(Width::Narrow, narrow), (Width::Wide, wide)].into_iter().filter(|(_, to)| !to.is_empty())
+        {
+            let frames = Vec::from_iter(
+                width.cut(priority, &message).into_iter().map(|bytes| Outgoing { bytes, can_wait }),
+            );
+            let queued =
+                !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, Instant::now());
+            self.counters.unsent_messages.add((!queued).into());
+        }
         self.queued.notify_one();
     }
 

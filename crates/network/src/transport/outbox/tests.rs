@@ -2,7 +2,7 @@ use bytes::Bytes;
 
 use super::lane::{MAX_LANE_BYTES, RESERVED_BYTES};
 use super::*;
-use crate::transport::{Datagrams, cut, datagrams};
+use crate::transport::{Datagrams, Width};
 
 fn peers(numbers: std::ops::Range<u16>) -> Vec<ValidatorId> {
     numbers.map(ValidatorId).collect()
@@ -27,7 +27,11 @@ impl Parcel for Datagrams {
 /// What is too long for a message stands for as many bytes of them, queued at once.
 fn message(bytes: usize) -> Datagrams {
     let total = bytes.div_ceil(1_417);
-    datagrams(bytes).unwrap_or(Datagrams { needed: total, total, frame_bytes: 1_418 })
+    Width::Wide.datagrams(Priority::Bulk, bytes).unwrap_or(Datagrams {
+        needed: total,
+        total,
+        frame_bytes: 1_418,
+    })
 }
 
 fn relay(proposer: u16, over: Duration) -> Purpose {
@@ -161,9 +165,11 @@ fn a_spread_broadcast_keeps_to_the_pace_and_is_not_lost_among_too_many() {
 
 #[test]
 fn a_message_is_weighed_by_the_frames_that_it_is_cut_into() {
-    for bytes in [0, 1_417, 1_418, 5_000, 5_640] {
-        let frames: Vec<_> = cut(Priority::Bulk, &vec![7; bytes]).iter().map(Bytes::len).collect();
-        assert_eq!(message(bytes).cut(), frames);
+    for width in [Width::Narrow, Width::Wide] {
+        for bytes in [0, 1_197, 1_198, 1_417, 1_418, 5_000, 5_640] {
+            let frames: Vec<_> = width.cut(Priority::Bulk, &vec![7; bytes]).iter().map(Bytes::len).collect();
+            assert_eq!(width.datagrams(Priority::Bulk, bytes).unwrap().cut(), frames);
+        }
     }
 }
 
