@@ -230,6 +230,11 @@ impl Caller {
         self.reads_late.store(true, Relaxed);
     }
 
+    /// Whether it writes without waiting for the answers.
+    pub fn writes_ahead(&self) -> bool {
+        self.reads_late.load(Relaxed)
+    }
+
     /// Its present answer goes on for as long as it is read.
     pub fn begin_stream(&self) {
         self.is_streaming.store(true, Relaxed);

@@ -18,6 +18,8 @@ use super::{Api, Rejection};
 const BATCH_TRANSFERS: usize = 256;
 /// The pause after a batch that was not full, so that a steady trickle is batched too.
 const GATHER_PAUSE: Duration = Duration::from_millis(4);
+/// The same if no sender waits for its answer before it sends more. Each batch wakes five threads, here and at the packer.
+const STREAMS_PAUSE: Duration = Duration::from_millis(12);
 /// One bad signature has its batch checked again, and some of that singly, so its sender pays for more than one.
 const BAD_SIGNATURE_POINTS: u32 = 20;
 /// For how long a client is a suspect.
@@ -76,13 +78,14 @@ fn check_while_they_come(api: &Api, first: Vec<Unchecked>) {
     let later = std::iter::from_fn(|| api.intake.trusted.pop_mixed(BATCH_TRANSFERS).now_or_never());
     for mut batch in [first].into_iter().chain(later) {
         let is_full = batch.len() == BATCH_TRANSFERS;
+        let are_streams = batch.iter().all(|(_, waiter)| waiter.caller().writes_ahead());
         // These were queued before their clients became suspects.
         batch
             .extract_if(.., |(_, waiter)| is_suspect(waiter))
             .for_each(|(signed, waiter)| api.intake.push(signed, waiter));
         check(api, batch);
         if !is_full {
-            std::thread::sleep(GATHER_PAUSE);
+            std::thread::sleep(if are_streams { STREAMS_PAUSE } else { GATHER_PAUSE });
         }
     }
 }
