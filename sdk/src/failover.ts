@@ -6,6 +6,13 @@ import type { Chain } from "./chain.js";
 const MIN_SILENCE_MS = 500;
 /** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
 const MAX_GROWTH = 4;
+/** So many calls may be turned away by a node that is behind. Then any node must do, since all may be. */
+const CHOOSY_CALLS = 2;
+
+/** Whether a call, after so many `earlier` ones for its transfer, asks to be refused by a node that is behind. */
+export function isChoosy(earlier: number, nodes: number): boolean {
+  return earlier < CHOOSY_CALLS && earlier + 1 < nodes;
+}
 
 /**
  * How long after calling a node to call another too, with `earlier` calls before that one. A node that works

@@ -46,6 +46,22 @@ test("a slow node is still heard after a second has been called", async (t) => {
   assert.ok(await payer([await node(t, { "/": () => slow }), await node(t, { "/": second })])());
 });
 
+test("a node that is behind is left at once, and serves if all are behind", async (t) => {
+  // No timer fires, so only the refusal itself can lead to the next node.
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const refusal = { status: "refused", code: "behind", message: "", retry: true };
+  const behind = (request: IncomingMessage) => (request.url?.includes("unless_behind=true") ? refusal : paid);
+  const cases = [[1], [1, 1], [1, 1, 1, 0]];
+  for (const calls of cases) {
+    const nodes = calls.map(() => t.mock.fn(behind));
+    assert.ok(await payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))))());
+    assert.deepEqual(
+      nodes.map(({ mock }) => mock.callCount()),
+      calls,
+    );
+  }
+});
+
 test("slow blocks do not keep bringing a client back to a dead node", () => {
   const [roster, homes] = [new Roster(4), [] as number[]];
   for (let slowBlock = 0; slowBlock < 20; slowBlock++) {

@@ -34,6 +34,7 @@ pub struct Client {
     panel: Option<Arc<Panel>>,
     /// Otherwise, what it has read of the hashes of retired epochs. Calls take turns, or each would read them all.
     alone: Arc<Mutex<Option<Panel>>>,
+    has_choice: bool,
 }
 
 impl Client {
@@ -42,7 +43,19 @@ impl Client {
     }
 
     pub fn at(endpoint: Endpoint, verifier: Verifier) -> Self {
-        Self { endpoint, verifier, panel: None, alone: Arc::default() }
+        Self { endpoint, verifier, panel: None, alone: Arc::default(), has_choice: false }
+    }
+
+    /// The same, for a caller that has another node to turn to. If this one is behind the chain, it then takes no transfer,
+    /// and refuses with [`BEHIND`](crate::BEHIND) at once.
+    pub fn unless_behind(&self) -> Self {
+        Self { has_choice: true, ..self.clone() }
+    }
+
+    /// A route's path, with the query that says so.
+    pub(crate) fn with_choice(&self, path: &str) -> String {
+        let joint = if path.contains('?') { '&' } else { '?' };
+        if self.has_choice { format!("{path}{joint}unless_behind=true") } else { path.into() }
     }
 
     /// The same clients, each of which asks all before it believes a proof.
@@ -462,6 +475,8 @@ impl Client {
     fn waiting(&self, method: Method, path: &str, wait: Duration) -> RequestBuilder {
         let wait = wait.min(Duration::from_secs(60));
         let path = format!("{path}?wait_ms={}", wait.as_millis());
+        // A request that waits comes after one that was taken.
+        let path = if wait.is_zero() { self.with_choice(&path) } else { path };
         self.endpoint.request(method, &path).timeout(wait + PATIENCE)
     }
 

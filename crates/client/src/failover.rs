@@ -10,6 +10,16 @@ use tessel_protocol::{Chain, Time};
 const MIN_SILENCE_MS: u64 = 500;
 /// Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds.
 const MAX_GROWTH: u64 = 4;
+/// So many calls may be turned away by a node that is behind. Then any node must do, since all may be.
+const CHOOSY_CALLS: usize = 2;
+
+/// The code of that refusal.
+pub const BEHIND: &str = "behind";
+
+/// Whether a call, after so many `earlier` ones for its transfer, asks to be refused by a node that is behind.
+pub fn is_choosy(earlier: usize, nodes: usize) -> bool {
+    earlier < CHOOSY_CALLS && earlier + 1 < nodes
+}
 
 /// How long after calling a node to call another too. Only the genesis sets it, so no node can stretch it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

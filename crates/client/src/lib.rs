@@ -50,7 +50,7 @@ pub use client::Client;
 pub use deposits::{Credits, Deposits};
 pub use endpoint::{Endpoint, http_client};
 pub use error::Error;
-pub use failover::{Failover, Heard, Patience, Roster};
+pub use failover::{BEHIND, Failover, Heard, Patience, Roster, is_choosy};
 pub use feed::Feed;
 pub use nodes::{Nodes, Settlement};
 pub use payer::{Cancellation, Order, Paid, PayError, Payer, default_max_fee, is_cancellation};

@@ -12,7 +12,9 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::lookout::EVIDENCE_TIME;
 use crate::panel::TURN;
-use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Utc, Verifier, Watch};
+use crate::{
+    Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Utc, Verifier, Watch, is_choosy,
+};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
 const WAIT: Duration = Duration::from_secs(20);
@@ -135,7 +137,7 @@ impl Nodes {
             Err(error) if error.is_passing() && has_spare() => (Worth::Unreachable, answer),
             Err(_) => (Worth::Refusal, answer),
         };
-        self.race(deadline, |client| stream::once(question(client)).map(worth)).await
+        self.race(deadline, |client, _| stream::once(question(client)).map(worth)).await
     }
 
     /// A wallet's next nonce: the highest that any node proves. A liar can only prove one from the past, or none.
@@ -219,13 +221,14 @@ impl Nodes {
     /// or until `deadline`. It is safe to call this again for the same transfer, at any time.
     pub async fn send(&self, signed: &SignedTransfer, deadline: Instant) -> Result<Settlement, Error> {
         // The first request is answered at once, which tells a frozen node from one that is at work.
-        let turn = |client| {
-            stream::unfold(0, move |asked: u32| async move {
+        let turn = |client: &Client, is_choosy| {
+            let client = if is_choosy { client.unless_behind() } else { client.clone() };
+            stream::unfold((client, 0), move |(client, asked): (Client, u32)| async move {
                 if asked > 1 {
                     sleep(PAUSE).await;
                 }
                 let wait = if asked == 0 { Duration::ZERO } else { WAIT };
-                Some((submit(client, signed, wait).await, asked.saturating_add(1)))
+                Some((submit(&client, signed, wait).await, (client, asked.saturating_add(1))))
             })
         };
         self.race(deadline, turn).await
@@ -233,19 +236,20 @@ impl Nodes {
 
     /// Gives turns to nodes until one is conclusive, and otherwise returns the word that is worth most. A
     /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken,
-    /// and otherwise within [`FIRST_WORD`].
+    /// and otherwise within [`FIRST_WORD`]. Each turn is told whether it [`is_choosy`].
     pub(crate) async fn race<'a, T, S>(
         &'a self,
         deadline: Instant,
-        turn: impl Fn(&'a Client) -> S,
+        turn: impl Fn(&'a Client, bool) -> S,
     ) -> Result<T, Error>
     where
         S: Stream<Item = Word<T>>,
     {
         let (began, patience) = (Instant::now(), Patience::of(self.chain()));
         let now = || Time(began.elapsed().as_millis() as u64);
-        let open = |node: usize| {
-            let words = Some(Box::pin(turn(&self.clients[node])));
+        let open = |call: &Failover| {
+            let (node, is_choosy) = (call.node(), is_choosy(call.extra_calls() as usize, self.clients.len()));
+            let words = Some(Box::pin(turn(&self.clients[node], is_choosy)));
             Box::pin(stream::unfold(words, move |words| async move {
                 let mut words = words?;
                 let word = words.next().await?;
@@ -254,7 +258,7 @@ impl Nodes {
             }))
         };
         let mut failover = Failover::new(self.roster().home(), now(), &patience);
-        let mut turns = SelectAll::from_iter([open(failover.node())]);
+        let mut turns = SelectAll::from_iter([open(&failover)]);
         let mut words: Vec<Option<Word<T>>> = self.clients.iter().map(|_| None).collect();
         let mut is_free: Vec<_> = (0..words.len()).map(|node| node != failover.node()).collect();
         let mut last_newcomer = began;
@@ -300,7 +304,7 @@ impl Nodes {
                             if words[node].is_none() {
                                 last_newcomer = Instant::now();
                             }
-                            turns.push(open(node));
+                            turns.push(open(&failover));
                         }
                         None => is_stuck = true,
                     }

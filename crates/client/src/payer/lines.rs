@@ -18,7 +18,8 @@ pub struct Lines(Vec<Mutex<Line>>);
 
 struct Line {
     node: Client,
-    pipeline: Pipeline,
+    /// For calls that the node must take, and for choosy ones. Neither connects until it is used.
+    pipelines: [Pipeline; 2],
     /// When it was first used.
     since: Option<Instant>,
 }
@@ -34,7 +35,7 @@ pub struct Call<'a> {
 
 impl Line {
     fn to(node: Client) -> Self {
-        Self { pipeline: node.pipeline(), node, since: None }
+        Self { pipelines: [node.pipeline(), node.unless_behind().pipeline()], node, since: None }
     }
 }
 
@@ -43,13 +44,19 @@ impl Lines {
         Self(nodes.clients().iter().map(|node| Mutex::new(Line::to(node.clone()))).collect())
     }
 
-    pub fn call<'a>(&self, place: usize, signed: &'a SignedTransfer, is_busy: bool) -> Call<'a> {
+    pub fn call<'a>(
+        &self,
+        place: usize,
+        signed: &'a SignedTransfer,
+        is_busy: bool,
+        is_choosy: bool,
+    ) -> Call<'a> {
         let mut line = self.0[place].lock().unwrap_or_else(PoisonError::into_inner);
         line.since.get_or_insert_with(Instant::now);
         Call {
-            node: line.node.clone(),
+            node: if is_choosy { line.node.unless_behind() } else { line.node.clone() },
             signed,
-            ticket: is_busy.then(|| line.pipeline.submit(*signed)),
+            ticket: is_busy.then(|| line.pipelines[usize::from(is_choosy)].submit(*signed)),
             answers: 0,
         }
     }

@@ -46,7 +46,15 @@ impl Payer {
             last = Some(signed);
             let (is_busy, can_add) = (window - room.available_permits() > Call::FEW, self.fee.is_none());
             let adds = |code: &str| Extra::asked_by(code).filter(|&it| can_add && offer.lacks(it));
-            let turn = |node| self.turn(node, &signed, is_busy, &adds, &was_pending);
+            let turn = |node: &Client, is_choosy| {
+                let place = nodes.clients().iter().position(|it| std::ptr::eq(it, node));
+                self.turn(
+                    lines.call(place.expect("the race is among these nodes"), &signed, is_busy, is_choosy),
+                    &signed,
+                    &adds,
+                    &was_pending,
+                )
+            };
             let (code, trouble) = match nodes.race(deadline.min(Instant::now() + round), turn).await {
                 Ok(Outcome::Finalized { receipt }) => {
                     let is_repeat = receipt.transfer != signed.transfer || !was_pending.load(Relaxed);
@@ -86,14 +94,11 @@ impl Payer {
     /// One node's words in one round. A refusal is conclusive if the payer `adds` to its fee for it.
     fn turn<'a>(
         &'a self,
-        node: &'a Client,
+        call: Call<'a>,
         signed: &'a SignedTransfer,
-        is_busy: bool,
         adds: &'a (impl Fn(&str) -> Option<Extra> + Sync),
         was_pending: &'a AtomicBool,
     ) -> impl Stream<Item = Word<Outcome>> + Send {
-        let place = self.shared.nodes.clients().iter().position(|it| std::ptr::eq(it, node));
-        let call = self.shared.lines.call(place.expect("the race is among these nodes"), signed, is_busy);
         stream::unfold((call, false), move |(mut call, is_used)| async move {
             let answer = match is_used {
                 true => self.rival(call.node(), signed.transfer).boxed().await,

@@ -204,7 +204,8 @@ impl Reader {
     /// Returns `Ok` only once the connection is idle and marked closed.
     async fn converse(&self, queue: mpsc::UnboundedReceiver<SignedTransfer>) -> Result<(), Error> {
         self.client.check_unforked().await?;
-        let request = self.client.endpoint().request(Method::POST, "/v1/transfers/stream");
+        let request =
+            self.client.endpoint().request(Method::POST, &self.client.with_choice("/v1/transfers/stream"));
         let request = request.header(CONTENT_TYPE, "application/x-ndjson").body(lines_of(queue));
         let mut updates = Lines::new(tokio::select! {
             biased;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tessel_client::{Client, Error, Outcome, Pipeline, Ticket};
+use tessel_client::{BEHIND, Client, Error, Outcome, Pipeline, Ticket};
 use tessel_protocol::{Checkpoint, FinalityProof, ValidatorId};
 
 use super::Prepared;
@@ -67,6 +67,9 @@ impl Translator {
                 self.0.take_if(|(known, _)| !Arc::ptr_eq(known, &receipt.finality));
                 let new = || (Arc::clone(&receipt.finality), receipt.finality.header.checkpoint());
                 Reply::Receipt { block: self.0.get_or_insert_with(new).1, index: receipt.index }
+            }
+            Ok(Outcome::Refused(problem)) | Err(Error::Node(problem)) if problem.code == BEHIND => {
+                return None;
             }
             Ok(outcome) => outcome.into(),
             Err(Error::Node(problem)) => Outcome::Refused(problem).into(),

@@ -23,11 +23,14 @@ use crate::workload::Row;
 /// By [`crate::caller::Directory::sides_of`], since a verifier follows the handovers of one branch only.
 pub(super) type Verifiers = Mutex<HashMap<Vec<Option<usize>>, Verifier>>;
 
+/// For calls that the node must take, and for choosy ones.
+type Links = [(Client, Pipeline); 2];
+
 pub(super) struct Dispatcher<'a> {
     clients: &'a Clients,
     verifiers: &'a Verifiers,
     /// By client and node.
-    links: HashMap<(u8, ValidatorId), Option<(Client, Pipeline)>>,
+    links: HashMap<(u8, ValidatorId), Option<Links>>,
     /// By row.
     open: HashMap<u32, Box<(Prepared, Call)>>,
     /// When to send which row again, unless its call has changed its mind since.
@@ -98,10 +101,10 @@ impl<'a> Dispatcher<'a> {
 
     fn begin(&mut self, item: Prepared, now: Time) {
         let Clients { directory, progress, .. } = self.clients;
-        self.send(item.row.node, &item);
+        let call = Call::new(item.number, item.row.node, now, directory);
+        self.send(item.row.node, &item, call.is_choosy(directory));
         progress.sent.fetch_add(1, Relaxed);
         progress.gauges.add("from_due_ms", "sent", now.since(self.due(&item)));
-        let call = Call::new(item.number, item.row.node, now, directory);
         self.wakes.extend(call.wake().map(|wake| Reverse((wake, item.number))));
         self.open.insert(item.number, Box::new((item, call)));
     }
@@ -112,7 +115,8 @@ impl<'a> Dispatcher<'a> {
             if let Some(open) = self.open.get_mut(&row).filter(|open| open.1.wake() == Some(wake)) {
                 let (item, node) = (open.0, open.1.resend(now, &self.clients.directory));
                 self.wakes.extend(open.1.wake().map(|wake| Reverse((wake, row))));
-                self.send(node, &item);
+                let is_choosy = open.1.is_choosy(&self.clients.directory);
+                self.send(node, &item, is_choosy);
             }
         }
     }
@@ -133,7 +137,7 @@ impl<'a> Dispatcher<'a> {
         self.attempts.extend(attempt.is_open().then_some(attempt));
     }
 
-    fn send(&mut self, node: ValidatorId, item: &Prepared) {
+    fn send(&mut self, node: ValidatorId, item: &Prepared, is_choosy: bool) {
         let (Clients { urls, directory, chain, .. }, number) = (self.clients, item.row.client);
         let connect = || {
             let url = &urls[node.index()];
@@ -142,10 +146,14 @@ impl<'a> Dispatcher<'a> {
             let verifier = verifiers.entry(directory.sides_of(node).into());
             let client =
                 Client::at(endpoint, verifier.or_insert_with(|| Verifier::new(Arc::clone(chain))).clone());
-            Some((client.clone(), client.pipeline()))
+            Some([client.clone(), client.unless_behind()].map(|client| (client.clone(), client.pipeline())))
         };
         let link = self.links.entry((number, node)).or_insert_with(connect);
-        self.attempts.push(Attempt::send(node, link.as_ref(), item));
+        self.attempts.push(Attempt::send(
+            node,
+            link.as_ref().map(|both| &both[usize::from(is_choosy)]),
+            item,
+        ));
     }
 }
 

@@ -164,10 +164,17 @@ impl Simulation<'_> {
         let well_signed = self.clients.rows[row as usize].kind == Kind::Ok;
         let signer = if well_signed { transfer.from } else { tessel_protocol::Address([0; 32]) };
         let verified = scheme::sign(transfer, &signer).verify(&self.chain);
+        let is_choosy = self.clients.calls[row as usize].0.is_choosy(&self.clients.directory);
+        let (clock, crowding, now_ms) = (self.clock(node), self.crowding(at), self.agenda.now());
         let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else {
             return self.reply(row, node, None);
         };
         match verified {
+            // The API says that without the core, but only when the process runs.
+            _ if is_choosy && process.backlog.is_none() && process.machine.status().is_behind(clock) => {
+                let said_ms = crowding.map_or(now_ms, |it| it.finish_ns(1_000_000 * now_ms, 0) / 1_000_000);
+                self.agenda.add(said_ms, Happening::TurnedAway(row, node));
+            }
             Ok(verified) => {
                 process.desk.submitted.insert(row);
                 self.deliver(at, Input::Submit { ticket: row.into(), transfers: vec![verified] });
@@ -178,7 +185,7 @@ impl Simulation<'_> {
         self.plan_waking(row);
     }
 
-    fn reply(&mut self, row: u32, node: ValidatorId, reply: Option<Reply>) {
+    pub(super) fn reply(&mut self, row: u32, node: ValidatorId, reply: Option<Reply>) {
         let now = self.now();
         self.clients.calls[row as usize].0.hear(now, node, reply, &self.clients.directory);
         self.plan_waking(row);

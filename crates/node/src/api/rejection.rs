@@ -61,6 +61,10 @@ pub enum Rejection {
     )]
     NotFinalizing,
     #[error(
+        "this node is behind the chain, and has not taken the transfer; send it to another, or again without unless_behind"
+    )]
+    Behind,
+    #[error(
         "this validator answers clients, but does not yet vote, or is not yet sure of its disk; that takes about nine rounds \
          after a start, so wait before you restart another"
     )]
@@ -97,6 +101,7 @@ impl Rejection {
             | Self::Evicted(_)
             | Self::WriteOverdue(_)
             | Self::Rejoining
+            | Self::Behind
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
             Self::Refused(Refusal::HistoryUnavailable) | Self::Lacking { .. } | Self::NoStatements => {
                 StatusCode::GONE
@@ -130,6 +135,7 @@ impl Rejection {
             Self::RateLimited { .. } => ("rate_limited", true),
             Self::Busy(_) | Self::ShareUsed(_) | Self::Evicted(_) => ("busy", true),
             Self::NotFinalizing => ("not_finalizing", true),
+            Self::Behind => (tessel_client::BEHIND, true),
             Self::Rejoining => ("rejoining", true),
             Self::WriteOverdue(_) => ("write_overdue", true),
             Self::Undecided(_) => ("undecided", true),

@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::http::{StatusCode, Uri};
 use parking_lot::Mutex;
 use tessel_client::{Client, Nodes, Patience, Utc};
-use tessel_protocol::{Genesis, SignedTransfer, fixture};
+use tessel_protocol::{Genesis, SignedTransfer, Time, fixture};
 
 use crate::*;
 
@@ -17,7 +17,7 @@ async fn useless(answer: Option<Value>) -> (String, Arc<Mutex<Vec<Instant>>>) {
     let noted = Arc::clone(&requests);
     let router = axum::Router::new().fallback(async move |uri: Uri| {
         noted.lock().push(Instant::now());
-        match answer.filter(|_| uri.query() == Some("wait_ms=0")) {
+        match answer.filter(|_| uri.query().is_some_and(|it| it.starts_with("wait_ms=0"))) {
             Some(answer) => answer.to_string(),
             None => std::future::pending().await,
         }
@@ -250,6 +250,33 @@ fn b713_a_part_of_a_proof_that_is_refused_is_no_refusal_of_the_transfer() {
                 true => assert_eq!(word(answer), "finalized"),
                 false => assert!(matches!(answer, Err(Error::Undecided(_))), "{answer:?}"),
             }
+        }
+    });
+}
+
+#[test]
+fn a_node_that_is_behind_takes_nothing_from_a_client_with_a_choice_and_serves_any_other() {
+    let slow = young_stage();
+    slow.core().fall_behind_from(Time(0));
+    slow.run(async {
+        let (choosy, signed) = (slow.client.unless_behind(), slow.payment(0, 0));
+        assert_eq!(word(choosy.submit(&signed, NOW).await), "behind");
+        assert_eq!(word(choosy.pipeline().submit(signed).settled().await), "behind");
+        assert_eq!(word(choosy.submit_batch(&[signed], NOW).await.map(|mut all| all.remove(0))), "behind");
+        assert_eq!(slow.core().pending(), 0);
+
+        // Alone, or with others that are as slow, it is still the one that serves.
+        for (nonce, urls) in (0..).zip([vec![&slow.url], vec![&slow.url; 2], vec![&slow.url; 5]]) {
+            let nodes = Nodes::new(&urls, slow.client.verifier()).unwrap();
+            assert_eq!(pay(&slow, &nodes, slow.payment(0, nonce), async {}).await, "finalized");
+        }
+
+        let (other, requests) = useless(None).await;
+        let nodes = Nodes::new(&[&slow.url, &other], slow.client.verifier()).unwrap();
+        let signed = slow.payment(0, 3);
+        tokio::select! {
+            sent = nodes.send(&signed, Instant::now() + LONG) => panic!("{sent:?}"),
+            () = until(async || requests.lock().len() == 1) => assert_eq!(slow.core().pending(), 0),
         }
     });
 }

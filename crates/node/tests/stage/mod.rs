@@ -453,6 +453,11 @@ impl Core {
         self.publish(Vec::new());
     }
 
+    pub fn fall_behind_from(&mut self, time: Time) {
+        self.status.behind_from = Some(time);
+        self.publish(Vec::new());
+    }
+
     pub fn assure(&mut self, assurance: tessel_signer::Assurance) {
         self.status.assurance = Some(assurance);
         self.publish(Vec::new());

@@ -911,3 +911,29 @@ fn b674_peers_that_are_epochs_ahead_count_only_once_the_last_block_is_seconds_ol
         assert_eq!(freshness.shortfall(&bench.cx, &bench.blocks), expected);
     }
 }
+
+#[test]
+fn a_node_is_behind_by_the_final_blocks_that_it_knows_of_and_never_by_a_stalled_chain() {
+    let (mut bench, mut freshness) = (Bench::new(), Freshness::default());
+    bench.at(100, 0);
+    freshness.review(&bench.cx, &bench.blocks, None, false);
+    assert_eq!(freshness.behind_from(), None);
+
+    let (first, began) = (bench.grow(None, 1, &[]), bench.cx.now);
+    let second = bench.grow(Some(&first), 2, &[]);
+    bench.sync();
+    bench.finalize(&first);
+    let writing = bench.start_write().unwrap();
+    freshness.review(&bench.cx, &bench.blocks, None, false);
+    bench.at(100, 200);
+    bench.finalize(&second);
+    freshness.review(&bench.cx, &bench.blocks, None, false);
+    assert_eq!(freshness.behind_from(), Some(began + 300));
+
+    bench.finish_write(writing);
+    freshness.review(&bench.cx, &bench.blocks, None, false);
+    assert_eq!(freshness.behind_from(), Some(began + 500));
+    bench.sync();
+    freshness.review(&bench.cx, &bench.blocks, None, false);
+    assert_eq!(freshness.behind_from(), None);
+}

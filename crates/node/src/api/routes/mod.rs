@@ -83,6 +83,19 @@ impl Wait {
     }
 }
 
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Choice {
+    /// For a client that knows other nodes. A node whose receipts are late then refuses with `behind`, at once.
+    unless_behind: Option<bool>,
+}
+
+impl Choice {
+    fn check(self, api: &Api) -> Result<(), Rejection> {
+        if self.unless_behind == Some(true) && api.node.is_behind() { Err(Rejection::Behind) } else { Ok(()) }
+    }
+}
+
 pub fn router(api: Arc<Api>) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(transfers::submit))

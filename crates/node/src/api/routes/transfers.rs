@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::accounts::Entered;
-use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
+use super::{Called, Choice, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::callers::{Caller, with_claim};
 use crate::api::errands::FETCHING;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
@@ -47,7 +47,7 @@ const UNPAID: Rejection = Rejection::NotFound(
 /// answer is its receipt. An order that was paid on the same terms gets that payment's receipt. One that was paid on
 /// others gets `nonce_used`, with the transfer in `paid`. The wait is 30 s unless `wait_ms` says otherwise. A node that is
 /// behind passes the transfer on, and answers once it has caught up, or with `catching_up` after a slot.
-#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait), request_body = SignedTransfer,
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait, Choice), request_body = SignedTransfer,
     responses(
         (status = OK, body = TransferStatus, description = "Finalized, with the receipt."),
         (status = ACCEPTED, body = TransferStatus, description = "Still pending: not paid yet."),
@@ -56,9 +56,11 @@ pub async fn submit(
     State(api): Shared,
     Extension(caller): Called,
     Query(wait): Query<Wait>,
+    Query(choice): Query<Choice>,
     body: Body,
 ) -> Result<Response, Rejection> {
     let text = extract::bytes(&caller, body, MAX_TRANSFER_BYTES).await?;
+    choice.check(&api)?;
     let signed = extract::transfer(&text)?;
     caller.refund_bytes(text.len().min(USUAL_TRANSFER_BYTES));
     drop(text);
@@ -69,7 +71,7 @@ pub async fn submit(
 /// Submit up to 1,000 transfers, and wait until all are settled.
 ///
 /// Each is accepted or refused by itself, so read each one's `status`.
-#[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", params(Wait), request_body = Batch,
+#[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", params(Wait, Choice), request_body = Batch,
     responses(
         (status = OK, body = BatchStatus, description = "Every transfer is finalized."),
         (status = MULTI_STATUS, body = BatchStatus, description = "Some are pending, refused or expired.")))]
@@ -77,9 +79,11 @@ pub async fn submit_batch(
     State(api): Shared,
     Extension(caller): Called,
     Query(wait): Query<Wait>,
+    Query(choice): Query<Choice>,
     body: Body,
 ) -> Result<Response, Rejection> {
     let text = extract::bytes(&caller, body, MAX_BATCH_BYTES).await?;
+    choice.check(&api)?;
     let (bytes, points) = (text.len(), (text.len() / USUAL_TRANSFER_BYTES) as u32);
     // Reading it is most of a batch's cost, so one that is turned down pays as if it had been taken.
     let (transfers, room) = read_batch(&caller, text).inspect_err(|_| caller.charge(points))?;
