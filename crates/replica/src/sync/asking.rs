@@ -180,7 +180,9 @@ impl Asking {
         let (timeout, is_slow) = (least_retry.max(round_trip * 5 / 4), round_trip > 3 * least_retry);
         self.forget(cx, timeout);
         let wanted_bytes: u64 = wants.iter().map(|want| want.requests as u64 * want.bytes).sum();
-        let (are_few, mut retry, mut fastest) = (wants.len() <= FEW_WANTS, least_retry, u64::MAX);
+        let (are_few, mut fastest) = (wants.len() <= FEW_WANTS, u64::MAX);
+        // A stream loses nothing, and what is repeated there is a whole body.
+        let mut retry = if self.asks_validators { least_retry } else { timeout };
         if !are_few {
             let patience = round_trip / 3;
             retry = patience.max(timeout.min(cx.chain.duration_of(LONGEST_TIMEOUT)));

@@ -145,7 +145,7 @@ impl Headers {
         }
     }
 
-    fn is_unchecked(&self, round: Round) -> bool {
+    pub fn is_unchecked(&self, round: Round) -> bool {
         self.waiting.contains_key(&round) || self.checking.values().flatten().any(|it| it.1 == round)
     }
 

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use tessel_protocol::{Height, Round, encode};
+use tessel_protocol::{Height, Role, Round, encode};
 use tessel_replica::{Errand, Found, Limits, Message, OldBlock, Phase, Piece, Question, Request, Source};
 use tessel_store::StoreError;
 
@@ -33,6 +33,7 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     if withholds_answer(api.node.status().phase, &question.request) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
+    await_news(&api, &question.request).await;
     let (holder, mut found) = (Arc::clone(&caller), None);
     if matches!(
         question.request,
@@ -66,6 +67,29 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], answer).into_response())
+}
+
+/// Holds a request that the next final block would answer, for up to a quarter of a slot. A block then passes down a
+/// tree of followers without waiting for their timers.
+async fn await_news(api: &Api, request: &Request) {
+    let (status, tip) = (api.node.status(), api.node.tip());
+    let known = status.best.finalized.as_ref().map_or(Round(0), |it| it.vote.target().round);
+    // What follows the end of an epoch is no final block.
+    let goes_on = tip.block.as_ref().is_some_and(|it| it.proof.header.role() == Role::Plain {});
+    let awaited = match *request {
+        Request::Poll { after, .. } if goes_on && after >= status.finalized.round => after + 1,
+        // A node passes a header on as soon as it is final, and its body only once that is checked.
+        Request::Pieces { source: Source::Bodies, ref indices }
+            if let [round] = indices[..]
+                && round <= known.0 =>
+        {
+            Round(round)
+        }
+        _ => return,
+    };
+    let mut blocks = api.desk.blocks();
+    let news = blocks.wait_for(|_| api.node.status().finalized.round >= awaited || api.node.is_halted());
+    drop(tokio::time::timeout(status.chain.slot_duration() / 4, news).await);
 }
 
 /// A follower that is denied a body takes the newest saved state. A node that has passed over that state, or over bodies
