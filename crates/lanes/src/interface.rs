@@ -72,6 +72,8 @@ pub struct Held {
 
 #[derive(Debug, Default)]
 pub struct Report {
+    /// All their shards have come. Each will be held or gone, and none is worth a report by itself.
+    pub whole: Vec<BatchId>,
     pub held: Vec<Held>,
     /// No block after the last final one can take anything from these.
     pub gone: Vec<BatchId>,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tessel_ledger::{Addresses, Batch, Entry, Unreadable};
-use tessel_protocol::{Chain, Wallet};
+use tessel_ledger::{Batch, Entry, State, Unreadable};
+use tessel_protocol::{Chain, Slot, Wallet};
 
 use crate::packer::spare_shards;
 use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard, needed};
@@ -21,7 +21,7 @@ pub struct Done {
 
 pub(crate) enum Task {
     /// Each is enough shards of one batch.
-    Check { batches: Vec<Vec<Shard>>, addresses: Addresses },
+    Check { batches: Vec<Vec<Shard>>, state: State, closed: Slot },
     /// The batches are numbered from `first` on, and have shards to spare for this `loss`.
     Pack { parcels: Vec<Vec<Entry>>, first: Label, loss: f32, key: Arc<Wallet> },
 }
@@ -49,7 +49,9 @@ impl Job {
 
     pub fn run(self) -> Done {
         let outcome = match self.task {
-            Task::Check { batches, addresses } => Outcome::Checked(check(&self.chain, &batches, &addresses)),
+            Task::Check { batches, state, closed } => {
+                Outcome::Checked(check(&self.chain, &batches, &state, closed))
+            }
             Task::Pack { parcels, first, loss, key } => pack(&self.chain, parcels, first, loss, &key),
         };
         Done { life: self.life, outcome }
@@ -59,13 +61,18 @@ impl Job {
 fn check(
     chain: &Chain,
     batches: &[Vec<Shard>],
-    addresses: &Addresses,
+    state: &State,
+    closed: Slot,
 ) -> Vec<(BatchId, Result<Batch, Unreadable>)> {
     let (mut verdicts, mut ids, mut rows) = (Vec::new(), Vec::new(), Vec::new());
     for shards in batches {
         let label = shards[0].label;
         let row = label.join(shards).ok_or(Unreadable::Malformed);
-        match row.and_then(|row| Entry::read_row(&row, chain.id(), addresses)) {
+        match row.and_then(|row| Entry::read_row(&row, chain.id(), state.as_ref())) {
+            // A node that was behind has had these in bodies, or has passed over them.
+            Ok(row) if row.iter().all(|it| it.is_spent(state, closed)) => {
+                verdicts.push((label.id, Ok(Batch::default())))
+            }
             Ok(row) => (ids.push(label.id), rows.push(row)).0,
             Err(unreadable) => verdicts.push((label.id, Err(unreadable))),
         }

@@ -18,6 +18,7 @@
 use tessel_protocol::{AccountNumber, Address, Chain, ChainId, Hash, Serial, SignedTransfer, Slot};
 use tessel_protocol::{Transfer, TransferId, WalletSignature};
 
+use crate::checked::Claim;
 use crate::compact::{MIN_BYTES, read_bytes, read_number, write_number};
 use crate::{Addresses, State};
 
@@ -68,6 +69,12 @@ impl Entry {
 
     pub fn signed(&self) -> &SignedTransfer {
         &self.signed
+    }
+
+    /// What must be true for it to be well signed.
+    pub(crate) fn claim(&self) -> Claim {
+        let SignedTransfer { ref transfer, signature, signer } = self.signed;
+        (signer.unwrap_or(transfer.from), transfer.serial().message(self.id), signature)
     }
 
     /// The numbers of its sender and its recipient, where it names them so.
@@ -197,12 +204,8 @@ impl Batch {
     /// Checks all these rows together. A row with a false signature gives `None`.
     pub fn check_all(rows: Vec<Vec<Entry>>, chain: &Chain) -> Vec<Option<Self>> {
         let are_signed = |rows: &[Vec<Entry>]| {
-            let claim =
-                |&Entry { signed: SignedTransfer { ref transfer, signature, signer }, id, .. }| {
-                    (signer.unwrap_or(transfer.from), transfer.serial().message(id), signature)
-                };
             let mut claims = Vec::with_capacity(rows.iter().map(Vec::len).sum());
-            claims.extend(rows.iter().flatten().map(claim));
+            claims.extend(rows.iter().flatten().map(Entry::claim));
             claims.is_empty() || chain.scheme().verify_transfers(&claims)
         };
         let (are_all_signed, is_alone) = (are_signed(&rows), rows.len() == 1);

@@ -8,13 +8,14 @@ use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Has
 use tessel_protocol::{Choice, Operation, Policy, Rules, Serial, SignedTransfer, Slot, Transfer, TransferId};
 use tessel_protocol::{Verified, WalletSignature};
 
+use crate::checked::Checked;
 use crate::compact::{
     Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, transfers_in, write_operations, write_stamp,
 };
 use crate::compact::{Kind, Step};
 use crate::settings::{check_sender, check_tag};
 use crate::touched::{Place, Touched};
-use crate::{InvalidBlock, Records, Refusal, State, Threads, Transfers};
+use crate::{Batch, InvalidBlock, Records, Refusal, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
@@ -46,6 +47,7 @@ pub struct Draft {
     /// What has been applied ahead of the body.
     parts: Vec<Bytes>,
     threads: Threads,
+    checked: Arc<[Arc<Batch>]>,
 }
 
 /// A block's transfers, and the state that they lead to.
@@ -84,6 +86,7 @@ impl Draft {
             bytes: 0,
             parts: Vec::new(),
             threads: Threads::ONE,
+            checked: Arc::default(),
         }
     }
 
@@ -106,6 +109,11 @@ impl Draft {
     /// Executes a body, or what is left of it, and checks its signatures.
     pub fn apply(self, body: &[u8], chain: &Chain) -> Result<Executed, InvalidBlock> {
         self.run(body, |batch| chain.scheme().verify_transfers(batch))
+    }
+
+    /// Spares it checking again the signatures that are in these batches.
+    pub fn knowing(self, checked: Arc<[Arc<Batch>]>) -> Self {
+        Self { checked, ..self }
     }
 
     /// Executes a body that this node checked before it stored it. Never use it on what a peer sent.
@@ -177,7 +185,9 @@ impl Draft {
         let most = transfers.len() / MIN_BYTES;
         let threads = self.threads.for_items(most + SIGNATURES_PER_THREAD, SIGNATURES_PER_THREAD);
         let batches = most.div_ceil(BATCH_SIGNATURES).next_multiple_of((threads.count() - 1).max(1));
-        let check = |claims: Vec<_>| signed(&claims);
+        let known = std::mem::take(&mut self.checked);
+        let checked = Checked::in_batches(&known);
+        let check = |claims: Vec<_>| checked.or(&claims, &signed);
         let (executed, is_signed) = threads.check_beside(check, |hand_in| {
             let (mut claims, batch) = (Vec::new(), most.div_ceil(batches.max(1)));
             let mut ahead = Compact::read_row(self.slot, transfers).map_while(Result::ok);

@@ -10,6 +10,7 @@
 mod addresses;
 mod balances;
 mod batch;
+mod checked;
 mod chunk;
 mod compact;
 mod directory;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessel_lanes::{BatchId, Bounds, Held};
-use tessel_protocol::{Chain, Checkpoint, Height};
+use tessel_lanes::{BatchId, Bounds, Held, Report};
+use tessel_protocol::{Chain, Checkpoint, Header, Height};
 
 use crate::outline::{Citations, MOST_PAGES, page_of};
 
@@ -12,6 +12,8 @@ use crate::outline::{Citations, MOST_PAGES, page_of};
 pub struct Shelf {
     batches: BTreeMap<BatchId, Held>,
     bytes: usize,
+    /// Those that are whole, and have yet to be checked.
+    unchecked: BTreeSet<BatchId>,
     /// The batches that each block has emptied, until it is final or abandoned.
     emptied: BTreeMap<Checkpoint, Arc<[BatchId]>>,
 }
@@ -29,7 +31,9 @@ impl Shelf {
         self.bytes
     }
 
-    pub fn update(&mut self, held: Vec<Held>, gone: &[BatchId]) {
+    pub fn update(&mut self, Report { whole, held, gone, .. }: Report) {
+        self.unchecked.extend(whole);
+        held.iter().map(|held| &held.id).chain(&gone).for_each(|id| _ = self.unchecked.remove(id));
         for held in held {
             self.bytes += held.bytes;
             self.bytes -= self.batches.insert(held.id, held).map_or(0, |before| before.bytes);
@@ -73,6 +77,18 @@ impl Shelf {
 
     pub fn lacks(&self, cited: &Citations) -> impl Iterator<Item = BatchId> {
         cited.ids().filter(|id| !self.batches.contains_key(id))
+    }
+
+    /// Whether all that it lacks of these wait only for this node to check them.
+    pub fn awaits_checks(&self, cited: &Citations) -> bool {
+        self.lacks(cited).all(|id| self.unchecked.contains(&id))
+    }
+
+    /// Those that a block may have been made of, the likeliest first.
+    pub fn before(&self, header: &Header) -> Vec<Held> {
+        let earlier =
+            self.batches.values().filter(|held| held.height <= header.height && header.transfers > 0);
+        sorted(earlier.cloned().collect()).into_iter().rev().collect()
     }
 
     /// `None` unless they are all here.

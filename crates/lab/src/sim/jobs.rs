@@ -18,7 +18,7 @@ pub fn cost_us(job: &Job) -> u64 {
         Description::Rebuild { body, .. } => body.size() / 100,
         Description::Build { is_named: true, .. } => 0,
         Description::Build { bytes, .. } => bytes / 200,
-        Description::Execute { inputs, bytes, .. } => bytes / 4 + (inputs.body.size() - bytes) / 100,
+        Description::Execute { inputs, bytes, .. } => bytes / 4 + (inputs.body.size() - bytes) / 25,
         Description::CheckSegment { certificates, body_bytes } => {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
         }

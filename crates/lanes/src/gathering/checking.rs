@@ -55,7 +55,7 @@ impl Gathering {
                 batches.extend(place.map(|place| place.shards.clone()));
             }
             self.checks.jobs += 1;
-            cx.work(Task::Check { batches, addresses: cx.view.state.as_ref().clone() });
+            cx.work(Task::Check { batches, state: cx.view.state.clone(), closed: cx.view.closed });
         }
         self.checks.is_awaited &= !self.checks.waiting.is_empty();
     }
@@ -71,6 +71,7 @@ impl Gathering {
                 Err(Unreadable::Unnumbered(number)) => place.stage = Stage::Unnumbered(number),
                 Err(Unreadable::Malformed) => {
                     place.stage = Stage::Over;
+                    cx.report.gone.push(id);
                     let run = self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run));
                     run.into_iter().for_each(|run| run.is_closed = true);
                 }

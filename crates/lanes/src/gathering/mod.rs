@@ -209,9 +209,13 @@ impl Gathering {
                     }
                     place.set_unpaid(lane, unpaid);
                 }
-                Stage::Unnumbered(number) if *number < view.state.summary().accounts => {
+                Stage::Unnumbered(number) if *number < view.state.summary().accounts && !has_expired => {
                     place.stage = Stage::Whole;
                     self.checks.push(id, bytes, cx.now);
+                }
+                Stage::Whole | Stage::Unnumbered(_) if has_expired => {
+                    cx.report.gone.push(id);
+                    place.set_unpaid(lane, 0);
                 }
                 _ if has_expired => place.set_unpaid(lane, 0),
                 _ => {}

@@ -171,6 +171,7 @@ impl Gathering {
                 self.repairs.forget(id, std::mem::replace(&mut place.stage, Stage::Whole));
                 self.checks.push(id, label.bytes.into(), cx.now);
                 self.checks.is_awaited |= is_cited;
+                cx.report.whole.push(id);
             }
         }
         true

@@ -1,7 +1,8 @@
 //! C3: making the block that a leader has outlined, from the batches that are here.
 //!
 //! One block is made at a time, and at most two for a round: by its leader's outline, and by one that a peer has passed on.
-//! The result counts only if it matches the header. Otherwise, or if batches stay missing, the body is fetched and checked whole.
+//! The result counts only if it matches the header. Otherwise, or if batches stay missing, the body is fetched.
+//! A batch that is here and unchecked is not missing: a node that is short of processors would only add to its work.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,8 @@ use crate::notice::Notice;
 use crate::outline::Outline;
 use crate::work::{Finished, Task};
 
-/// A validator that has paused finds so many rounds' outlines, and their batches, waiting.
+/// A validator that has paused finds so many rounds' outlines, and their batches, waiting. One that is further behind
+/// takes no more, and so has no more batches repaired or checked.
 const KEPT_ROUNDS: u32 = 64;
 /// The body is fetched once batches have been missing for so long.
 const PATIENCE: Interval = Interval::from_millis(800);
@@ -31,7 +33,16 @@ struct Outlined {
     outline: Outline,
     is_leaders: bool,
     patient_until: Time,
+    /// From when its parent was executed.
+    checks: Option<Checks>,
     progress: Progress,
+}
+
+/// A batch that names an account which is not final yet cannot be checked, so checks are awaited only while they go on.
+#[derive(Clone, Copy)]
+struct Checks {
+    lacking: usize,
+    patient_until: Time,
 }
 
 enum Progress {
@@ -62,14 +73,17 @@ impl Assembling {
             Some(known) => is_leaders && !known.is_leaders && known.outline != *outline,
             None => is_leaders || blocks.of_round(round).any(|block| outline.suits(&block.header)),
         };
-        if is_near && is_news && round > blocks.root().checkpoint.round {
+        let is_in_reach = blocks.certificates().finalized_round() <= blocks.head().round + KEPT_ROUNDS;
+        if is_near && is_in_reach && is_news && round > blocks.root().checkpoint.round {
             let batches = Vec::from_iter(cx.shelf.lacks(&outline.batches));
             if !batches.is_empty() {
                 cx.notify(Notice::ForLanes(Input::Want { batches, leader }));
             }
             let (outline, patient_until) = (outline.clone(), cx.now + cx.chain.duration_of(PATIENCE));
-            self.rounds
-                .insert(round, Outlined { outline, is_leaders, patient_until, progress: Progress::Waiting });
+            self.rounds.insert(
+                round,
+                Outlined { outline, is_leaders, patient_until, checks: None, progress: Progress::Waiting },
+            );
             cx.notify(Notice::Changed);
         }
     }
@@ -93,10 +107,13 @@ impl Assembling {
 
     /// The rounds whose bodies need not be fetched, since they are about to be made here.
     pub fn expected(&self, cx: &Context, blocks: &Blocks) -> Vec<Round> {
-        let is_expected = |Outlined { outline, patient_until, progress, .. }: &&Outlined| {
+        let is_expected = |Outlined { outline, patient_until, checks, progress, .. }: &&Outlined| {
             let is_coming = match progress {
                 Progress::Waiting => {
-                    cx.now < *patient_until || cx.shelf.lacks(&outline.batches).next().is_none()
+                    cx.now < *patient_until
+                        || cx.shelf.lacks(&outline.batches).next().is_none()
+                        || (checks.is_none_or(|it| cx.now < it.patient_until)
+                            && cx.shelf.awaits_checks(&outline.batches))
                 }
                 Progress::Running | Progress::Made(_) => true,
                 Progress::Over => false,
@@ -109,14 +126,18 @@ impl Assembling {
     /// When a body may next have to be fetched after all.
     pub fn deadline(&self, now: Time) -> Option<Time> {
         let waiting = self.rounds.values().filter(|outlined| matches!(outlined.progress, Progress::Waiting));
-        waiting.map(|outlined| outlined.patient_until).filter(|&until| until > now).min()
+        waiting
+            .flat_map(|it| it.checks.map(|it| it.patient_until).into_iter().chain([it.patient_until]))
+            .filter(|&until| until > now)
+            .min()
     }
 
     /// Compares what is made with its header, and has the next block made.
     pub fn review(&mut self, cx: &mut Context, blocks: &Blocks) {
         let (present, root) = (blocks.round(), blocks.root().checkpoint.round);
-        self.rounds.retain(|&round, _| round > root && round + KEPT_ROUNDS >= present);
-        for (&round, Outlined { outline, progress, .. }) in &mut self.rounds {
+        let is_needed = |round| blocks.of_round(round).any(|it| is_wanted(it) && blocks.is_certified(it));
+        self.rounds.retain(|&round, _| round > root && (round + KEPT_ROUNDS >= present || is_needed(round)));
+        for (&round, Outlined { outline, checks, progress, .. }) in &mut self.rounds {
             let of_round = || blocks.of_round(round).filter(|block| outline.suits(&block.header));
             let block = of_round().max_by_key(|block| blocks.is_certified(block));
             match (&*progress, block) {
@@ -133,8 +154,15 @@ impl Assembling {
                     // An outline may overtake the certificate that starts its round.
                     let is_due = (present..=present + 1).contains(&round)
                         || block.is_some_and(|it| blocks.is_certified(it));
+                    let is_next = blocks.state_at(outline.parent).is_some();
+                    if let Some(lacking) = is_next.then(|| cx.shelf.lacks(&outline.batches).count())
+                        && checks.is_none_or(|it| lacking < it.lacking)
+                    {
+                        *checks =
+                            Some(Checks { lacking, patient_until: cx.now + cx.chain.duration_of(PATIENCE) });
+                    }
                     if is_due
-                        && blocks.state_at(outline.parent).is_some()
+                        && is_next
                         && let Some(batches) = cx.shelf.find(&outline.batches)
                         && let Some(execution) = blocks.start_child(&cx.chain, outline.parent, outline.beat)
                     {

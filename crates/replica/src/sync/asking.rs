@@ -12,8 +12,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-use tessel_protocol::{Height, Interval, Signers, Time, ValidatorId};
+use rand::seq::{IndexedRandom, SliceRandom, index};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use tessel_protocol::{Checkpoint, Height, Interval, Signers, Time, ValidatorId};
 
 use super::download::BALANCES_BYTES;
 use super::headers::bare_block_bytes;
@@ -45,6 +46,9 @@ const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
 const MOST_EXTRA_PEERS: usize = 3;
 /// For each request, the best is chosen of this many peers drawn at random.
 const DRAWN_PEERS: usize = 8;
+/// A peer must code a whole body to give any of its shards. So all who lack it ask the same few, for so many tries.
+const SERVERS: usize = 32;
+const TRIES_AT_SERVERS: usize = 3;
 
 /// Some pieces that are missing.
 pub(super) struct Want {
@@ -303,6 +307,19 @@ impl Asking {
         earlier_tries: usize,
         bound: Bound,
     ) -> Vec<ValidatorId> {
+        if let Source::Shards { block, .. } = want.source
+            && earlier_tries < TRIES_AT_SERVERS
+            && cx.chain.size() > 2 * SERVERS
+        {
+            let mut servers = servers_of(cx, block, self.signers(blocks, want.holders.as_ref()));
+            servers.retain(|peer| !want.avoided.contains(peer) && self.admits(*peer, bound));
+            servers.shuffle(&mut cx.rng);
+            servers.sort_by_key(|peer| earlier_tries > 0 && !self.helpers.contains_key(peer));
+            servers.truncate(requests);
+            if !servers.is_empty() {
+                return servers;
+            }
+        }
         let mut peers = cx.some_peers(DRAWN_PEERS * requests + want.avoided.len());
         if earlier_tries.is_multiple_of(2) {
             // Among a thousand peers, a draw would miss the few that are known to answer.
@@ -448,6 +465,15 @@ impl Asking {
             is_answering
         });
     }
+}
+
+/// The first of a body's holders, in an order that is the block's own.
+fn servers_of(cx: &Context, block: Checkpoint, holders: Option<&Signers>) -> Vec<ValidatorId> {
+    let (numbers, mut rng) = (cx.chain.members().numbers(), Xoshiro256PlusPlus::from_seed(block.hash.0));
+    let drawn = index::sample(&mut rng, numbers.len(), numbers.len().min(4 * SERVERS)).into_iter();
+    let holds = |&peer: &ValidatorId| holders.is_none_or(|it| it.contains(peer));
+    let servers = drawn.map(|at| numbers[at]).filter(holds).take(SERVERS);
+    servers.filter(|&peer| Some(peer) != cx.peers.me() && cx.peers.trusts(peer)).collect()
 }
 
 #[cfg(test)]
