@@ -11,6 +11,7 @@ pub fn at_genesis(chain: &Arc<Chain>) -> Status {
         registry: Some(Arc::default()),
         chain: Arc::clone(chain),
         stepped: Default::default(),
+        state_percent: None,
         behind_from: None,
         distrusted_clock: None,
         phase: Phase::Running,

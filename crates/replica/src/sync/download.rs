@@ -128,6 +128,10 @@ impl Download {
         self.lacking() == 0
     }
 
+    pub fn percent_done(&self) -> u8 {
+        (100 - (100 * self.lacking).div_ceil(self.count().max(1))) as u8
+    }
+
     pub fn is_half_done(&self) -> bool {
         2 * self.lacking <= self.count()
     }
