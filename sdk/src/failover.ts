@@ -4,6 +4,7 @@ import type { Chain } from "./chain.js";
 
 /** However short the slots, a round trip takes time. */
 const MIN_SILENCE_MS = 500;
+const MIN_HURRIED_MS = 400;
 /** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
 const MAX_GROWTH = 4;
 /** So many calls may be turned away by a node that is behind. Then any node must do, since all may be. */
@@ -18,11 +19,15 @@ export function isChoosy(earlier: number, nodes: number): boolean {
  * How long after calling a node to call another too, with `earlier` calls before that one. A node that works
  * answers at once, and has the receipt after the gap between two blocks and the time to finalize one.
  * Only the genesis sets these, so no node can stretch them.
+ *
+ * `holders` have said "pending" so far. A third of the nodes may do that and no more, and it takes five to leave under
+ * one transfer in a hundred with only those. So once one has had its time, the next three get a quarter of it.
  */
-export function patienceMs(chain: Chain, heard: "nothing" | "pending", earlier: number): number {
+export function patienceMs(chain: Chain, heard: "nothing" | "pending", earlier: number, holders = 1): number {
   const slotMs = chain.genesis.slot_ms;
   const silenceMs = Math.max(Math.floor((3 * slotMs) / 20), MIN_SILENCE_MS);
   const pendingMs = Math.max(Math.max(chain.beatMs, slotMs / 4) + (3 * slotMs) / 16, silenceMs);
+  if (heard === "pending" && holders >= 2 && holders <= 4) return Math.max(pendingMs / 4, MIN_HURRIED_MS);
   return (heard === "pending" ? pendingMs : silenceMs) * Math.min(Math.max(earlier - 1, 1), MAX_GROWTH);
 }
 

@@ -62,6 +62,15 @@ test("a node that is behind is left at once, and serves if all are behind", asyn
   }
 });
 
+test("after one idle node the next three are hurried, so that five have the transfer soon", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const whole = patienceMs(chain, "pending", 0);
+  const idle = (ms: number) => (request: IncomingMessage) =>
+    query(request, "wait_ms") === 0 ? { status: "pending" } : (t.mock.timers.tick(ms), never);
+  const nodes = [idle(whole), idle(whole / 4), idle(whole / 4), idle(whole / 4), () => paid];
+  assert.ok(await payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))))());
+});
+
 test("slow blocks do not keep bringing a client back to a dead node", () => {
   const [roster, homes] = [new Roster(4), [] as number[]];
   for (let slowBlock = 0; slowBlock < 20; slowBlock++) {

@@ -4,12 +4,19 @@
 //! a transfer twice is harmless. So a client calls another node as soon as a working one would have
 //! answered, and goes on listening to the first. Nodes are numbered by their place in the client's list.
 
+use std::ops::RangeInclusive;
+
 use tessel_protocol::{Chain, Time};
 
 /// However short the slots, a round trip takes time.
 const MIN_SILENCE_MS: u64 = 500;
+const MIN_HURRIED_MS: u64 = 400;
 /// Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds.
 const MAX_GROWTH: u64 = 4;
+/// A third of the nodes may say "pending" and do nothing, and it takes five to leave under one transfer in a hundred with
+/// only those. So once one has had its time, the next three to say that get this part of it.
+const HURRIED_HOLDERS: RangeInclusive<u32> = 2..=4;
+const HURRIED_PART: u64 = 4;
 /// So many calls may be turned away by a node that is behind. Then any node must do, since all may be.
 const CHOOSY_CALLS: usize = 2;
 
@@ -42,6 +49,11 @@ impl Patience {
         // However short the beats, a round around the world takes a good part of a second.
         let pending_ms = (slot_ms / blocks_per_slot.min(4) + 3 * slot_ms / 16).max(silent_ms);
         Self { silent_ms, pending_ms, pause_ms: slot_ms / 2 }
+    }
+
+    /// What is left of `pending_ms` for a node that is hurried.
+    pub fn hurried_ms(&self) -> u64 {
+        (self.pending_ms / HURRIED_PART).max(MIN_HURRIED_MS)
     }
 }
 
@@ -104,13 +116,24 @@ pub struct Failover {
     /// The other nodes that were called, the longest ago first.
     earlier: Vec<usize>,
     extra_calls: u32,
+    /// How many calls have been answered with "pending", and whether the last is one.
+    holders: u32,
+    is_held: bool,
     wake: Time,
 }
 
 impl Failover {
     /// `node` has just been called.
     pub fn new(node: usize, now: Time, patience: &Patience) -> Self {
-        Self { node, called: now, earlier: Vec::new(), extra_calls: 0, wake: now + patience.silent_ms }
+        Self {
+            node,
+            called: now,
+            earlier: Vec::new(),
+            extra_calls: 0,
+            holders: 0,
+            is_held: false,
+            wake: now + patience.silent_ms,
+        }
     }
 
     /// The node that was called last.
@@ -132,7 +155,12 @@ impl Failover {
     pub fn hear(&mut self, now: Time, node: usize, heard: Heard, patience: &Patience, roster: &mut Roster) {
         match heard {
             _ if node != self.node => {}
-            Heard::Pending => self.wake = self.called + patience.pending_ms * self.growth(),
+            Heard::Pending => {
+                self.holders += u32::from(!std::mem::replace(&mut self.is_held, true));
+                let is_hurried = HURRIED_HOLDERS.contains(&self.holders);
+                self.wake = self.called
+                    + if is_hurried { patience.hurried_ms() } else { patience.pending_ms * self.growth() };
+            }
             Heard::Served => roster.strikes[node] = 0,
             // If the first few choices all fail, every node may, so the client slows down.
             Heard::Failed => {
@@ -157,7 +185,7 @@ impl Failover {
         self.earlier.push(self.node);
         self.earlier.retain(|&node| node != next);
         (self.node, self.called, self.extra_calls) = (next, now, self.extra_calls.saturating_add(1));
-        self.wake = now + patience.silent_ms * self.growth();
+        (self.wake, self.is_held) = (now + patience.silent_ms * self.growth(), false);
         Some(next)
     }
 
@@ -190,7 +218,7 @@ mod tests {
     #[test]
     fn idle_nodes_delay_one_payment_and_are_then_left_alone() {
         let mut roster = Roster::new(4);
-        assert_eq!(pay(&mut roster, |node| node >= 2), [(0, 0), (1, 1_750), (2, 3_500)]);
+        assert_eq!(pay(&mut roster, |node| node >= 2), [(0, 0), (1, 1_750), (2, 2_187)]);
         assert_eq!(pay(&mut roster, |node| node >= 2), [(2, 0)]);
         assert_eq!(roster.strikes, [1, 1, 0, 0]);
     }
@@ -199,7 +227,17 @@ mod tests {
     fn a_stalled_chain_is_called_node_by_node_and_less_and_less_often() {
         let (nodes, times): (Vec<_>, Vec<_>) = pay(&mut Roster::new(3), |_| false).into_iter().unzip();
         assert_eq!(nodes, [0, 1, 2, 0, 1, 2, 0, 1]);
-        assert_eq!(times, [0, 1, 2, 3, 5, 8, 12, 16].map(|steps| steps * 1_750));
+        assert_eq!(times, [0, 1_750, 2_187, 2_624, 3_061, 8_311, 15_311, 22_311]);
+    }
+
+    #[test]
+    fn the_first_node_to_take_a_transfer_has_all_its_time_however_many_failed_before() {
+        let (patience, mut roster) = (Patience::new(4_000, 4), Roster::new(4));
+        let mut call = Failover::new(0, Time(0), &patience);
+        call.hear(Time(10), 0, Heard::Failed, &patience, &mut roster);
+        assert_eq!(call.call_another(call.wake(), |_| true, &patience, &mut roster), Some(1));
+        (0..2).for_each(|_| call.hear(Time(20), 1, Heard::Pending, &patience, &mut roster));
+        assert_eq!(call.wake(), Time(1_760));
     }
 
     #[test]

@@ -61,7 +61,7 @@ fn useless_nodes_delay_one_payment_and_are_then_left_alone() {
 fn requests_to_useless_nodes() -> Option<[usize; 3]> {
     let stage = young_stage();
     let first = stage.payment(0, 0);
-    let patience = Duration::from_millis(Patience::of(&stage.chain).silent_ms);
+    let patience = Duration::from_millis(Patience::of(&stage.chain).hurried_ms());
     stage.run(async {
         let refusal = serde_json::json!({ "status": "refused", "code": "no", "message": "", "retry": false });
         let frozen = useless(None).await;
