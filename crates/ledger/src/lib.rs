@@ -10,6 +10,7 @@
 mod addresses;
 mod balances;
 mod batch;
+mod checked;
 mod chunk;
 mod compact;
 mod directory;
@@ -23,6 +24,7 @@ mod refusal;
 mod replay;
 mod rewind;
 mod settings;
+mod slabs;
 mod state;
 mod taking;
 mod threads;

@@ -40,7 +40,14 @@ fn row(at_ms: u32, from: u32, amount: u64, kind: Kind) -> Row {
 
 impl Case {
     fn simulate(scenario: Value, transfers: Vec<Row>) -> Self {
-        let scenario = Scenario { wallets: Some(20), transfers, ..serde_json::from_value(scenario).unwrap() };
+        // The sizes that these tests plant are those of full blocks on such a chain.
+        let slot_bytes = Some(if scenario["blocks_per_slot"] == 4 { 2_000_000 } else { 8_000_000 });
+        let scenario = Scenario {
+            wallets: Some(20),
+            transfers,
+            slot_bytes,
+            ..serde_json::from_value(scenario).unwrap()
+        };
         let sim::Run { scenario, chain, record, .. } = sim::run(&scenario, 1, &FUNDS, None).unwrap();
         let case = Self { scenario, chain, record };
         assert_eq!(check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record).violations, []);

@@ -245,7 +245,12 @@ fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
             } else if !is_calm && admit(&mut node, signed).is_ok() {
                 owed.entry(id(signed)).or_insert(signed);
             }
-            let mut told = node.pool.take_evicted();
+            // Another node may have one of these paid in the next block.
+            assert!(
+                node.pool.take_evicted().iter().all(|(id, _)| owed.remove(id).is_some()),
+                "seed {first_seed}"
+            );
+            let mut told = Vec::new();
             if is_calm || draw(12) == 0 {
                 let mut lanes = std::mem::take(&mut others);
                 let released = node.drain();
