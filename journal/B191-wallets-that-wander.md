@@ -24,3 +24,5 @@ At 1,000 a second both are fine. No fix was tried.
 | With twenty beats and the new forwarding | 168 / 271 | 201 / 309 |
 
 Another likely cause is gone: each paid nonce changed the rank of every later one that waited behind a gap, so a backlog made each block dearer ([entry 135](135-the-pool-on-the-core-thread.md)).
+
+**Fixed by [lanes](508-one-path.md).** No leader is sent anything again. The test's scenario is unchanged, and it now requires that scattered wallets are paid as much: `b191_` in `lab/tests/starved.rs`.

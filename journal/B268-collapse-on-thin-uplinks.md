@@ -14,3 +14,5 @@ on links of 1.9 s it left 43,000 of a gateway's 150,000 unpaid, where all are pa
 
 **Test.** `b268_a_backlog_of_transfers_neither_keeps_shards_back_nor_outlasts_its_round`, and `blackbox/run slow_uplinks-878700`, which needs root.
 `known_b268_…` in `crates/ledger/tests/ledger/forwarding.rs` shows what is left. [Early refusals](375-refusing-early.md) now bound the backlog that is sent.
+
+**With [lanes alone](508-one-path.md).** `known_b268` went with the bursts that it counted. Parcels have no congestion control either, and a thin uplink has not been measured again, so this stays open.

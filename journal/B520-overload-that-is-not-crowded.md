@@ -19,3 +19,5 @@ On [starved hosts](283-three-hundred-on-crowded-hosts.md#was-it-the-hosts-or-the
 **Left.** A leader that cannot keep up is still sent several blocks of that backlog, which costs capacity. And a node needs about two slots to notice, in which it accepts all that comes.
 
 **Tests.** `b520_…` and the others in `crates/ledger/tests/ledger/backlog.rs`. `known_b520_a_leader_is_sent_many_blocks_of_a_backlog_while_blocks_are_large` shows what is left.
+
+**With [lanes alone](508-one-path.md).** No leader is sent a backlog now, so `known_b520` went with its cause. Nobody has yet measured the waits of a long stall again, so this stays open.

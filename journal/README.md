@@ -105,6 +105,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed with upgrades](changed-tests/upgrades.md)
 - [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md)
 - [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md)
+- [Tests that changed when lanes became the only path](changed-tests/one-path.md)
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
 - [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
 
@@ -398,6 +399,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [462](462-a-second-reading-of-the-speed-work.md) | Do the quicker signatures, roots and spans give the answers of 71f73975? | Yes, side by side. Two faults of damaged spans were mended | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
+| [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 
 ## Bugs
 
@@ -599,7 +601,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
 | [B190](B190-slow-returns-among-1200.md) | Validators that return among 1,200 vote only after 20 to 47 s | Open |
 | [B530](B530-no-place-for-a-ninth-state.md) | Those who returned last found no peer that would keep their state | Fixed |
-| [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Open |
+| [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Fixed |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
 | [B240](B240-what-cannot-follow-a-handover.md) | The bridge and checkpoints could not follow a handover | Fixed |
@@ -1032,3 +1034,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Open |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Open |
+| [B1475](508-one-path.md) | An order that became payable was never released | Fixed |
+| [B1476](508-one-path.md) | A follower paced itself as for crowded lanes | Fixed |
+| [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |

@@ -115,13 +115,15 @@ fn colluders_who_stand_in_for_the_dead_break_no_promise() {
 #[test]
 fn relays_that_return_their_shards_and_pass_none_on_cost_no_honest_leader_its_turn() {
     let [small, large] = [3_000, 12_000].map(|per_second| {
-        attack(json!({"duration_s": 8, "tactics": {"hubs": "honest", "hollow": true},
-            "load": {"per_second": per_second, "wallets": 10000, "traffic": "scattered"},
-            "byzantine": [{"validators": ["0-4"], "behaviour": "usurp"}]}))
+        [json!(7), json!(null)].map(|rules| {
+            attack(json!({"duration_s": 8, "rules": rules, "tactics": {"hubs": "honest", "hollow": true},
+                "load": {"per_second": per_second, "wallets": 10000, "traffic": "scattered"},
+                "byzantine": [{"validators": ["0-4"], "behaviour": "usurp"}]}))
+        })
     });
-    // Small parts have so many spare shards that they need no asking.
-    assert!(!large.short.is_empty());
-    assert_eq!([small.lost, large.lost], [[]; 2]);
+    // Only under the older rules is every body spread.
+    assert!(small.iter().chain(&large).all(|it| it.lost.is_empty()));
+    assert!(!large[0].short.is_empty());
 }
 
 #[test]

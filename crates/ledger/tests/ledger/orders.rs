@@ -173,7 +173,7 @@ fn an_order_by_a_key_that_has_been_replaced_is_given_back() {
 }
 
 #[test]
-fn b1476_the_accounts_signature_or_the_new_keys_takes_the_place_of_the_old_keys() {
+fn b1420_the_accounts_signature_or_the_new_keys_takes_the_place_of_the_old_keys() {
     for signer in [None, Some(address(4))] {
         let (mut node, signed) = with_a_replaced_key();
         admit(&mut node, SignedTransfer { signer, ..signed }).unwrap();

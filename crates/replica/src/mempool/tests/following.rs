@@ -87,6 +87,14 @@ fn a_burst_goes_once_and_in_order_to_one_upstream() {
 }
 
 #[test]
+fn more_is_under_way_only_while_the_upstream_takes_it_within_a_second() {
+    let mut follower = Follower::new(&[0]);
+    follower.submit(0..7_000, 0);
+    let counts = [0, 100, 100, 100, 1_100].map(|ms| follower.take_all(ms).len());
+    assert_eq!(counts, [112, 112, 224, 448, 112]);
+}
+
+#[test]
 fn b151_a_backlog_waits_in_the_pool_where_a_higher_fee_passes_it() {
     let mut follower = Follower::new(&[0]);
     follower.submit(0..5_000, 0);

@@ -1,0 +1,53 @@
+# Tests that changed when lanes became the only path
+
+None of this has had a second reader yet. A name that ends in `…` stands for the one test that begins so.
+
+## Weaker, or with no successor
+
+| Test | Promise | Now |
+|---|---|---|
+| `a_busy_wallet_that_pays_more_is_first_on_a_parent_that_is_not_final` | A higher fee is first, though the leader lacks the earlier nonces | **Weaker.** The wallet has paid eight transfers before. Without that credit the pool does not believe its fee, and no leader sorts a block |
+| `b679_claimed_fees_keep_nobody_out_of_a_lanes_first_burst` | Claimed fees keep nobody out | **Weaker.** `b679_claimed_fees_keep_nobody_out_of_the_first_release` has the same transfers, but lanes that are not crowded. In crowded lanes a run that can be paid goes first by its fee |
+| `known_b520…`, `known_b268…` | Open bugs | **No successor.** What they counted is gone, and the bugs stay listed |
+| `known_b828…` | An open bug | An ordinary test of the same runs. The bug stays listed |
+| `a_busy_wallets_node_loses_nothing_while_the_core_is_away…` | A leader's inbox drops no transfers | **No successor.** A node's parcels bypass that inbox, and are repeated until they are answered |
+| `a_ping_does_not_wait_for_a_backlog_of_forwarded_transfers` | A leader under a backlog still answers | **No unit test,** for the same reason. `b828_starved_hosts…` covers the outcome |
+| `the_rules_are_shown_about_how_many_bytes_the_pool_would_take` | The estimate is near | **No successor.** The rules are given the batches' real bytes |
+
+## Replaced
+
+| Tests that went | Promise | Successor |
+|---|---|---|
+| `an_accepted_transfer_goes_to_each_coming_leader…`, `a_proposer_added_for_a_slot…`, `renewing_skips…`, `a_transfer_that_can_be_paid_is_renewed…`, `a_steady_wallets_whole_backlog…`, `transfers_that_are_parked_within_credit…` | What is accepted is sent until it is paid or fails | `an_accepted_transfer_goes_to_the_lanes_again_and_again…`, `nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end` |
+| `a_burst_whose_first_leader_fails…`, `a_burst_is_sent_again_whole…` | A lost burst goes again whole | `a_burst_that_a_packer_has_lost_goes_again_whole` |
+| `a_transfer_behind_a_gap_rests…`, `offering_a_parked_transfer_again…` | A gap costs four sendings | One: `a_transfer_behind_a_gap_is_spread_once…`, `offering_a_parked_transfer_again_does_not_have_it_spread_again` |
+| `a_backlog_drains…without_swamping_a_proposer` | 360,000 in 16 blocks | The same backlog and bound, and each is spread once |
+| `what_a_leader_is_sent_after_a_stall…`, `a_backlog_does_not_go_from_leader_to_leader…`, `a_far_node_spends…`, `while_blocks_are_crowded_a_new_transfer…`, `a_swamped_leader…` | A backlog swamps nobody | `while_the_lanes_are_crowded_few_go_and_a_higher_fee_passes_those_that_wait` |
+| `forwarding_goes_by_fee…`, `a_wallet_that_has_changed_its_node…`, `b679_a_payroll…`, `b682_…`, `b942_…`, `a_transfer_is_forwarded_again_once…` | Order and completeness | Their namesakes in `release.rs` and `crowding.rs` |
+| `all_that_is_sent_during_a_round_trip…`, `what_finds_no_room…`, `what_still_waits_when…`, `more_is_under_way…`, `b1011_…`, both `b1344_…`, `a_transfer_is_sent_again_at_once_if…` | B119, B151, B1011 and B1344 | `replica/src/mempool/tests/following.rs`, and `node/src/runtime/upstreams/tests.rs` for the calls |
+| `a_transfer_costs_under_three_datagrams_and_two_checks`, `a_leader_checks_nothing_after_its_cut…`, `a_former_leader_spends_nothing…` | Under one wasted check for each transfer | `a_transfer_reaches_a_packer…`. It has 30 validators at the same load for each, since 16 send no parcels |
+| `a_burst_is_paced…`, `a_busy_leader_is_sent_nothing_twice…`, `a_datagram_is_sent_again…`, `a_restart_is_taken…`, `what_stays_missing…`, `only_a_busy_node_echoes…` | Losses cost little | `a_busy_wallet_does_not_fall_behind_on_lossy_links`, unchanged |
+| `a_peers_transfer_is_acknowledged…`, `one_batch_is_checked…`, `a_peer_whose_signature_is_false…`, `fees_that_cannot_be_paid…`, `two_batches…`, `a_transfer_whose_nonce_is_used…`, `hostile_peers…`, `a_wallet_without_credit…`, and the six of `unchecked.rs` | A peer takes neither others' checks nor their room | P3 and P7, in `lanes/tests` and `lab/tests/hostile_lanes.rs`, and `fees_that_are_never_paid_do_not_starve_a_busy_wallet`. These are not one for one |
+| `a_batch_of_transfers_is_bounded`, `a_batch_reads_back…`, `a_transfer_is_forwarded_with_its_age…` | A message is bounded, and reads back | `ledger/tests/ledger/batches.rs`, and the limit on a lane's message |
+| The seven of `dissemination/tests/parts.rs`, `work_on_parts…`, `b819_…`, `an_early_part…`, `a_draft_that_is_filled…`, `a_leader_drafts…` | Unsigned hints change no verdict, and cost bounded work | `false_parts` now lies about outlines. The tests of validity compare `assemble` with `apply` |
+| `known_b60…` twice, `colluders_cannot_spend…transfers` | The bound of 0.5 s | The same for shards. A backlog of 160 now keeps it, and one of 210 does not |
+| `known_b191…` | An open bug | `b191_full_cores_pay_as_much…`, of the same runs |
+
+## Gone with what they described
+
+Peers' transfers in the pool (`peers_transfers_are_forgotten…`, `a_peers_transfer_is_as_old…`, `a_peers_transfer_is_forwarded_if…`, `b550_…`), spares (three tests), and serial numbers in the inbox (two).
+
+## Changed in passing
+
+| Test | Change |
+|---|---|
+| The ledger's tests of the pool | A block is what `Draft::take` makes of what the pool releases. All transfers come from clients |
+| Tests that only needed a body | They use `Draft::add` |
+| `a_proposer_gets_no_more_relayed…` | One body, and not seven |
+| The inbox's tests of turns | History stands in for the lane that went |
+| `b1130_…` | Its hosts are 128 times slower, and not 32, or they would not be overloaded |
+| `transfer_ns` | It is charged for clients' transfers and parcels |
+| `lab/tests/planted` | They name the slots' bytes that they had, since they plant sizes |
+| `relays_that_return_their_shards…` | It runs under rules 7, where shards are still short, and also under the newest |
+| Every lab test that names no rules | It has the newest rules and slots of 32 MB. The meter's bounds that go by a slot's bytes grow with them, but those of history only to 16 MB |
+| Two planted bugs | One accepts a transfer that the pool has not taken, and one starves ten wallets in `Draft::take` |
