@@ -30,7 +30,7 @@ None of this has had a second reader yet. A name that ends in `…` stands for t
 | `a_peers_transfer_is_acknowledged…`, `one_batch_is_checked…`, `a_peer_whose_signature_is_false…`, `fees_that_cannot_be_paid…`, `two_batches…`, `a_transfer_whose_nonce_is_used…`, `hostile_peers…`, `a_wallet_without_credit…`, and the six of `unchecked.rs` | A peer takes neither others' checks nor their room | P3 and P7, in `lanes/tests` and `lab/tests/hostile_lanes.rs`, and `fees_that_are_never_paid_do_not_starve_a_busy_wallet`. These are not one for one |
 | `a_batch_of_transfers_is_bounded`, `a_batch_reads_back…`, `a_transfer_is_forwarded_with_its_age…` | A message is bounded, and reads back | `ledger/tests/ledger/batches.rs`, and the limit on a lane's message |
 | The seven of `dissemination/tests/parts.rs`, `work_on_parts…`, `b819_…`, `an_early_part…`, `a_draft_that_is_filled…`, `a_leader_drafts…` | Unsigned hints change no verdict, and cost bounded work | `false_parts` now lies about outlines. The tests of validity compare `assemble` with `apply` |
-| `known_b60…` twice, `colluders_cannot_spend…transfers` | The bound of 0.5 s | The same for shards. A backlog of 160 now keeps it, and one of 210 does not |
+| `known_b60…` twice, `colluders_cannot_spend…transfers` | The bound of 0.5 s | The same for shards. A backlog of 160 now keeps it, and one of 219 does not |
 | `known_b191…` | An open bug | `b191_full_cores_pay_as_much…`, of the same runs |
 
 ## Gone with what they described
@@ -45,7 +45,7 @@ Peers' transfers in the pool (`peers_transfers_are_forgotten…`, `a_peers_trans
 | Tests that only needed a body | They use `Draft::add` |
 | `a_proposer_gets_no_more_relayed…` | One body, and not seven |
 | The inbox's tests of turns | History stands in for the lane that went |
-| `b1130_…` | Its hosts are 128 times slower, and not 32, or they would not be overloaded |
+| `b1130_…` | Its hosts are 64 times slower, and not 32, and clients' transfers cost the core nothing extra. Otherwise no sweep reaches a pool while its deposit is late |
 | `transfer_ns` | It is charged for clients' transfers and parcels |
 | `lab/tests/planted` | They name the slots' bytes that they had, since they plant sizes |
 | `relays_that_return_their_shards…` | It runs under rules 7, where shards are still short, and also under the newest |

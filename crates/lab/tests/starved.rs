@@ -113,7 +113,8 @@ fn b191_full_cores_pay_as_much_if_wallets_do_not_keep_to_one_node() {
 /// Deposits are late, so new wallets are swept before they have funds. These clients hear each answer as it is given.
 #[test]
 fn b1130_in_an_overload_no_refusal_for_want_of_funds_is_wrong() {
-    let scenario = starved(json!({"slowdown": 128, "load": {"per_second": 2500, "wallets": 3000}}));
+    let scenario =
+        starved(json!({"slowdown": 64, "transfer_ns": 1, "load": {"per_second": 2500, "wallets": 3000}}));
     let mut refusals = 0;
     let (report, _) = run(&scenario, |_, _, output| {
         if let Output::Admitted { results, .. } = output {
