@@ -34,25 +34,33 @@ impl Code {
 
     /// The pieces: first the data itself, padded with zeros, and then its parity.
     pub fn encode(&self, data: &[u8]) -> Vec<Bytes> {
-        let size = self.piece_bytes();
-        let mut all = Vec::with_capacity(self.total * size);
-        all.extend_from_slice(data);
-        all.resize(self.needed * size, 0);
-        // The parity of a single piece is a copy of it, which spares small blocks the arithmetic.
         if self.needed == 1 {
-            return vec![all.into(); self.total];
+            return vec![self.with_pieces(data, |pieces| Bytes::copy_from_slice(pieces[0])); self.total];
         }
-        self.append_parity(&mut all).expect("the code of the longest body is supported");
-        let all = Bytes::from(all);
+        let (all, size) = (Bytes::from(self.with_pieces(data, |pieces| pieces.concat())), self.piece_bytes());
         (0..self.total).map(|index| all.slice(index * size..(index + 1) * size)).collect()
     }
 
-    fn append_parity(&self, data: &mut Vec<u8>) -> Result<(), reed_solomon_simd::Error> {
-        let (parity, engine) = (self.total - self.needed, SmallCodes::default());
-        let mut encoder = DefaultRateEncoder::new(self.needed, parity, self.piece_bytes(), engine, None)?;
-        data.chunks(self.piece_bytes()).try_for_each(|piece| encoder.add_original_shard(piece))?;
-        encoder.encode()?.recovery_iter().for_each(|parity| data.extend_from_slice(parity));
-        Ok(())
+    /// Shows the same pieces to `read`, where they are. That spares two copies of the data.
+    pub fn with_pieces<T>(&self, data: &[u8], read: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let size = self.piece_bytes();
+        let (whole, rest) = data.split_at(data.len() - data.len().checked_rem(size).unwrap_or(0));
+        let mut padded = rest.to_vec();
+        padded.resize(self.needed * size - whole.len(), 0);
+        // The parity of a single piece is a copy of it, which spares small blocks the arithmetic.
+        if self.needed == 1 {
+            return read(&vec![if whole.is_empty() { &padded[..] } else { whole }; self.total]);
+        }
+        let encode = || {
+            let mut pieces = Vec::from_iter(whole.chunks(size).chain(padded.chunks(size)));
+            let (parity, engine) = (self.total - self.needed, SmallCodes::default());
+            let mut encoder = DefaultRateEncoder::new(self.needed, parity, size, engine, None)?;
+            pieces.iter().try_for_each(|piece| encoder.add_original_shard(piece))?;
+            let encoded = encoder.encode()?;
+            pieces.extend(encoded.recovery_iter());
+            Ok::<_, reed_solomon_simd::Error>(read(&pieces))
+        };
+        encode().expect("the code of the longest body is supported")
     }
 
     /// The data, from pieces by their index. `None` if they are too few or of the wrong length.
