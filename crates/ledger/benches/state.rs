@@ -1,7 +1,7 @@
 //! What a block of batches costs on one thread once its signatures are checked, in microseconds of processor time for each transfer.
 //! The caches are emptied before each block, as neighbours on a shared host would do.
 //!
-//! `cargo bench -p tessel-ledger --bench state -- [ACCOUNTS [TRANSFERS [BLOCKS]]]`
+//! `cargo bench -p tessel-ledger --bench state -- [ACCOUNTS [TRANSFERS [BLOCKS [N]]]]`, where one transfer in N opens an account.
 
 use std::collections::{HashMap, VecDeque};
 use std::hint::black_box;
@@ -34,17 +34,18 @@ fn timed<T>(times: &mut Vec<f64>, work: impl FnOnce() -> T) -> T {
     result
 }
 
-fn rows(block: u32, transfers: u32, state: &State, chain: &Chain) -> Vec<Vec<u8>> {
-    let (accounts, mut nonces) = (state.summary().accounts, HashMap::new());
+fn rows(block: u32, [accounts, transfers, opening]: [u32; 3], state: &State, chain: &Chain) -> Vec<Vec<u8>> {
+    let mut nonces = HashMap::new();
     let entries = Vec::from_iter((0..transfers).map(|place| {
         let [from, to] = ["from", "to"].map(|purpose| wallet_among(accounts, purpose, (block, place)));
         let [sender, recipient] = [from, to].map(|number| state.get(number).expect("it is in range"));
+        let opens = opening > 0 && place % opening == 0;
         let transfer = Transfer {
             chain: chain.id(),
             from: sender.address,
-            to: recipient.address,
+            to: if opens { Address(Hash::of("new", &(block, place)).0) } else { recipient.address },
             amount: 1_000,
-            fee: chain.fees().least,
+            fee: if opens { chain.fees().with_opening() } else { chain.fees().least },
             nonce: *nonces.entry(from).and_modify(|nonce| *nonce += 1).or_insert(sender.nonce),
             last_valid_slot: Slot(10),
             tag: None,
@@ -56,7 +57,8 @@ fn rows(block: u32, transfers: u32, state: &State, chain: &Chain) -> Vec<Vec<u8>
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|word| word.parse().ok());
-    let [accounts, transfers, blocks] = [WALLETS, 7_000, 100].map(|usual| numbers.next().unwrap_or(usual));
+    let [accounts, transfers, blocks, opening] =
+        [WALLETS, 7_000, 100, 0].map(|usual| numbers.next().unwrap_or(usual));
     let account = |it| Account { address: Address(Hash::of("bench", &it).0), balance: 1 << 34, nonce: 0 };
     let state = State::load((0..accounts).map(account), 0).expect("the addresses differ");
     let (chain, mut kept, mut swept) = (fixture::credulous_chain(1), VecDeque::new(), vec![0u8; SWEPT_BYTES]);
@@ -65,7 +67,7 @@ fn main() {
     let [read, take, hash, name, round, nonces, sort, guide, drop, replay] = &mut times;
     kept.push_front(state);
     for block in 0..blocks {
-        let rows = rows(block, transfers, &kept[0], &chain);
+        let rows = rows(block, [accounts, transfers, opening], &kept[0], &chain);
         sweep();
         let batches = timed(read, || {
             let read =

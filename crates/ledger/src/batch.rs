@@ -82,6 +82,12 @@ impl Entry {
         [self.from, self.to]
     }
 
+    /// Those of the two that it does not name so.
+    pub(crate) fn spelled(&self) -> impl Iterator<Item = &Address> {
+        let Transfer { from, to, .. } = &self.signed.transfer;
+        self.from.is_none().then_some(from).into_iter().chain(self.to.is_none().then_some(to))
+    }
+
     /// Whether no block after this final state, which has `closed` that slot, can hold it.
     pub fn is_spent(&self, state: &State, closed: Slot) -> bool {
         let transfer = &self.signed.transfer;
@@ -145,7 +151,7 @@ impl Entry {
             transfer.to = to.and_then(|number| addresses.get(number)).unwrap_or(transfer.to);
             *signer = key.and_then(|number| addresses.get(number)).or(*signer);
         }
-        let ids = Transfer::ids(&Vec::from_iter(entries.iter().map(|entry| entry.signed.transfer)));
+        let ids = Transfer::ids(entries.iter().map(|entry| &entry.signed.transfer));
         entries.iter_mut().zip(ids).for_each(|(entry, id)| entry.id = id);
         Ok(entries)
     }

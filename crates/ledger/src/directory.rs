@@ -4,12 +4,12 @@
 //! account copies one bucket and the way to it, so no block pays for the size of the whole.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
-use std::hint::black_box;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{AccountNumber, Address};
 
 use crate::Threads;
+use crate::prefetch::{prefetch, prefetch_bytes};
 
 /// A bucket with more entries than this is split.
 const BUCKET_ENTRIES: usize = 256;
@@ -32,7 +32,29 @@ enum Node {
     /// Sorted.
     Bucket(Arc<[Entry]>),
     /// By the next digit.
-    Fork(Arc<[Node; 1 << DIGIT_BITS]>),
+    Fork(Arc<Fork>),
+}
+
+struct Fork([Node; 1 << DIGIT_BITS]);
+
+impl Fork {
+    /// Before the children are shared or dropped, since each atomic change would wait for memory in turn. An `Arc` keeps its
+    /// counts just before its value, and if it did not, this would only be slower.
+    fn prefetch_counts(&self) {
+        for child in &self.0 {
+            let value: *const u8 = match child {
+                Node::Bucket(bucket) => bucket.as_ptr().cast(),
+                Node::Fork(fork) => Arc::as_ptr(fork).cast(),
+            };
+            prefetch_bytes(value.wrapping_sub(2 * size_of::<usize>()), 0);
+        }
+    }
+}
+
+impl Drop for Fork {
+    fn drop(&mut self) {
+        self.prefetch_counts();
+    }
 }
 
 impl Default for Node {
@@ -72,7 +94,7 @@ impl Directory {
     ) -> impl Iterator<Item = AccountNumber> {
         let mut searches = Vec::from_iter(addresses.map(|address| self.search(address)));
         while searches.iter_mut().map(Search::step).filter(|&has_moved| has_moved).count() > 0 {}
-        searches.iter().for_each(|search| _ = black_box(search.bucket().get(search.guess()).copied()));
+        searches.iter().filter_map(|search| search.bucket().get(search.guess())).for_each(prefetch);
         searches.into_iter().flat_map(Search::candidates)
     }
 
@@ -92,7 +114,9 @@ impl<'a> Search<'a> {
     /// Says whether there was a level to go down to.
     fn step(&mut self) -> bool {
         let Node::Fork(all) = self.node else { return false };
-        (self.node, self.bits) = (&all[part_of(self.wanted, self.bits, all.len())], self.bits + DIGIT_BITS);
+        (self.node, self.bits) =
+            (&all.0[part_of(self.wanted, self.bits, all.0.len())], self.bits + DIGIT_BITS);
+        prefetch(self.node);
         true
     }
 
@@ -158,7 +182,8 @@ impl Unsorted {
             Ok(Node::default().with(BIN_BITS, &entries))
         };
         let mut bins = threads.try_map(0, self.bins.into_iter(), sort)?.into_iter();
-        let fork = |child: &mut dyn FnMut() -> Node| Node::Fork(Arc::new(std::array::from_fn(|_| child())));
+        let fork =
+            |child: &mut dyn FnMut() -> Node| Node::Fork(Arc::new(Fork(std::array::from_fn(|_| child()))));
         Ok(Directory { top: fork(&mut || fork(&mut || bins.next().unwrap_or_default())), ..self.empty })
     }
 }
@@ -166,16 +191,19 @@ impl Unsorted {
 impl Node {
     /// All fingerprints here agree in their first `bits`.
     fn with(&self, bits: u32, new: &[Entry]) -> Self {
-        let fork = |old: &[Self; 1 << DIGIT_BITS]| {
+        let fork = |fork: &Fork| {
+            fork.prefetch_counts();
+            let old = &fork.0;
             let before = |digit| new.partition_point(|&(print, _)| part_of(print, bits, old.len()) < digit);
             let child =
                 |digit: usize| old[digit].with(bits + DIGIT_BITS, &new[before(digit)..before(digit + 1)]);
-            Self::Fork(Arc::new(std::array::from_fn(child)))
+            Self::Fork(Arc::new(Fork(std::array::from_fn(child))))
         };
         match self {
             _ if new.is_empty() => self.clone(),
             Self::Fork(old) => fork(old),
             Self::Bucket(old) if !old.is_empty() => {
+                prefetch(&**old);
                 let (mut all, mut old) = (Vec::with_capacity(old.len() + new.len()), &old[..]);
                 for entry in new {
                     let (before, after) = old.split_at(old.partition_point(|it| it < entry));
@@ -186,7 +214,9 @@ impl Node {
                 all.extend_from_slice(old);
                 Self::default().with(bits, &all)
             }
-            Self::Bucket(_) if new.len() > BUCKET_ENTRIES && bits < u32::BITS => fork(&Default::default()),
+            Self::Bucket(_) if new.len() > BUCKET_ENTRIES && bits < u32::BITS => {
+                fork(&Fork(Default::default()))
+            }
             Self::Bucket(_) => Self::Bucket(new.into()),
         }
     }
@@ -204,9 +234,9 @@ mod tests {
             (Some(Node::Bucket(old)), Node::Bucket(new)) if Arc::ptr_eq(old, new) => 0,
             (Some(Node::Fork(old)), Node::Fork(new)) if Arc::ptr_eq(old, new) => 0,
             (Some(Node::Fork(old)), Node::Fork(new)) => {
-                old.iter().zip(&**new).map(|(old, new)| copied(Some(old), new)).sum()
+                old.0.iter().zip(&new.0).map(|(old, new)| copied(Some(old), new)).sum()
             }
-            (_, Node::Fork(new)) => new.iter().map(|child| copied(None, child)).sum(),
+            (_, Node::Fork(new)) => new.0.iter().map(|child| copied(None, child)).sum(),
             (_, Node::Bucket(new)) => new.len(),
         }
     }

@@ -67,8 +67,7 @@ impl Draft {
         for (place, batch) in batches.iter().enumerate() {
             for entry in batch.entries() {
                 if in_window.next() == Some(0) {
-                    let window = unloaded.by_ref().take(PREFETCHED_TRANSFERS);
-                    self.load(window.flat_map(Entry::numbers).flatten());
+                    self.load_for(unloaded.by_ref().take(PREFETCHED_TRANSFERS));
                 }
                 unasked.next().into_iter().for_each(prefetch);
                 let transfer = &entry.signed().transfer;
@@ -100,5 +99,17 @@ impl Draft {
             }
         }
         taken
+    }
+
+    fn load_for<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>) {
+        let (mut numbers, mut spelled) = (Vec::with_capacity(2 * PREFETCHED_TRANSFERS), Vec::new());
+        for entry in entries {
+            match entry.numbers() {
+                [Some(from), Some(to)] => numbers.extend([from, to]),
+                some => (numbers.extend(some.into_iter().flatten()), spelled.extend(entry.spelled())).0,
+            }
+        }
+        numbers.extend(self.state.directory.all_candidates(spelled.into_iter()));
+        self.load(numbers.into_iter());
     }
 }
