@@ -22,3 +22,5 @@ This is from reading the blocks and the rules. No run has isolated it.
 ## What should mend it
 
 The node receives every lane itself. So it can wait to see its transfers in a batch that it holds, and try another lane within a round trip. A packer that feeds only that node would still pass, which needs the leaders' word of what they lack.
+
+**Fixed** in [404](404-defending-the-lanes.md), with tests in `crates/lanes/tests/lanes/carrying.rs`.

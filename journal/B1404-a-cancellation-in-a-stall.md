@@ -7,3 +7,5 @@ Two of five real validators were stopped. A transfer was sent, and 2 s later the
 A block runs the older batch first (C2), and batches expire by height, which does not rise in a stall. No promise breaks, since either transfer may win. But a stall is when people cancel.
 
 C2 already tries the higher fee first among rivals that wait for their predecessor. Doing so for all rivals would take a pass over the block's entries before it runs.
+
+**Fixed** in [404](404-defending-the-lanes.md), with tests in `crates/lanes/tests/lanes/carrying.rs`.

@@ -371,6 +371,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
 | [401](401-lanes.md) | How do transfers leave the rounds? | In 16 lanes of signed batches, relayed by region. A leader cites them, and the header still names a body | Yes |
 | [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | 14,000 to 18,500 a second on slow hosts, where the skeleton pays 30,000. A block costs five times the skeleton's | Yes |
+| [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
@@ -1028,12 +1029,12 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
 | [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |
 | [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
-| [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Open |
+| [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Fixed |
 | [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |
 | [B1410](402-lanes-among-1200.md) | On slow hosts, 1,200 validators with lanes pay under 20,000 a second | Open |
 | [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
-| [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Open |
-| [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Open |
+| [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Partly fixed |
+| [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Fixed |
 | [B1475](508-one-path.md) | An order that became payable was never released | Fixed |
 | [B1476](508-one-path.md) | A follower paced itself as for crowded lanes | Fixed |
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |

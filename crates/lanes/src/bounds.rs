@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessel_protocol::{Chain, Time};
+use tessel_protocol::{Chain, MAX_BODY_BYTES, Time};
 
 use crate::packers::MOST_LANES;
 
@@ -15,6 +15,9 @@ const UPLINK_BYTES_S: usize = 13_000_000;
 /// A lane may take so many times its even share, since load is uneven.
 const SHARES: usize = 2;
 const LEAST_LANE_BYTES_S: usize = 20_000;
+/// Among many, junk is dear. A lane there gets only so many times its even share of what the chain lately paid, or the second.
+const PAID_SHARES: usize = 4;
+const ASSURED_LANE_BYTES_S: usize = 256_000;
 /// From a batch's sealing until it is final, besides the wait for a beat.
 const FLIGHT: Duration = Duration::from_secs(1);
 /// A batch lasts for so many blocks, and those of half a slot.
@@ -38,11 +41,23 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// The most that they can be.
     pub fn of(chain: &Chain) -> Self {
+        Self::at_load(chain, chain.slot_body_bytes())
+    }
+
+    /// While the chain pays so much in a second.
+    pub fn at_load(chain: &Chain, paid_bytes_s: usize) -> Self {
         let (lanes, is_relayed) = (chain.size().min(MOST_LANES), chain.size() > MOST_UNRELAYED);
         let copies = if is_relayed { USUAL_RELAYS } else { chain.size().max(2) - 1 };
         let bytes_s = chain.slot_body_bytes() * 1_000 / chain.slot_ms() as usize;
-        let lane_bytes_s = (SHARES * bytes_s / lanes).min(UPLINK_BYTES_S / copies).max(LEAST_LANE_BYTES_S);
+        let earned = if is_relayed {
+            ASSURED_LANE_BYTES_S.max(PAID_SHARES * paid_bytes_s / lanes)
+        } else {
+            usize::MAX
+        };
+        let lane_bytes_s =
+            (SHARES * bytes_s / lanes).min(earned).min(UPLINK_BYTES_S / copies).max(LEAST_LANE_BYTES_S);
         let in_flight =
             |bytes_s: usize| bytes_s * (FLIGHT + chain.beat_duration()).as_millis() as usize / 1_000;
         Self {
@@ -58,9 +73,9 @@ impl Bounds {
         }
     }
 
-    /// With so much unpaid in all lanes, each keeps to its even share.
-    pub(crate) fn is_crowded(&self, unpaid_bytes: usize) -> bool {
-        4 * unpaid_bytes >= 3 * self.window
+    /// Whether a block with a body of this length had room for more.
+    pub fn had_room(chain: &Chain, body_bytes: usize) -> bool {
+        body_bytes < (chain.slot_body_bytes() / chain.beats_per_slot() as usize).min(MAX_BODY_BYTES) * 7 / 8
     }
 
     /// What a batch takes of its lane's quota. Even an empty one is work, so a lane has at most 400 in a second.

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use rand::rngs::SmallRng;
-use tessel_protocol::{Time, ValidatorId};
+use rand::rngs::{SmallRng, StdRng};
+use tessel_protocol::{Height, Time, ValidatorId};
 
 use crate::bounds::Bounds;
 use crate::interface::{Output, Report, View};
@@ -18,6 +18,11 @@ pub(crate) struct Context {
     /// By a clock of the lanes' own, which never goes back.
     pub now: Time,
     pub rng: SmallRng,
+    /// For keys and tokens.
+    pub secrets: StdRng,
+    /// The heights of the last final blocks that had room for more, and that had none.
+    pub roomy: Height,
+    pub full: Option<Height>,
     pub report: Report,
     pub outputs: Vec<Output>,
     /// What this validator says to itself, as the packer of its own clients' transfers.
@@ -26,7 +31,15 @@ pub(crate) struct Context {
     pub life: u32,
 }
 
+/// Whatever can run is in one of so many blocks above the height at which it was packed, if they have room.
+pub(crate) const USUAL_BLOCKS: u32 = 4;
+
 impl Context {
+    /// Whether what came at this height and is not paid yet seems unable to run.
+    pub fn has_passed_over(&self, height: Height) -> bool {
+        height + USUAL_BLOCKS.min(self.bounds.lifetime - 2) <= self.roomy
+    }
+
     pub fn send(&mut self, to: ValidatorId, message: Message) {
         match to == self.view.me {
             true => self.to_self.push_back(message),

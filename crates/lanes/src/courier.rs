@@ -1,19 +1,23 @@
 //! P2: getting this node's clients' transfers into a lane.
 //!
 //! Invariant: every transfer that it is given is reported once, when a packer has said that it is packed, when the final
-//! state shows that it can no longer be paid, or when a doubtful one has found no room. Whether a block then pays it is for the pool to watch.
+//! state shows that it can no longer be paid, or when a doubtful one has found no room. Whether a block then pays it is
+//! for the pool to watch. But a packer's word is not the end: a parcel goes again until this node holds a batch with
+//! each of its transfers.
 //!
 //! Each parcel goes to the lane that should have it packed soonest. That counts distance, the packer's pauses, its
 //! backlog and this node's earlier parcels, so a burst spreads over several lanes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessel_ledger::{Entry, Released, Ticket};
+use foldhash::HashMap;
+use tessel_ledger::{Batch, Entry, Released, Ticket};
 use tessel_protocol::{AccountNumber, Time, ValidatorId};
 
 use crate::context::Context;
+use crate::gathering::Gathering;
 use crate::message::{MOST_PARCEL_BYTES, Message, Parcel};
-use crate::survey::Survey;
+use crate::survey::{Fault, Survey};
 
 /// Accounts are named by number once they have been final for so many blocks, when nearly everyone knows them.
 const NUMBERING_BLOCKS: usize = 8;
@@ -23,28 +27,53 @@ const NEAR_MS: u64 = 10;
 const EASY_BYTES_S: f32 = 250_000.0;
 /// For checking, coding and the answer, besides two ticks.
 const PACKING_MS: u64 = 60;
+/// From that answer until the batch is held here, besides the link: for relays, one repair and this node's checks.
+const SEEING_MS: u64 = 450;
+/// A parcel leaves a queue only for a lane that is so much sooner.
+const MOVING_MS: u64 = 100;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
 
 struct Flight {
     parcel: Parcel,
-    carried: Vec<(Ticket, Entry)>,
-    /// `None` until some lane takes parcels.
-    packer: Option<ValidatorId>,
+    /// Those that are in no batch that is held here, each with its ticket until that is reported.
+    unseen: Vec<(Option<Ticket>, Entry)>,
+    began: Time,
     due: Time,
     tries: u32,
-    /// Its packer has said that it waits for room.
-    is_queued: bool,
+    /// `None` until some lane takes parcels.
+    packer: Option<(ValidatorId, Word)>,
+}
+
+/// What the packer has said of a parcel.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    Nothing,
+    /// It has waited for room since then.
+    Queued(Time),
+    Packed,
 }
 
 #[derive(Default)]
 pub(crate) struct Courier {
     flights: BTreeMap<u32, Flight>,
     dues: BTreeSet<(Time, u32)>,
+    /// The flight of each unseen transfer, by its fingerprint.
+    unseen: HashMap<u64, u32>,
+    /// When all the batches that are held were last searched for those.
+    searched: Time,
     next_serial: u32,
     /// How many accounts the last final blocks had, oldest first.
     accounts: VecDeque<AccountNumber>,
+}
+
+impl Flight {
+    fn report(&mut self, cx: &mut Context, packer: ValidatorId) {
+        cx.report
+            .packed
+            .extend(self.unseen.iter_mut().filter_map(|(ticket, _)| Some((ticket.take()?, packer))));
+    }
 }
 
 impl Courier {
@@ -71,15 +100,14 @@ impl Courier {
         for alike in released.chunk_by(|one, next| kind(one) == kind(next)) {
             let entries = Vec::from_iter(alike.iter().map(|it| Entry::new(it.signed, state, numbered)));
             let rows = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES);
-            let mut all = alike.iter().map(|it| it.ticket).zip(entries);
+            let mut all = alike.iter().map(|it| Some(it.ticket)).zip(entries);
             for (row, count) in rows {
-                let (carried, serial) = (Vec::from_iter(all.by_ref().take(count)), self.next_serial);
-                let bid = carried.iter().map(|(ticket, _)| ticket.bid()).min().flatten();
+                let (unseen, serial) = (Vec::from_iter(all.by_ref().take(count)), self.next_serial);
+                let bid = unseen.iter().map(|(ticket, _)| ticket.and_then(|it| it.bid())).min().flatten();
                 let parcel = Parcel { serial, bid, is_again: alike[0].is_again, entries: row.into() };
-                let flight =
-                    Flight { parcel, carried, packer: None, due: cx.now, tries: 0, is_queued: false };
+                self.unseen.extend(unseen.iter().map(|(_, entry)| (entry.fingerprint(), serial)));
                 self.next_serial = serial.wrapping_add(1);
-                self.file(flight);
+                self.file(Flight { parcel, unseen, began: cx.now, due: cx.now, tries: 0, packer: None });
             }
         }
     }
@@ -93,89 +121,170 @@ impl Courier {
         self.flights.remove(&serial).inspect(|flight| _ = self.dues.remove(&(flight.due, serial)))
     }
 
-    /// Sends the parcels that are new, or have had no answer in time. `load` gives a lane's bytes in a second.
-    pub fn send_due(&mut self, cx: &mut Context, survey: &mut Survey, load: impl Fn(ValidatorId) -> f32) {
-        let due = Vec::from_iter(self.dues.iter().take_while(|(due, _)| *due <= cx.now).map(|&(_, it)| it));
-        let due = Vec::from_iter(due.into_iter().filter_map(|serial| self.take(serial)));
-        if due.is_empty() {
-            return;
-        }
-        for flight in &due {
-            match flight.packer.and_then(|packer| survey.links.get_mut(&packer)) {
-                Some(link) if !flight.is_queued => link.missed.add(1.0, cx.now),
-                Some(link) if flight.parcel.bid.is_some() => link.blame(cx.now),
-                _ => {}
+    /// Ends a flight whose transfers need not be seen.
+    fn end(&mut self, cx: &mut Context, mut flight: Flight) {
+        flight.report(cx, cx.view.me);
+        for (_, entry) in &flight.unseen {
+            if self.unseen.get(&entry.fingerprint()) == Some(&flight.parcel.serial) {
+                self.unseen.remove(&entry.fingerprint());
             }
         }
-        let costs = costs_us(cx, survey, load);
-        for mut flight in due {
-            let is_spent = |(_, entry): &(_, Entry)| entry.is_spent(&cx.view.state, cx.view.closed);
-            // One that found no room for doubtful transfers may be due by now, and hold up those that fill the lanes.
-            let is_stuck = flight.is_queued && flight.parcel.bid.is_none();
-            if is_stuck || (flight.tries > 0 && flight.carried.iter().all(is_spent)) {
-                report(cx, flight, cx.view.me);
+    }
+
+    /// This batch of that packer is held here.
+    pub fn on_held(&mut self, cx: &mut Context, packer: ValidatorId, batch: &Batch) {
+        for print in batch.entries().iter().map(Entry::fingerprint) {
+            if self.unseen.is_empty() {
+                return;
+            }
+            let Some(flight) = self.unseen.remove(&print).and_then(|serial| self.flights.get_mut(&serial))
+            else {
                 continue;
+            };
+            let seen = flight.unseen.extract_if(.., |(_, entry)| entry.fingerprint() == print);
+            cx.report.packed.extend(seen.filter_map(|(ticket, _)| Some((ticket?, packer))));
+            if flight.unseen.is_empty() {
+                let serial = flight.parcel.serial;
+                self.take(serial);
             }
-            let now_us = 1_000 * cx.now.0;
-            let start_us =
-                |&(packer, cost_us): &(_, u64)| survey.links[&packer].free_at_us.max(now_us) + cost_us;
-            flight.packer = costs.iter().min_by_key(|it| start_us(it)).map(|&(packer, _)| packer);
-            (flight.due, flight.is_queued) = (cx.now + cx.bounds.period / 8, false);
-            if let Some((packer, link)) = flight.packer.and_then(|it| Some((it, survey.links.get_mut(&it)?)))
-            {
-                link.free_at_us =
-                    link.free_at_us.max(now_us) + cx.bounds.time_us(flight.parcel.entries.len());
-                let patience_ms = link.patience_ms() + PACKING_MS + 2 * cx.bounds.tick.as_millis() as u64;
-                flight.due =
-                    cx.now + (patience_ms << flight.tries.saturating_sub(PROMPT_TRIES).min(MOST_DOUBLINGS));
-                cx.send(packer, Message::Parcel(flight.parcel.clone()));
-                // A silent packer may show it to the next one, and to nobody else.
-                flight.parcel.is_again = true;
+        }
+    }
+
+    /// Sends the parcels that are new, or have not got into a lane in time.
+    pub fn send_due(&mut self, cx: &mut Context, survey: &mut Survey, gathering: &Gathering) {
+        let due = Vec::from_iter(self.dues.iter().take_while(|(due, _)| *due <= cx.now).map(|&(_, it)| it));
+        // A packer leaves out what a lane had before.
+        let may_be_held =
+            |it: &Flight| matches!(it.packer, Some((_, Word::Packed))) && it.began >= self.searched;
+        if due.iter().any(|serial| may_be_held(&self.flights[serial])) {
+            gathering.held().for_each(|(packer, batch)| self.on_held(cx, packer, batch));
+            self.searched = cx.now;
+        }
+        let (mut again, mut faults) = (Vec::new(), BTreeSet::new());
+        for mut flight in Vec::from_iter(due.into_iter().filter_map(|serial| self.take(serial))) {
+            let is_spent = |(_, entry): &(_, Entry)| entry.is_spent(&cx.view.state, cx.view.closed);
+            let is_doubtful = flight.parcel.bid.is_none();
+            match flight.packer {
+                Some(_) if flight.unseen.iter().all(is_spent) => self.end(cx, flight),
+                // It may be due by now, and hold up those that fill the lanes.
+                Some((_, Word::Queued(_))) if is_doubtful => self.end(cx, flight),
+                // This node could not tell.
+                Some((_, Word::Packed)) if cx.view.is_behind => self.end(cx, flight),
+                Some((_, Word::Packed)) if gathering.is_lagging(cx) => {
+                    flight.due = cx.now + SEEING_MS;
+                    self.file(flight);
+                }
+                _ => {
+                    if let Some((packer, link)) =
+                        flight.packer.and_then(|it| Some((it, survey.links.get_mut(&it.0)?)))
+                    {
+                        match packer {
+                            (_, Word::Nothing) => link.missed.add(1.0, cx.now),
+                            (_, Word::Queued(since)) => link.has_kept_waiting(since, cx.now),
+                            (packer, Word::Packed) => _ = faults.insert(packer),
+                        }
+                    }
+                    again.push(flight);
+                }
             }
-            flight.tries += 1;
+        }
+        survey.blame(cx, faults.iter(), Fault::Unseen);
+        if !again.is_empty() {
+            let (costs, mut left) = (costs_us(cx, survey, gathering), BTreeSet::new());
+            again.into_iter().for_each(|flight| left.extend(self.send(cx, survey, &costs, flight)));
+            survey.blame(cx, left.iter(), Fault::Unseen);
+        }
+    }
+
+    /// Returns the packer whose queue the parcel leaves, if it does.
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        survey: &mut Survey,
+        costs: &[(ValidatorId, u64)],
+        mut flight: Flight,
+    ) -> Option<ValidatorId> {
+        let now_us = 1_000 * cx.now.0;
+        let start_us = |&(packer, cost_us): &(_, u64)| survey.links[&packer].free_at_us.max(now_us) + cost_us;
+        let (best, mut left) = (costs.iter().min_by_key(|it| start_us(it)), None);
+        match flight.packer {
+            // Its packer drops it before two periods are over.
+            Some((packer, Word::Queued(since))) if cx.now < since + 2 * cx.bounds.period => {
+                let here_us = costs.iter().find(|it| it.0 == packer).map_or(u64::MAX, start_us);
+                if best.is_none_or(|best| here_us <= start_us(best) + 1_000 * MOVING_MS) {
+                    flight.due = cx.now + (cx.now.since(since) / 2).max(MOVING_MS);
+                    self.file(flight);
+                    return None;
+                }
+                left = Some(packer);
+            }
+            // That packer may have shown it to the next one, and to nobody else.
+            Some((_, Word::Nothing | Word::Packed)) => flight.parcel.is_again = true,
+            _ => {}
+        }
+        if flight.packer.is_some() {
+            let rows = Entry::write_rows(flight.unseen.iter().map(|(_, entry)| entry), MOST_PARCEL_BYTES);
+            flight.parcel.entries = rows.into_iter().next().unwrap_or_default().0.into();
+        }
+        (flight.due, flight.packer) =
+            (cx.now + cx.bounds.period / 8, best.map(|&(packer, _)| (packer, Word::Nothing)));
+        if let Some((packer, link)) = best.and_then(|&(it, _)| Some((it, survey.links.get_mut(&it)?))) {
+            link.free_at_us = link.free_at_us.max(now_us) + cx.bounds.time_us(flight.parcel.entries.len());
+            let patience_ms = link.patience_ms() + PACKING_MS + 2 * cx.bounds.tick.as_millis() as u64;
+            flight.due = cx.now + (patience_ms << doublings(&flight));
+            cx.send(packer, Message::Parcel(flight.parcel.clone()));
+        }
+        flight.tries += 1;
+        self.file(flight);
+        left
+    }
+
+    /// Only the word of the packer that has a parcel counts, and each word once.
+    pub fn on_taken(
+        &mut self,
+        cx: &mut Context,
+        survey: &mut Survey,
+        from: ValidatorId,
+        packed: &[u32],
+        queued: &[u32],
+    ) {
+        let (own_lag_ms, now) = (survey.own_pauses_ms(cx), cx.now);
+        let Some(link) = survey.links.get_mut(&from) else { return };
+        let words =
+            queued.iter().map(|it| (it, Word::Queued(now))).chain(packed.iter().map(|it| (it, Word::Packed)));
+        for (&serial, word) in words {
+            let is_news = self.flights.get(&serial).and_then(|it| it.packer).is_some_and(|(packer, said)| {
+                packer == from && (said == Word::Nothing || (word == Word::Packed && said != word))
+            });
+            let Some(mut flight) = is_news.then(|| self.take(serial)).flatten() else { continue };
+            flight.packer = Some((from, word));
+            flight.due = match word {
+                Word::Packed => {
+                    flight.report(cx, from);
+                    link.answered.add(1.0, now);
+                    now + ((link.patience_ms() + own_lag_ms + SEEING_MS) << doublings(&flight))
+                }
+                _ if flight.parcel.bid.is_none() => now + 2 * cx.bounds.period,
+                _ => now + MOVING_MS,
+            };
             self.file(flight);
         }
     }
-
-    /// Only the word of the packer that has a parcel counts. Returns how many it has packed.
-    pub fn on_taken(&mut self, cx: &mut Context, from: ValidatorId, packed: &[u32], queued: &[u32]) -> usize {
-        let is_with =
-            |this: &Self, serial| this.flights.get(serial).is_some_and(|it| it.packer == Some(from));
-        for serial in queued {
-            if is_with(self, serial) && !self.flights[serial].is_queued {
-                // Its packer drops it before then.
-                let waits = |flight| Flight { due: cx.now + 2 * cx.bounds.period, is_queued: true, ..flight };
-                self.take(*serial).map(waits).into_iter().for_each(|flight| self.file(flight));
-            }
-        }
-        let flying = self.flights.len();
-        for serial in packed {
-            if is_with(self, serial) {
-                self.take(*serial).into_iter().for_each(|flight| report(cx, flight, from));
-            }
-        }
-        flying - self.flights.len()
-    }
-
-    pub fn blame(cx: &Context, survey: &mut Survey, packers: &[ValidatorId]) {
-        for (_, link) in survey.links.iter_mut().filter(|(packer, _)| packers.contains(packer)) {
-            link.blame(cx.now);
-        }
-    }
 }
 
-fn report(cx: &mut Context, flight: Flight, packer: ValidatorId) {
-    cx.report.packed.extend(flight.carried.into_iter().map(|(ticket, _)| (ticket, packer)));
+fn doublings(flight: &Flight) -> u32 {
+    flight.tries.saturating_sub(PROMPT_TRIES).min(MOST_DOUBLINGS)
 }
 
 /// For each lane that takes parcels. This node's usual one counts as a little nearer than the nearest.
-fn costs_us(cx: &Context, survey: &Survey, load: impl Fn(ValidatorId) -> f32) -> Vec<(ValidatorId, u64)> {
+fn costs_us(cx: &Context, survey: &Survey, gathering: &Gathering) -> Vec<(ValidatorId, u64)> {
     let cost = |&packer: &ValidatorId| Some((packer, survey.links.get(&packer)?.cost_ms(cx.now)?));
     let costs = Vec::from_iter(cx.packers.present.iter().filter_map(cost));
     let least = costs.iter().map(|&(_, ms)| ms).min().unwrap_or(0);
     let near =
         Vec::from_iter(costs.iter().filter(|&&(_, ms)| ms <= least + NEAR_MS).map(|&(packer, _)| packer));
-    let used = (near.iter().map(|&packer| load(packer)).sum::<f32>() / EASY_BYTES_S) as usize + 1;
+    let load = near.iter().map(|&packer| gathering.load(packer, cx.now)).sum::<f32>();
+    let used = (load / EASY_BYTES_S) as usize + 1;
     let usual = match near.contains(&cx.view.me) {
         true => Some(&cx.view.me),
         false => near.get(cx.view.me.index() % used.min(near.len()).max(1)),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessel_ledger::{Batch, Released, State, Ticket};
+use tessel_ledger::{Batch, Released, State, Ticket, Transfers};
 use tessel_protocol::{Chain, Height, Signers, Slot, ValidatorId};
 
 use crate::message::Message;
@@ -20,8 +20,12 @@ pub enum Input {
     View(Option<View>),
     /// Each comes back in a [`Report`].
     Carry(Vec<Released>),
-    /// A final block has left nothing of these, which saves looking each transfer up.
-    Emptied(Arc<[BatchId]>),
+    /// The next block is final. It has left nothing of the `emptied` batches, which saves looking each transfer up.
+    Final {
+        height: Height,
+        transfers: Arc<Transfers>,
+        emptied: Arc<[BatchId]>,
+    },
     /// These packers took transfers that no block has paid.
     Blame(Vec<ValidatorId>),
     /// A block waits for these.
@@ -81,4 +85,6 @@ pub struct Report {
     pub packed: Vec<(Ticket, ValidatorId)>,
     /// More waits in the lanes than the coming blocks will take.
     pub is_crowded: bool,
+    /// Batches come faster than this validator checks them.
+    pub is_lagging: bool,
 }

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
-use tessel_protocol::{Time, ValidatorId, Wallet};
+use tessel_protocol::{Height, Time, ValidatorId, Wallet};
 
 use crate::bounds::Bounds;
 use crate::context::Context;
 use crate::courier::Courier;
-use crate::gathering::Gathering;
+use crate::gathering::{Gathering, Pressure};
 use crate::interface::{Input, Output, Report, View};
 use crate::message::Message;
 use crate::packer::{LARGEST_GROUP, Packer};
 use crate::packers::Packers;
-use crate::survey::Survey;
+use crate::survey::{Fading, Fault, Survey};
 use crate::work::{Done, Outcome};
 
 /// The lanes' clock counts no longer step of the host's, which may have been set.
@@ -27,7 +27,7 @@ pub struct Lanes {
     /// The host's clock at the last input, and the lanes' own then.
     clock: Option<Time>,
     now: Time,
-    /// While this node is a validator on a chain with lanes.
+    /// While this node is a validator.
     seated: Option<Box<Seated>>,
 }
 
@@ -37,6 +37,8 @@ struct Seated {
     courier: Courier,
     gathering: Gathering,
     packer: Option<Packer>,
+    /// The bytes of final blocks.
+    paid: Fading<1_000>,
     was_crowded: bool,
 }
 
@@ -57,7 +59,7 @@ impl Lanes {
             }
         }
         if let Some(seated) = &mut self.seated {
-            seated.step(self.now, input, &mut self.secrets);
+            seated.step(self.now, input);
             out.append(&mut seated.cx.outputs);
         }
     }
@@ -85,9 +87,12 @@ impl Lanes {
 impl Seated {
     fn new(view: View, now: Time, secrets: &mut StdRng) -> Self {
         let cx = Context {
-            bounds: Bounds::of(&view.chain),
+            bounds: Bounds::at_load(&view.chain, 0),
             packers: Packers::at(&view.chain, view.closed),
             rng: SmallRng::from_rng(secrets),
+            secrets: StdRng::from_rng(secrets),
+            roomy: Height(0),
+            full: None,
             life: secrets.random(),
             report: Report::default(),
             outputs: Vec::new(),
@@ -97,8 +102,8 @@ impl Seated {
         };
         let mut courier = Courier::starting_at(secrets.random::<u32>() / 2);
         courier.on_final(&cx);
-        let (survey, gathering) = Default::default();
-        Self { cx, survey, courier, gathering, packer: None, was_crowded: false }
+        let (survey, gathering, paid) = Default::default();
+        Self { cx, survey, courier, gathering, packer: None, paid, was_crowded: false }
     }
 
     fn deadline(&self) -> Time {
@@ -109,7 +114,7 @@ impl Seated {
             .fold(self.survey.next, Time::min)
     }
 
-    fn step(&mut self, now: Time, input: Input, secrets: &mut StdRng) {
+    fn step(&mut self, now: Time, input: Input) {
         let due = self.deadline().max(self.cx.now);
         self.cx.now = now;
         if now > due + 1 {
@@ -121,10 +126,18 @@ impl Seated {
                 self.on_message(from, message)
             }
             Input::Message { .. } => {}
-            Input::View(Some(view)) => self.on_view(view, secrets),
+            Input::View(Some(view)) => self.on_view(view),
             Input::Carry(released) => self.courier.carry(&self.cx, &released),
-            Input::Emptied(batches) => self.gathering.on_emptied(&mut self.cx, &batches),
-            Input::Blame(packers) => Courier::blame(&self.cx, &mut self.survey, &packers),
+            Input::Final { height, transfers, emptied } => {
+                match Bounds::had_room(&self.cx.view.chain, transfers.body_bytes()) {
+                    true => self.cx.roomy = height,
+                    false => self.cx.full = Some(height),
+                }
+                self.paid.add(transfers.body_bytes() as f32, now);
+                self.gathering.on_emptied(&mut self.cx, &emptied);
+                self.packer.iter_mut().for_each(|packer| packer.on_paid(&self.cx, &transfers));
+            }
+            Input::Blame(packers) => self.survey.blame(&self.cx, packers.iter(), Fault::Unpaid),
             Input::Want { batches, leader } => {
                 if !self.gathering.want(&self.cx, &batches, leader) {
                     self.survey.hasten(&self.cx);
@@ -142,19 +155,20 @@ impl Seated {
         self.report();
     }
 
-    fn on_view(&mut self, view: View, secrets: &mut StdRng) {
+    fn on_view(&mut self, view: View) {
         let cx = &mut self.cx;
         let before = std::mem::replace(&mut cx.view, view);
         if (before.closed, before.chain.epoch().number) != (cx.view.closed, cx.view.chain.epoch().number) {
             let packers = std::mem::replace(&mut cx.packers, Packers::at(&cx.view.chain, cx.view.closed));
-            cx.bounds = Bounds::of(&cx.view.chain);
             if !cx.packers.present.is_subset(&packers.near) {
                 self.survey.hasten(cx);
             }
         }
+        cx.bounds = Bounds::at_load(&cx.view.chain, self.paid.per_second(cx.now) as usize);
         match (cx.packers.near.contains(&cx.view.me), &self.packer) {
             (true, None) => {
-                self.packer = Some(Packer::new(cx, Wallet::from_seed(&secrets.random()), secrets.random()))
+                let (key, run) = (Wallet::from_seed(&cx.secrets.random()), cx.secrets.random());
+                self.packer = Some(Packer::new(cx, key, run))
             }
             (false, Some(packer)) if packer.is_idle() => self.packer = None,
             _ => {}
@@ -187,11 +201,8 @@ impl Seated {
             }
             Message::Welcome(_) => true,
             Message::Taken { packed, queued, backlog_ms } => {
-                let answered = courier.on_taken(cx, from, &packed, &queued);
-                if let Some(link) = survey.links.get_mut(&from) {
-                    link.hear_of_backlog(backlog_ms, cx.now);
-                    link.answered.add(answered as f32, cx.now);
-                }
+                courier.on_taken(cx, survey, from, &packed, &queued);
+                survey.links.entry(from).and_modify(|link| link.hear_of_backlog(backlog_ms, cx.now));
                 true
             }
             Message::Deal(shard) => {
@@ -221,31 +232,30 @@ impl Seated {
             }
             (Outcome::Packed { .. }, None) => {}
         }
-        if let Some(packer) = &mut self.packer {
-            cx.report.held.iter().for_each(|held| packer.on_held(cx.view.me, held));
+        for held in cx.report.held.clone() {
+            self.courier.on_held(cx, held.id.packer, &held.batch);
+            self.packer.iter_mut().for_each(|packer| packer.on_held(cx.view.me, &held));
         }
     }
 
     fn review(&mut self) {
         let Self { cx, survey, courier, gathering, packer, .. } = self;
-        let (me, now) = (cx.view.me, cx.now);
+        let now = cx.now;
         gathering.review(cx);
         survey.greet(cx, |packer| gathering.loss(packer, now));
-        courier.send_due(cx, survey, |packer| gathering.load(packer, now));
-        let bounds = cx.bounds;
+        courier.send_due(cx, survey, gathering);
         packer
             .iter_mut()
-            .for_each(|packer| packer.review(cx, || gathering.unpaid(me, &bounds), |cx| survey.lag_ms(cx)));
+            .for_each(|packer| packer.review(cx, |cx| gathering.pressure(cx), |cx| survey.lag_ms(cx)));
     }
 
     fn report(&mut self) {
         let Report { held, gone, packed, .. } = &self.cx.report;
         if held.len() + gone.len() + packed.len() > 0 || self.was_crowded {
-            let is_crowded =
-                self.cx.bounds.is_crowded(self.gathering.unpaid(self.cx.view.me, &self.cx.bounds).all);
+            let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
             let has_changed = std::mem::replace(&mut self.was_crowded, is_crowded) != is_crowded;
             if held.len() + gone.len() + packed.len() > 0 || has_changed {
-                let report = Report { is_crowded, ..std::mem::take(&mut self.cx.report) };
+                let report = Report { is_crowded, is_lagging, ..std::mem::take(&mut self.cx.report) };
                 self.cx.outputs.push(Output::Report(report));
             }
         }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_network::{Priority, transport::Purpose};
-use tessel_protocol::{Address, Signers, Time, ValidatorId, bounded_list};
+use tessel_protocol::{Address, Signers, ValidatorId, bounded_list};
 
 use crate::packers::MOST_LANES;
 use crate::shard::{BatchId, MOST_MESSAGE_BYTES, Shard};
@@ -41,7 +41,8 @@ pub enum Message {
 /// From a validator to each packer, twice in a slot.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
-    pub sent: Time,
+    /// Drawn at random, for the answer to repeat.
+    pub token: u64,
     /// Its least round trip to each packer, in ms, which places it on the map.
     #[borsh(deserialize_with = "bounded_list::<MOST_PACKERS, _>")]
     pub round_trips: Vec<(ValidatorId, u16)>,
@@ -54,7 +55,7 @@ pub struct Hello {
 /// A packer's answer to that. It is also sent unasked when the receiver's group has changed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {
-    pub hello: Option<Time>,
+    pub hello: Option<u64>,
     pub run: u32,
     /// The lane's key. The link says whose it is, so nothing needs to vouch for it.
     pub key: Address,

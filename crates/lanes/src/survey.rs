@@ -18,11 +18,19 @@ const HASTE: u32 = 4;
 const LAG_MS: f32 = 8_000.0;
 /// About what a parcel loses when it has no answer.
 const MISS_MS: f32 = 150.0;
-const BLAME_MS: f32 = 400.0;
 /// The slowest hundredth of parcels wait far longer than the mean.
 const LAG_WEIGHT: u64 = 4;
 /// A round trip counts for no more than twice the least, and this.
 const SPREAD_MS: u64 = 200;
+
+/// Why a packer is avoided, and how much that adds to its cost, in ms.
+#[derive(Clone, Copy)]
+pub(crate) enum Fault {
+    /// A parcel did not get into a batch in time. That may be the fault of a link.
+    Unseen = 100,
+    /// Blocks have left out what it took.
+    Unpaid = 400,
+}
 
 /// A quantity that halves in a fixed time.
 #[derive(Default, Clone, Copy)]
@@ -36,8 +44,13 @@ impl<const HALF_LIFE_MS: u32> Fading<HALF_LIFE_MS> {
         self.value * (-(now.since(self.at) as f32) / HALF_LIFE_MS as f32).exp2()
     }
 
+    /// The steady rate of additions that would keep it at this.
+    pub fn per_second(&self, now: Time) -> f32 {
+        self.get(now) * std::f32::consts::LN_2 * 1_000.0 / HALF_LIFE_MS as f32
+    }
+
     pub fn add(&mut self, amount: f32, now: Time) {
-        *self = Self { value: self.get(now) + amount, at: now };
+        *self = Self { value: (self.get(now) + amount).max(0.0), at: now };
     }
 }
 
@@ -45,8 +58,8 @@ impl<const HALF_LIFE_MS: u32> Fading<HALF_LIFE_MS> {
 pub(crate) struct Link {
     /// The newest last.
     round_trips_ms: VecDeque<u16>,
-    /// When the greetings left that it has not answered.
-    greetings: VecDeque<Time>,
+    /// The greetings that it has not answered: the token of each, and when it left.
+    greetings: VecDeque<(u64, Time)>,
     unanswered: u32,
     is_open: bool,
     lag_ms: u16,
@@ -79,16 +92,15 @@ impl Link {
         Some(way_ms + LAG_WEIGHT * u64::from(self.lag_ms) + held_ms)
     }
 
-    /// Each greeting has one answer, and a wrong guess spoils them all. So no packer can seem nearer than it is.
-    fn was_greeted_at(&mut self, sent: Time) -> bool {
-        let place = self.greetings.iter().position(|&it| it == sent);
-        self.greetings.drain(..place.map_or(self.greetings.len(), |place| place + 1));
-        place.is_some()
+    /// When the greeting with this token left. Nobody can guess one, so no packer can seem nearer than it is.
+    fn was_greeted(&mut self, token: u64) -> Option<Time> {
+        let place = self.greetings.iter().position(|&(it, _)| it == token)?;
+        self.greetings.drain(..=place).next_back().map(|(_, sent)| sent)
     }
 
-    /// It has lost what it took.
-    pub fn blame(&mut self, now: Time) {
-        self.blamed_ms.add((BLAME_MS - self.blamed_ms.get(now) / 2.0).max(0.0), now);
+    /// A parcel has been in its queue since then. The next may wait as long, whatever it says.
+    pub fn has_kept_waiting(&mut self, since: Time, now: Time) {
+        self.free_at_us = self.free_at_us.max(1_000 * (now + now.since(since)).0);
     }
 
     pub fn hear_of_backlog(&mut self, backlog_ms: u16, now: Time) {
@@ -115,6 +127,21 @@ impl Survey {
         if cx.view.is_behind { u16::MAX } else { self.lag_ms.get(cx.now) as u16 }
     }
 
+    /// What this validator's own pauses may add to a wait.
+    pub fn own_pauses_ms(&self, cx: &Context) -> u64 {
+        LAG_WEIGHT * self.lag_ms.get(cx.now) as u64
+    }
+
+    /// Faults add up to twice the cost of the worst.
+    pub fn blame<'a>(&mut self, cx: &Context, packers: impl Iterator<Item = &'a ValidatorId>, fault: Fault) {
+        for packer in packers {
+            if let Some(Link { blamed_ms, .. }) = self.links.get_mut(packer) {
+                let room = 1.0 - blamed_ms.get(cx.now) / (2.0 * f32::from(Fault::Unpaid as u16));
+                blamed_ms.add(f32::from(fault as u16) * room, cx.now);
+            }
+        }
+    }
+
     /// Greets sooner, since some packer does not know this validator, or is not known to it.
     pub fn hasten(&mut self, cx: &Context) {
         self.next = self.next.min(self.greeted.map_or(cx.now, |last| last + cx.bounds.period / HASTE));
@@ -132,8 +159,9 @@ impl Survey {
             let link = self.links.entry(packer).or_default();
             link.unanswered += 1;
             link.greetings.drain(..link.greetings.len().saturating_sub(SAMPLES - 1));
-            link.greetings.push_back(cx.now);
-            let hello = Hello { sent: cx.now, round_trips: round_trips.clone(), lag_ms, loss: loss(packer) };
+            let token = cx.secrets.random();
+            link.greetings.push_back((token, cx.now));
+            let hello = Hello { token, round_trips: round_trips.clone(), lag_ms, loss: loss(packer) };
             cx.send(packer, Message::Hello(hello));
         }
         // Validators that started together should not stay in step.
@@ -146,7 +174,7 @@ impl Survey {
         let link = self.links.entry(from).or_default();
         (link.is_open, link.lag_ms, link.unanswered) = (welcome.backlog_ms.is_some(), welcome.lag_ms, 0);
         link.hear_of_backlog(welcome.backlog_ms.unwrap_or(0), cx.now);
-        if let Some(sent) = welcome.hello.filter(|&sent| link.was_greeted_at(sent)) {
+        if let Some(sent) = welcome.hello.and_then(|token| link.was_greeted(token)) {
             link.round_trips_ms.drain(..link.round_trips_ms.len().saturating_sub(SAMPLES - 1));
             link.round_trips_ms.push_back(cx.now.since(sent).try_into().unwrap_or(u16::MAX));
         } else if link.round_trips_ms.is_empty() {

@@ -70,7 +70,9 @@ impl Shelf {
         };
         let emptied = ancestors.take(bounds.lifetime as usize).filter_map(|block| self.emptied.get(&block));
         let emptied = BTreeSet::from_iter(emptied.flat_map(|ids| ids.iter()));
-        let is_live = |held: &&Held| height <= held.height + bounds.lifetime && !emptied.contains(&held.id);
+        let is_live = |held: &&Held| {
+            (held.height..=held.height + bounds.lifetime).contains(&height) && !emptied.contains(&held.id)
+        };
         let live = self.batches.values().filter(is_live);
         sorted(live.cloned().collect()).into_iter().filter(|held| has_room(held)).collect()
     }
@@ -89,6 +91,10 @@ impl Shelf {
         let earlier =
             self.batches.values().filter(|held| held.height <= header.height && header.transfers > 0);
         sorted(earlier.cloned().collect()).into_iter().rev().collect()
+    }
+
+    pub fn is_unchecked(&self, id: &BatchId) -> bool {
+        self.unchecked.contains(id)
     }
 
     /// `None` unless they are all here.

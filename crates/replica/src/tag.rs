@@ -73,7 +73,7 @@ impl Message {
                 best: None,
             } => false,
             Self::Trail(_) | Self::Seat(_) => false,
-            Self::Lane(_) => false,
+            Self::Lane(_) | Self::Lacking => false,
             Self::Ask(request) => request.is_of_an_epoch(),
             Self::Pieces(pieces) => {
                 pieces.iter().any(|it| matches!(it, Piece::Best(_) | Piece::Block(_) | Piece::Terms(_)))

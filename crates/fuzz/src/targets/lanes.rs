@@ -79,8 +79,8 @@ fn view(height: Height) -> Input {
 pub fn lane_seeds() -> Vec<Vec<u8>> {
     let (key, group) = (Wallet::dev(0), SAMPLE.chain.members().set_of(SAMPLE.chain.validators()));
     let welcome =
-        Welcome { hello: Some(Time(1)), run: 1, key: key.address(), group, backlog_ms: Some(0), lag_ms: 0 };
-    let hello = Message::Hello(Hello { sent: Time(1), round_trips: vec![(ME, 9)], lag_ms: 0, loss: 3 });
+        Welcome { hello: Some(1), run: 1, key: key.address(), group, backlog_ms: Some(0), lag_ms: 0 };
+    let hello = Message::Hello(Hello { token: 1, round_trips: vec![(ME, 9)], lag_ms: 0, loss: 3 });
     let (id, row) = (BatchId { packer: ValidatorId(1), run: 1, number: 0 }, rows(14_000).remove(0));
     let label = Label { id, height: Height(0), bytes: row.len() as u16, shards: 5 };
     let shards = label.cut(&row, &SAMPLE.chain, &key).into_iter().skip(1);

@@ -16,7 +16,11 @@ use crate::work::Task;
 const ENOUGH_BYTES: usize = 48_000;
 const PATIENCE: Duration = Duration::from_millis(100);
 const MOST_BYTES: usize = 2 * ENOUGH_BYTES;
+/// P7: as long as a packer's turn.
+const CLOSED_SLOTS: u32 = 64;
 const MOST_JOBS: usize = 3;
+/// With every job under way and a batch waiting for so long, batches come faster than they are checked.
+const LAG: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Checks {
@@ -24,13 +28,25 @@ pub(super) struct Checks {
     bytes: usize,
     jobs: usize,
     /// A leader has cited one that waits.
-    pub is_awaited: bool,
+    is_awaited: bool,
 }
 
 impl Checks {
-    pub fn push(&mut self, id: BatchId, bytes: usize, now: Time) {
-        self.waiting.push_back((id, bytes, now));
+    pub fn push(&mut self, id: BatchId, bytes: usize, now: Time, is_cited: bool) {
+        self.waiting.insert(if is_cited { 0 } else { self.waiting.len() }, (id, bytes, now));
+        self.is_awaited |= is_cited;
         self.bytes += bytes;
+    }
+
+    /// A leader has cited these, so they go before all others.
+    pub fn hurry(&mut self, cited: &[BatchId]) {
+        self.is_awaited = true;
+        let cited = foldhash::HashSet::from_iter(cited);
+        self.waiting.make_contiguous().sort_by_key(|(id, ..)| !cited.contains(id));
+    }
+
+    fn oldest(&self) -> Option<Time> {
+        self.waiting.iter().map(|&(.., since)| since).min()
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -44,6 +60,10 @@ impl Checks {
 }
 
 impl Gathering {
+    pub fn is_lagging(&self, cx: &Context) -> bool {
+        self.checks.oldest().is_some_and(|since| since + LAG <= cx.now)
+    }
+
     pub(super) fn check(&mut self, cx: &mut Context) {
         while self.checks.is_due(cx) {
             let (mut batches, left) = (Vec::new(), self.checks.bytes.saturating_sub(MOST_BYTES));
@@ -72,8 +92,8 @@ impl Gathering {
                 Err(Unreadable::Malformed) => {
                     place.stage = Stage::Over;
                     cx.report.gone.push(id);
-                    let run = self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run));
-                    run.into_iter().for_each(|run| run.is_closed = true);
+                    let until = cx.now + CLOSED_SLOTS * cx.view.chain.slot_duration();
+                    self.lanes.entry(id.packer).and_modify(|lane| lane.closed_until = until);
                 }
             }
         }

@@ -16,18 +16,15 @@ use std::sync::Arc;
 use tessel_ledger::Batch;
 use tessel_protocol::{AccountNumber, Address, Height, Signers, Time, ValidatorId};
 
-use crate::bounds::{Allowance, Bounds};
-use crate::context::Context;
+use crate::bounds::Allowance;
+use crate::context::{Context, USUAL_BLOCKS};
 use crate::interface::Held;
 use crate::message::Welcome;
-use crate::packer::Unpaid;
 use crate::shard::{BatchId, Claim, Root, Shard};
 use crate::survey::Fading;
 
 /// A packer's last batches may be cited after it has started again.
 const KEPT_RUNS: usize = 2;
-/// Most batches are emptied whole, by one of the next few blocks. Any other is compared with each final state from then on.
-const USUAL_BLOCKS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Gathering {
@@ -41,15 +38,27 @@ pub(crate) struct Gathering {
     foreseen: Vec<Claim>,
 }
 
+/// P5: how far the lanes are ahead of the blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Pressure {
+    /// Of this validator's own lane.
+    pub unpaid: usize,
+    pub is_crowded: bool,
+    /// Batches come faster than this validator checks them. The lanes then count as crowded.
+    pub is_lagging: bool,
+}
+
 #[derive(Default)]
 struct Lane {
     /// The newest last.
     runs: VecDeque<Run>,
     group: Option<Signers>,
+    /// P7: it has spread a false signature, or bytes that spell no transfer.
+    closed_until: Time,
     quota: Allowance,
     relayed: Allowance,
     repaired: Allowance,
-    /// The bytes of its batches that are not known to be spent.
+    /// The bytes of its batches that are not known to be spent, and that blocks with room have not passed over.
     unpaid: usize,
     load: Fading<1_000>,
     /// Shards that were dealt to this validator's group, and those of them that did not come in time.
@@ -65,8 +74,6 @@ struct Run {
     next: Option<u32>,
     /// Those who have passed on a shard that this key did not sign. The packer may have framed them, so that counts only here.
     forgers: BTreeSet<ValidatorId>,
-    /// P7: it has spread a false signature, or bytes that spell no transfer.
-    is_closed: bool,
 }
 
 /// One batch, from when it is first heard of until it expires.
@@ -79,6 +86,8 @@ struct Place {
     /// A bit for each shard that a relay or the packer has brought.
     come: u32,
     unpaid: usize,
+    /// This validator's head when it was first heard of, or else when it was held.
+    came: Height,
     stage: Stage,
 }
 
@@ -95,8 +104,8 @@ enum Stage {
 }
 
 impl Place {
-    fn new(height: Height, stage: Stage) -> Self {
-        Self { height, root: None, shards: Vec::new(), come: 0, unpaid: 0, stage }
+    fn new(cx: &Context, height: Height, stage: Stage) -> Self {
+        Self { height, came: cx.view.head, root: None, shards: Vec::new(), come: 0, unpaid: 0, stage }
     }
 
     fn bytes(&self) -> usize {
@@ -125,15 +134,29 @@ impl Gathering {
         self.repair(cx);
     }
 
-    /// No lane counts for more than its window, so a few cannot make all seem crowded.
-    pub fn unpaid(&self, me: ValidatorId, bounds: &Bounds) -> Unpaid {
-        let own = self.lanes.get(&me).map_or(0, |lane| lane.unpaid);
-        Unpaid { own, all: self.lanes.values().map(|lane| lane.unpaid.min(bounds.lane_window)).sum() }
+    /// Junk fills a lane for nothing. So no lane counts for more than its window, and blocks must be full too, which costs fees.
+    pub fn pressure(&self, cx: &Context) -> Pressure {
+        let unpaid = self.lanes.get(&cx.view.me).map_or(0, |lane| lane.unpaid);
+        let all: usize = self.lanes.values().map(|lane| lane.unpaid.min(cx.bounds.lane_window)).sum();
+        let is_full = cx.full.is_some_and(|full| full + USUAL_BLOCKS > cx.view.height);
+        let is_lagging = self.is_lagging(cx);
+        Pressure {
+            unpaid,
+            is_crowded: is_lagging || (is_full && 4 * all >= 3 * cx.bounds.window),
+            is_lagging,
+        }
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = (ValidatorId, &Batch)> {
+        self.places.iter().filter_map(|(id, place)| match &place.stage {
+            Stage::Held(batch, _) => Some((id.packer, &**batch)),
+            _ => None,
+        })
     }
 
     /// A lane's bytes in a second.
     pub fn load(&self, packer: ValidatorId, now: Time) -> f32 {
-        self.lanes.get(&packer).map_or(0.0, |lane| lane.load.get(now) * std::f32::consts::LN_2)
+        self.lanes.get(&packer).map_or(0.0, |lane| lane.load.per_second(now))
     }
 
     /// In 256ths. It takes a few shards to say anything.
@@ -150,7 +173,7 @@ impl Gathering {
         if is_new {
             lane.runs.drain(..lane.runs.len().saturating_sub(KEPT_RUNS - 1));
             let (number, key, forgers) = (welcome.run, welcome.key, BTreeSet::new());
-            lane.runs.push_back(Run { number, key, began: cx.now, next: None, forgers, is_closed: false });
+            lane.runs.push_back(Run { number, key, began: cx.now, next: None, forgers });
         }
         lane.group = Some(welcome.group);
         is_new
@@ -161,7 +184,7 @@ impl Gathering {
         let label = shards[0].label;
         shards.truncate(label.needed());
         self.lanes.entry(label.id.packer).or_default().load.add(label.bytes.into(), cx.now);
-        self.places.insert(label.id, Place { shards, ..Place::new(label.height, Stage::Whole) });
+        self.places.insert(label.id, Place { shards, ..Place::new(cx, label.height, Stage::Whole) });
         self.hold(cx, label.id, batch);
     }
 
@@ -171,6 +194,7 @@ impl Gathering {
         };
         let (batch, bytes) = (Arc::new(batch), place.bytes());
         place.stage = Stage::Held(Arc::clone(&batch), (0..batch.entries().len() as u16).collect());
+        place.came = cx.view.head;
         place.set_unpaid(lane, bytes);
         cx.report.held.push(Held { id, height: place.height, bytes, batch });
     }
@@ -189,11 +213,13 @@ impl Gathering {
 
     /// Lets go of what the final state has spent, and forgets what has expired.
     pub fn on_final(&mut self, cx: &mut Context) {
+        let mut gone = Vec::new();
         let view = &cx.view;
         self.places.retain(|&id, place| {
             let (Some(lane), bytes) = (self.lanes.get_mut(&id.packer), place.bytes()) else { return false };
             let has_expired = place.height + cx.bounds.lifetime <= view.height;
             match &mut place.stage {
+                // Most batches are emptied whole before then.
                 Stage::Held(batch, unspent)
                     if has_expired
                         || place.height + USUAL_BLOCKS.min(cx.bounds.lifetime / 3) <= view.height =>
@@ -205,23 +231,23 @@ impl Gathering {
                     let unpaid = bytes * unspent.len() / batch.entries().len().max(1);
                     if unspent.is_empty() {
                         place.stage = Stage::Over;
-                        cx.report.gone.push(id);
+                        gone.push(id);
                     }
                     place.set_unpaid(lane, unpaid);
                 }
                 Stage::Unnumbered(number) if *number < view.state.summary().accounts && !has_expired => {
                     place.stage = Stage::Whole;
-                    self.checks.push(id, bytes, cx.now);
+                    self.checks.push(id, bytes, cx.now, false);
                 }
-                Stage::Whole | Stage::Unnumbered(_) if has_expired => {
-                    cx.report.gone.push(id);
-                    place.set_unpaid(lane, 0);
-                }
-                _ if has_expired => place.set_unpaid(lane, 0),
+                Stage::Whole | Stage::Unnumbered(_) if has_expired => gone.push(id),
                 _ => {}
+            }
+            if has_expired || (cx.has_passed_over(place.came) && !matches!(place.stage, Stage::Whole)) {
+                place.set_unpaid(lane, 0);
             }
             !has_expired
         });
+        cx.report.gone.extend(gone);
         let has_places = |packer| {
             let first = BatchId { packer, run: 0, number: 0 };
             self.places.range(first..).next().is_some_and(|(id, _)| id.packer == packer)

@@ -12,8 +12,9 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::shard::{BatchId, Root, Shard};
 
-/// A receiver allows a lane so many times its quota and its window, since it may have paused, or be some blocks behind.
-const QUOTAS: usize = 2;
+/// A receiver allows a lane this part more than its quota, and so many times its window, since it may have paused, or be
+/// some blocks behind.
+const QUOTA_SLACK_PART: usize = 4;
 const WINDOWS: usize = 3;
 /// Each validator relays about as much as it receives. It relays up to so many times a lane's quota, since coding adds
 /// to that, and not everyone relays.
@@ -42,10 +43,10 @@ impl Place {
     /// While a batch waits to be checked, a late part of the batch itself takes the place of a spare shard.
     fn spare_decoding(&mut self, shard: Shard) {
         let is_spare = |shard: &Shard| usize::from(shard.index) >= shard.label.needed().max(2);
-        if !is_spare(&shard)
+        if matches!(self.stage, Stage::Whole)
+            && !is_spare(&shard)
             && self.shards.iter().all(|it| it.index != shard.index)
             && let Some(spare) = self.shards.iter().position(is_spare)
-            && shard.root().is_some_and(|root| self.has_version(&shard, root))
         {
             self.shards[spare] = shard;
         }
@@ -58,6 +59,7 @@ impl Gathering {
         let pace = Pace { per_second, burst: per_second.max(LEAST_RELAYED_BURST) };
         if let Some(lane) = self.lanes.get_mut(&from).filter(|_| shard.label.id.packer == from)
             && let Some(group) = lane.group.as_ref().filter(|_| cx.packers.near.contains(&from))
+            && lane.closed_until <= cx.now
             && shard.root().is_some()
             && lane.relayed.try_spend(group.count() * (shard.piece.len() + FRAMING_BYTES), pace, cx.now)
         {
@@ -101,28 +103,33 @@ impl Gathering {
             return !cx.packers.near.contains(&id.packer);
         };
         let Some(bit) = 1u32.checked_shl(shard.index.into()) else { return true };
+        let came = if is_repair { 0 } else { bit };
         let mut place = self.places.get_mut(&id);
-        place.iter_mut().filter(|_| !is_repair).for_each(|place| place.come |= bit);
-        let is_cited = match &place {
+        let is_cited = match &mut place {
             Some(Place { stage: Stage::Gathering(wait), shards, .. })
                 if shards.iter().all(|it| it.index != shard.index) =>
             {
                 wait.is_cited()
             }
-            Some(Place { stage: Stage::Whole, .. }) => {
-                place.into_iter().for_each(|place| place.spare_decoding(shard.clone()));
+            Some(place) => {
+                if place.come & bit == 0 && shard.root().is_some_and(|root| place.has_version(&shard, root)) {
+                    place.come |= came;
+                    place.spare_decoding(shard);
+                }
                 return true;
             }
-            Some(_) => return true,
             None => false,
         };
         let is_first = place.as_ref().is_none_or(|place| place.root.is_none());
-        let pace =
-            Pace { per_second: QUOTAS * cx.bounds.lane_bytes_s, burst: WINDOWS * cx.bounds.lane_window };
+        let pace = Pace {
+            per_second: cx.bounds.lane_bytes_s + cx.bounds.lane_bytes_s / QUOTA_SLACK_PART,
+            burst: WINDOWS * cx.bounds.lane_window,
+        };
         let is_in_bounds = || {
             cx.packers.near.contains(&id.packer)
                 && (cx.view.height < label.height + cx.bounds.lifetime
                     && label.height < cx.view.head + MOST_AHEAD)
+                && lane.closed_until <= cx.now
                 && lane.quota.left(pace, cx.now) > 0
                 && lane.unpaid < pace.burst
         };
@@ -137,8 +144,6 @@ impl Gathering {
             if !place.as_ref().is_some_and(|place| place.has_version(&shard, root)) {
                 return true;
             }
-        } else if run.is_closed && !is_cited {
-            return true;
         } else if let claim = shard.claim(root, run.key, &cx.view.chain)
             && !(self.foreseen.contains(&claim) || cx.view.chain.scheme().verify_transfers(&[claim]))
         {
@@ -152,7 +157,7 @@ impl Gathering {
             for id in (next..id.number).chain([id.number]).map(|number| BatchId { number, ..id }) {
                 self.places.entry(id).or_insert_with(|| {
                     lane.quota.spend(cx.bounds.charge(0), pace, cx.now);
-                    Place::new(height, Stage::Gathering(Wait::begin(cx, &mut self.repairs, id)))
+                    Place::new(cx, height, Stage::Gathering(Wait::begin(cx, &mut self.repairs, id)))
                 });
             }
             // A leader could otherwise use up a lane's quota, by citing its old batches.
@@ -161,16 +166,16 @@ impl Gathering {
             lane.load.add(label.bytes.into(), cx.now);
             self.uncounted.extend((!is_repair).then_some((cx.now, id)));
             if let Some(place) = self.places.get_mut(&id) {
-                (place.root, place.height, place.come) = (Some(root), height, place.come | bit);
+                (place.root, place.height) = (Some(root), height);
                 place.set_unpaid(lane, label.bytes.into());
             }
         }
         if let Some(place) = self.places.get_mut(&id) {
+            place.come |= came;
             place.shards.push(shard);
             if place.shards.len() == label.needed() {
                 self.repairs.forget(id, std::mem::replace(&mut place.stage, Stage::Whole));
-                self.checks.push(id, label.bytes.into(), cx.now);
-                self.checks.is_awaited |= is_cited;
+                self.checks.push(id, label.bytes.into(), cx.now, is_cited);
                 cx.report.whole.push(id);
             }
         }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use tessel_protocol::{Time, ValidatorId};
 
 use super::{Gathering, Place, Stage};
@@ -21,8 +22,10 @@ const CITED_WAIT: Duration = Duration::from_millis(20);
 /// The wait for an answer grows by so much with each try.
 const TRY_WAIT: Duration = Duration::from_millis(120);
 const MOST_TRIES: u32 = 6;
-/// One outline has so many batches asked for. A validator that lacks more does better to fetch the body.
+/// One outline has so many batches asked for, of which it alone has told of the second. A validator that lacks more does
+/// better to fetch the body.
 const MOST_CITED: usize = 512;
+const MOST_UNHEARD_OF: usize = 48;
 /// Batches that no block waits for are asked for within this part of their lane's quota, so that repair cannot feed an overload.
 const REPAIRED_PART: usize = 4;
 /// About so many validators ask the one who is sure to have a batch, in each try.
@@ -32,6 +35,8 @@ const ANSWERED_BYTES_S: usize = 32_000;
 const SHARED_BYTES_S: usize = 16_000_000;
 /// What all of them together may, which leaves most of an uplink to the lanes themselves.
 const ALL_ANSWERS: Pace = Pace { per_second: 4_000_000, burst: 2_000_000 };
+/// What a peer is sent even when others have used that up.
+const ASSURED: Pace = Pace { per_second: 4_000, burst: 32_000 };
 
 pub(super) struct Wait {
     due: Time,
@@ -54,7 +59,8 @@ impl Wait {
 #[derive(Default)]
 pub(super) struct Repairs {
     dues: BTreeSet<(Time, BatchId)>,
-    answered: BTreeMap<ValidatorId, Allowance>,
+    /// Each peer's allowance, and what is assured of it.
+    answered: BTreeMap<ValidatorId, [Allowance; 2]>,
     all_answered: Allowance,
 }
 
@@ -80,7 +86,8 @@ impl Repairs {
     }
 
     pub fn on_final(&mut self, cx: &Context) {
-        self.answered.retain(|_, allowance| allowance.left(answering(cx), cx.now) < answering(cx).burst);
+        let is_used = |(it, pace): (&Allowance, Pace)| it.left(pace, cx.now) < pace.burst;
+        self.answered.retain(|_, both| both.iter().zip([answering(cx), ASSURED]).any(is_used));
     }
 }
 
@@ -91,14 +98,20 @@ fn held(place: &Place) -> u32 {
 impl Gathering {
     /// A leader has cited these. Says whether their lanes' keys are all known.
     pub fn want(&mut self, cx: &Context, batches: &[BatchId], leader: ValidatorId) -> bool {
-        self.checks.is_awaited = true;
-        let mut are_known = true;
+        self.checks.hurry(batches);
+        let (mut are_known, mut unheard_of) = (true, 0);
         for &id in batches.iter().filter(|id| cx.packers.near.contains(&id.packer)).take(MOST_CITED) {
             if self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run)).is_none() {
                 are_known = false;
                 continue;
             }
-            let begin = || Place::new(cx.view.head, Stage::Gathering(Wait::begin(cx, &mut self.repairs, id)));
+            let is_unheard_of = !self.places.contains_key(&id);
+            unheard_of += usize::from(is_unheard_of);
+            if is_unheard_of && unheard_of > MOST_UNHEARD_OF {
+                continue;
+            }
+            let begin =
+                || Place::new(cx, cx.view.head, Stage::Gathering(Wait::begin(cx, &mut self.repairs, id)));
             if let Stage::Gathering(wait) = &mut self.places.entry(id).or_insert_with(begin).stage {
                 (wait.leader, wait.tries) = (Some(leader), 0);
                 self.repairs.set(id, wait, cx.now + CITED_WAIT);
@@ -129,6 +142,12 @@ impl Gathering {
                 let count = 1 + usize::from(wait.is_cited() || wait.tries > 1);
                 let mut asked = Vec::from_iter(asks_source.then_some(source));
                 asked.extend((asked.len()..count).filter_map(|_| some_voter(cx)));
+                // The packer may have left this validator out, and not its neighbours.
+                let others = self.lanes.iter().filter(|(packer, _)| wait.is_cited() && **packer != id.packer);
+                let group = others.filter_map(|(_, lane)| lane.group.as_ref()).choose(&mut cx.rng);
+                let neighbour = group.and_then(|group| group.iter().choose(&mut cx.rng));
+                asked.extend(neighbour.filter(|&it| cx.view.chain.members().contains(it)));
+                asked.sort_unstable();
                 asked.dedup();
                 cx.send_to_all(asked.into_iter(), Message::Want { id, held });
             }
@@ -142,8 +161,10 @@ impl Gathering {
         let short = shards[0].label.needed().saturating_sub(held.count_ones() as usize);
         for shard in shards.iter().filter(|shard| held >> shard.index & 1 == 0).take(short) {
             let cost = shard.piece.len().max(256);
-            if self.repairs.answered.entry(to).or_default().try_spend(cost, answering(cx), cx.now)
-                && self.repairs.all_answered.try_spend(cost, ALL_ANSWERS, cx.now)
+            let [own, assured] = self.repairs.answered.entry(to).or_default();
+            if own.try_spend(cost, answering(cx), cx.now)
+                && (self.repairs.all_answered.try_spend(cost, ALL_ANSWERS, cx.now)
+                    || assured.try_spend(cost, ASSURED, cx.now))
             {
                 cx.send(to, Message::Repair(shard.clone()));
             }

@@ -25,7 +25,8 @@ const MOST_MEMBERS: usize = 250;
 pub(crate) const LARGEST_GROUP: usize = 2 * MOST_MEMBERS;
 /// A validator is served for so many periods after its last greeting, and relays for one.
 const SERVED_PERIODS: u32 = 4;
-/// It relays unless its lag is over the first of these, and so many times its group's median.
+/// It relays unless its lag is over the first of these, and so many times its group's median. But two thirds
+/// always do, since liars would claim the least.
 const EASY_LAG_MS: u16 = 2;
 const LAG_FACTOR: u16 = 3;
 const LEAST_LOSS: f32 = 0.02;
@@ -78,11 +79,6 @@ fn distance(one: &Place, other: &Place) -> Option<u32> {
 impl Groups {
     pub fn on_hello(&mut self, now: Time, from: ValidatorId, hello: Hello) {
         let group = self.heard.get(&from).and_then(|it| it.group);
-        // The last eight or so reports count, so that a group which loses relays soon has more to spare.
-        if let Some(group) = group.and_then(|it| self.all.get_mut(it)) {
-            group.loss +=
-                (f32::from(hello.loss) / 256.0 - group.loss) / group.relays.len().clamp(2, 8) as f32;
-        }
         self.heard.insert(from, Heard { at: now, hello, group });
     }
 
@@ -112,7 +108,7 @@ impl Groups {
             members: members.set_of(peers.iter().copied()),
             relays: if cx.bounds.is_relayed { self.relays_among(cx, peers) } else { Vec::new() },
             next: 0,
-            loss: peers.iter().find_map(|&peer| self.group_of(peer)).map_or(0.0, |before| before.loss),
+            loss: self.loss_among(cx, peers),
         };
         let all = groups.iter().map(group).collect();
         let before = std::mem::replace(&mut self.all, all);
@@ -124,6 +120,17 @@ impl Groups {
         self.all.iter().map(|group| &group.members).filter(is_new).cloned().collect()
     }
 
+    /// The median of their latest reports, which a third of them cannot move far.
+    fn loss_among(&self, cx: &Context, peers: &[ValidatorId]) -> f32 {
+        let fresh = peers
+            .iter()
+            .filter_map(|peer| self.heard.get(peer))
+            .filter(|it| cx.now <= it.at + cx.bounds.period);
+        let mut losses = Vec::from_iter(fresh.map(|it| it.hello.loss));
+        losses.sort_unstable();
+        losses.get(losses.len() / 2).map_or(0.0, |&loss| f32::from(loss) / 256.0)
+    }
+
     fn relays_among(&self, cx: &mut Context, peers: &[ValidatorId]) -> Vec<ValidatorId> {
         let lag = |peer: &ValidatorId| {
             let Heard { at, hello, .. } = &self.heard[peer];
@@ -132,9 +139,9 @@ impl Groups {
         };
         let mut lags = Vec::from_iter(peers.iter().map(lag).filter(|&lag| lag < u16::MAX));
         lags.sort_unstable();
-        let most = lags
-            .get(lags.len() / 2)
-            .map(|median| median.saturating_mul(LAG_FACTOR).clamp(EASY_LAG_MS, u16::MAX - 1));
+        let most = lags.get(lags.len() / 2).map(|median| {
+            median.saturating_mul(LAG_FACTOR).clamp(EASY_LAG_MS, u16::MAX - 1).max(lags[lags.len() * 2 / 3])
+        });
         let mut relays =
             Vec::from_iter(peers.iter().copied().filter(|peer| lag(peer) <= most.unwrap_or(u16::MAX)));
         relays.shuffle(&mut cx.rng);

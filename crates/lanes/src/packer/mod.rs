@@ -1,24 +1,28 @@
 //! P3: this validator's own lane.
 //!
 //! Invariant: it packs only transfers whose signatures it has checked, and within its quota and its window (P5).
-//! `queue` says which parcel is next, and `groups` who relays each shard.
+//! `queue` says which parcel is next, `sources` whose are junk, `seen` which transfers are needless, and `groups` who relays each shard.
 
 mod groups;
 mod queue;
+mod seen;
+mod sources;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use tessel_ledger::{Batch, Entry, Unreadable};
-use tessel_protocol::{Height, Signers, Time, ValidatorId, Wallet};
+use tessel_ledger::{Batch, Entry, Transfers, Unreadable};
+use tessel_protocol::{Signers, Time, ValidatorId, Wallet};
 
 use self::groups::Groups;
 pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
 use self::queue::{Name, Queue};
+use self::seen::Seen;
+use self::sources::Sources;
 use crate::bounds::{Allowance, Pace};
 use crate::context::Context;
+use crate::gathering::Pressure;
 use crate::interface::Held;
 use crate::message::{Hello, MOST_PARCEL_BYTES, MOST_SERIALS, Message, Parcel, Welcome};
 use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard};
@@ -26,16 +30,12 @@ use crate::work::Task;
 
 /// One job takes no more, so that the first of a burst leave while the rest are checked.
 const MOST_SEALED_BYTES: usize = 3 * MOST_BATCH_BYTES;
-/// Transfers that are not expected to run may cost their senders nothing. They get this part of the quota.
+/// Transfers that are not expected to run may cost their senders nothing. They come last, and while many are left
+/// over they get this part of the quota.
 const DOUBTFUL_PART: usize = 16;
+/// While its own checks lag, as everyone's then may, a lane carries this part of its quota.
+const LAGGING_PART: usize = 16;
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
-
-/// The bytes of held batches that the final state has not paid.
-#[derive(Clone, Copy)]
-pub(crate) struct Unpaid {
-    pub own: usize,
-    pub all: usize,
-}
 
 /// Parcels that wait, and their part of the quota.
 #[derive(Default)]
@@ -53,13 +53,16 @@ pub(crate) struct Packer {
     is_open: Option<bool>,
     due: Line,
     doubtful: Line,
+    lagging: Allowance,
     /// Parcels whose senders have had no word of them, oldest first.
     untold: VecDeque<(Time, Name)>,
     /// Those that a worker has.
     sealing: Option<Vec<Name>>,
     sealed_at: Time,
-    /// The transfers of batches that have not expired, each with its batch's height and whether that is of this lane.
-    seen: HashMap<u64, (Height, bool)>,
+    /// It last found no room, and so looks again only after a tick.
+    is_held_back: bool,
+    seen: Seen,
+    sources: Sources,
     /// They have sent a false signature, or bytes that spell no transfer.
     liars: BTreeSet<ValidatorId>,
 }
@@ -74,10 +77,13 @@ impl Packer {
             is_open: None,
             due: Line::default(),
             doubtful: Line::default(),
+            lagging: Allowance::default(),
             untold: VecDeque::new(),
             sealing: None,
             sealed_at: Time(0),
-            seen: HashMap::default(),
+            is_held_back: false,
+            seen: Seen::default(),
+            sources: Sources::default(),
             liars: BTreeSet::new(),
         }
     }
@@ -97,7 +103,7 @@ impl Packer {
         waited_ms.max(cx.bounds.time_us(self.due.queue.bytes()) / 1_000).try_into().unwrap_or(u16::MAX)
     }
 
-    fn welcome(&self, cx: &Context, hello: Option<Time>, group: Option<&Signers>, lag_ms: u16) -> Message {
+    fn welcome(&self, cx: &Context, hello: Option<u64>, group: Option<&Signers>, lag_ms: u16) -> Message {
         Message::Welcome(Box::new(Welcome {
             hello,
             run: self.next.run,
@@ -110,14 +116,15 @@ impl Packer {
 
     pub fn on_hello(&mut self, cx: &mut Context, from: ValidatorId, hello: Hello, lag_ms: u16) {
         let group = self.groups.group_of(from).map(|group| &group.members);
-        cx.send(from, self.welcome(cx, Some(hello.sent), group, lag_ms));
+        cx.send(from, self.welcome(cx, Some(hello.token), group, lag_ms));
         self.groups.on_hello(cx.now, from, hello);
     }
 
     pub fn on_parcel(&mut self, cx: &Context, from: ValidatorId, parcel: Parcel) {
         let is_taken = self.takes_parcels(cx)
             && !self.liars.contains(&from)
-            && parcel.entries.len() <= MOST_PARCEL_BYTES;
+            && parcel.entries.len() <= MOST_PARCEL_BYTES
+            && (parcel.bid.is_none() || self.sources.has_room(cx, Some(from), self.due.queue.bytes_of(from)));
         let (name, line) =
             ((from, parcel.serial), if parcel.bid.is_some() { &mut self.due } else { &mut self.doubtful });
         if is_taken && !line.queue.contains(&name) && line.queue.push(from, parcel, cx.now) {
@@ -126,19 +133,16 @@ impl Packer {
     }
 
     pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
-        for entry in held.batch.entries() {
-            let seen = self.seen.entry(entry.fingerprint()).or_insert((held.height, false));
-            if !seen.1 || held.id.packer == me {
-                *seen = (held.height, held.id.packer == me);
-            }
-        }
+        self.seen.on_held(me, held);
     }
 
-    /// A pass over them all is made only now and then, so each look-up checks the height too.
+    pub fn on_paid(&mut self, cx: &Context, transfers: &Transfers) {
+        self.sources.on_paid(cx, transfers);
+    }
+
     pub fn on_final(&mut self, cx: &Context) {
-        if cx.view.height.0.is_multiple_of(4) {
-            self.seen.retain(|_, (height, _)| *height + cx.bounds.lifetime > cx.view.head);
-        }
+        self.seen.on_final(cx);
+        self.sources.on_final(cx);
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {
@@ -152,18 +156,19 @@ impl Packer {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        unpaid: impl FnOnce() -> Unpaid,
+        pressure: impl FnOnce(&Context) -> Pressure,
         lag_ms: impl FnOnce(&Context) -> u16,
     ) {
         if self.regroup_at <= cx.now {
             self.regroup(cx, lag_ms(cx));
         }
         let waiting = self.due.queue.bytes();
-        let is_full =
-            waiting >= MOST_BATCH_BYTES && self.due.quota.left(quota(cx, 1), cx.now) >= MOST_BATCH_BYTES;
+        let is_full = !self.is_held_back
+            && waiting >= MOST_BATCH_BYTES
+            && self.due.quota.left(quota(cx, 1), cx.now) >= MOST_BATCH_BYTES;
         let is_time = waiting + self.doubtful.queue.bytes() > 0 && self.sealed_at + cx.bounds.tick <= cx.now;
         if self.sealing.is_none() && (is_time || is_full) {
-            self.seal(cx, unpaid());
+            self.seal(cx, pressure(cx));
         }
         let mut queued = Vec::new();
         while let Some((_, name)) =
@@ -194,23 +199,35 @@ impl Packer {
         }
     }
 
-    fn seal(&mut self, cx: &mut Context, unpaid: Unpaid) {
+    fn seal(&mut self, cx: &mut Context, Pressure { unpaid, is_crowded, is_lagging }: Pressure) {
         self.sealed_at = cx.now;
         // Their senders are about to turn to another lane.
         let stale = cx.now - 3 * cx.bounds.period / 2;
         [&mut self.due, &mut self.doubtful].into_iter().for_each(|line| line.queue.drop_before(stale));
-        let is_crowded = cx.bounds.is_crowded(unpaid.all);
         let window = if is_crowded { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
-        let room = if self.takes_parcels(cx) { window.saturating_sub(unpaid.own) } else { 0 };
+        let room = if self.takes_parcels(cx) { window.saturating_sub(unpaid) } else { 0 };
         let mut room = room.min(self.due.quota.left(quota(cx, 1), cx.now)).min(MOST_SEALED_BYTES);
+        if is_lagging {
+            room = room.min(self.lagging.left(quota(cx, LAGGING_PART), cx.now));
+        }
+        self.is_held_back = room == 0;
         let (mut names, mut parcels, mut needless) = (Vec::new(), Vec::new(), Vec::new());
         while room > 0 {
-            let may_doubt = !is_crowded && self.doubtful.quota.left(quota(cx, DOUBTFUL_PART), cx.now) > 0;
+            let has_room = self.sources.has_room(cx, None, 0);
+            let may_doubt =
+                !is_crowded && (has_room || self.doubtful.quota.left(quota(cx, DOUBTFUL_PART), cx.now) > 0);
             let doubtful = || may_doubt.then(|| self.doubtful.queue.pop()).flatten();
             let Some((from, parcel)) = self.due.queue.pop().or_else(doubtful) else { break };
+            // Its earlier ones have turned out to be junk meanwhile.
+            if parcel.bid.is_some() && !self.sources.has_room(cx, Some(from), 0) {
+                continue;
+            }
             room = room.saturating_sub(parcel.entries.len());
-            if parcel.bid.is_none() {
+            if parcel.bid.is_none() && !has_room {
                 self.doubtful.quota.spend(parcel.entries.len(), quota(cx, DOUBTFUL_PART), cx.now);
+            }
+            if is_lagging {
+                self.lagging.spend(parcel.entries.len(), quota(cx, LAGGING_PART), cx.now);
             }
             match self.open(cx, from, &parcel) {
                 Some(entries) if entries.is_empty() => needless.push((from, parcel.serial)),
@@ -220,7 +237,9 @@ impl Packer {
         }
         self.answer(cx, needless, true);
         if !parcels.is_empty() {
-            let first = Label { id: self.next, height: cx.view.head, bytes: 0, shards: 0 };
+            let height =
+                parcels.iter().flatten().map(|it| self.seen.height_for(cx, it)).fold(cx.view.head, Ord::min);
+            let first = Label { id: self.next, height, bytes: 0, shards: 0 };
             cx.work(Task::Pack { parcels, first, loss: self.groups.most_loss(), key: Arc::clone(&self.key) });
             self.sealing = Some(names);
         }
@@ -228,18 +247,13 @@ impl Packer {
 
     /// Those of a parcel's transfers that are worth a place. `None` if it gets no answer.
     fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
-        let (view, lifetime) = (&cx.view, cx.bounds.lifetime);
+        let view = &cx.view;
         let read = Entry::read_row(&parcel.entries, view.chain.id(), view.state.as_ref());
         self.liars.extend(matches!(read, Err(Unreadable::Malformed)).then_some(from));
         let mut entries = read.ok().filter(|_| !self.liars.contains(&from))?;
-        // A batch that is about to expire may not be cited in time.
-        let is_in_a_lane = |&(height, is_own): &(Height, bool)| {
-            height + lifetime / 2 > view.head && (is_own || !parcel.is_again)
-        };
-        entries.retain(|entry| {
-            !self.seen.get(&entry.fingerprint()).is_some_and(is_in_a_lane)
-                && !entry.is_spent(&view.state, view.closed)
-        });
+        entries
+            .retain(|it| !self.seen.has(cx, it, parcel.is_again) && !it.is_spent(&view.state, view.closed));
+        self.sources.on_packing(cx, parcel.bid.and(Some(from)), &entries);
         Some(entries)
     }
 

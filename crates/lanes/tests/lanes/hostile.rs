@@ -23,8 +23,12 @@ fn with_a_lying_packer() -> Net {
 }
 
 fn shards(net: &Net, number: u32, transfers: &[SignedTransfer]) -> Vec<Shard> {
+    shards_of_run(net, 7, number, transfers)
+}
+
+fn shards_of_run(net: &Net, run: u32, number: u32, transfers: &[SignedTransfer]) -> Vec<Shard> {
     let row = net.rows(transfers, 14_000).remove(0);
-    let (id, shards) = (BatchId { packer: LIAR, run: 7, number }, row.len().div_ceil(1_024) as u8 + 1);
+    let (id, shards) = (BatchId { packer: LIAR, run, number }, row.len().div_ceil(1_024) as u8 + 1);
     Label { id, height: Height(0), bytes: row.len() as u16, shards }.cut(&row, &net.chain, &Wallet::dev(9))
 }
 
@@ -92,6 +96,38 @@ fn a_batch_with_a_false_signature_is_not_held_and_closes_its_lane() {
         net.run(200, |_| true);
     }
     assert_eq!(net.holdings(VICTIM), transfers[..1]);
+
+    net.run(2_000, |_| true);
+    let (key, group) = (Wallet::dev(9).address(), Signers::none(0));
+    let anew = Welcome { hello: None, run: 8, key, group, backlog_ms: None, lag_ms: 0 };
+    net.post(LIAR, VICTIM, Message::Welcome(anew.into()));
+    for shard in shards_of_run(&net, 8, 0, &transfers[3..]) {
+        net.post(LIAR, VICTIM, Message::Shard(shard));
+    }
+    net.run(200, |_| true);
+    assert_eq!(net.holdings(VICTIM), transfers[..1], "a new key does not open it again");
+}
+
+#[test]
+fn a_node_whose_transfers_are_left_over_gets_no_more_room_and_others_keep_theirs() {
+    let mut net = Net::new(4);
+    let (junk, mut next) = (net.transfers_of(2, 1, 10..8_010), 0);
+    let count = |net: &Net, wallet| {
+        let from = Wallet::dev(wallet).address();
+        net.holdings(VICTIM).iter().filter(|it| it.transfer.from == from).count()
+    };
+    let mut block = |net: &mut Net| {
+        let honest = net.transfers(next..next + 20);
+        net.offer(ValidatorId(2), &honest);
+        net.run(200, |_| true);
+        net.finalize(&honest);
+        next += 20;
+    };
+    net.offer(LIAR, &junk);
+    (0..10).for_each(|_| block(&mut net));
+    net.offer(LIAR, &net.transfers_of(2, 1, 9_000..9_100));
+    (0..2).for_each(|_| block(&mut net));
+    assert_eq!((count(&net, 2), count(&net, 0)), (junk.len(), 240));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The lanes of several validators together, with real signatures and no chain that moves.
 
+mod carrying;
 mod hostile;
 mod net;
 mod spreading;

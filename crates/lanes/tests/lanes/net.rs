@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_lanes::{Held, Input, Lanes, MOST_MESSAGE_BYTES, Message, Output, Parcel, View, packers};
-use tessel_ledger::{Entry, State};
+use tessel_ledger::{Draft, Entry, Pool, State};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
 
@@ -19,6 +19,7 @@ pub struct Letter {
 pub struct Net {
     pub chain: Arc<Chain>,
     state: State,
+    height: Height,
     lanes: Vec<Lanes>,
     now: Time,
     mail: Vec<Letter>,
@@ -39,15 +40,41 @@ impl Net {
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();
         let lanes = (0..validators).map(|number| Lanes::new([number as u8; 32])).collect();
         let held = vec![Vec::new(); validators.into()];
-        let mut net = Self { chain, state, lanes, now: Time(0), mail: Vec::new(), held };
-        for me in net.chain.clone().validators() {
-            let (chain, state, height) = (net.chain.clone(), net.state.clone(), Height(0));
-            let (closed, head, voters, is_leading, is_behind) = (Slot(0), height, None, false, false);
-            let view = View { chain, me, state, height, closed, head, voters, is_leading, is_behind };
-            net.handle(me, Input::View(Some(view)));
-        }
+        let mut net = Self { chain, state, height: Height(0), lanes, now: Time(0), mail: Vec::new(), held };
+        net.show();
         net.run(3_000, |_| true);
         net
+    }
+
+    fn show(&mut self) {
+        for me in self.chain.clone().validators() {
+            let (chain, state, height) = (self.chain.clone(), self.state.clone(), self.height);
+            let (closed, head, voters, is_leading, is_behind) = (Slot(0), height, None, false, false);
+            let view = View { chain, me, state, height, closed, head, voters, is_leading, is_behind };
+            self.handle(me, Input::View(Some(view)));
+        }
+    }
+
+    /// A block with these becomes final everywhere.
+    pub fn finalize(&mut self, transfers: &[SignedTransfer]) {
+        let mut draft = Draft::new(&self.state, &self.chain, Slot(1));
+        for signed in transfers {
+            assert!(draft.add(&signed.verify(&self.chain).unwrap(), &mut Vec::new(), usize::MAX));
+        }
+        let executed = draft.finish();
+        (self.state, self.height) = (executed.state, self.height + 1);
+        for me in self.chain.clone().validators() {
+            let (height, transfers) = (self.height, executed.transfers.clone());
+            self.handle(me, Input::Final { height, transfers, emptied: [].into() });
+        }
+        self.show();
+    }
+
+    /// This node's clients send these, and its courier chooses the lane.
+    pub fn carry(&mut self, me: ValidatorId, transfers: &[SignedTransfer]) {
+        let mut pool = Pool::new(&self.chain, Pool::DEFAULT_LIMIT, self.state.clone(), Slot(0));
+        transfers.iter().for_each(|it| pool.admit(it.verify(&self.chain).unwrap(), self.now).unwrap());
+        self.handle(me, Input::Carry(pool.release(self.now)));
     }
 
     pub fn packer(&self) -> ValidatorId {
@@ -55,10 +82,14 @@ impl Net {
     }
 
     pub fn transfers(&self, nonces: std::ops::Range<u64>) -> Vec<SignedTransfer> {
-        let (wallet, to) = (Wallet::dev(0), Wallet::dev(1).address());
+        self.transfers_of(0, 1, nonces)
+    }
+
+    pub fn transfers_of(&self, wallet: u32, fee: u64, nonces: std::ops::Range<u64>) -> Vec<SignedTransfer> {
+        let (wallet, to) = (Wallet::dev(wallet), Wallet::dev(1).address());
         let (chain, from, last_valid_slot) = (self.chain.id(), wallet.address(), Slot(100));
         let transfer =
-            |nonce| Transfer { chain, from, to, amount: 1, fee: 1, nonce, last_valid_slot, tag: None };
+            |nonce| Transfer { chain, from, to, amount: 1, fee, nonce, last_valid_slot, tag: None };
         nonces.map(|nonce| wallet.sign(transfer(nonce))).collect()
     }
 

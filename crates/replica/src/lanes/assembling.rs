@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tessel_consensus::LONGEST_RUN;
 use tessel_lanes::Input;
-use tessel_protocol::{Interval, Round, Time, ValidatorId};
+use tessel_protocol::{Interval, MAX_BODY_BYTES, Round, Time, ValidatorId};
 
 use crate::chain::{Block, Blocks, Place, Stage};
 use crate::context::Context;
@@ -74,9 +74,17 @@ impl Assembling {
             None => is_leaders || blocks.of_round(round).any(|block| outline.suits(&block.header)),
         };
         let is_in_reach = blocks.certificates().finalized_round() <= blocks.head().round + KEPT_ROUNDS;
-        if is_near && is_in_reach && is_news && round > blocks.root().checkpoint.round {
+        if is_near
+            && is_in_reach
+            && is_news
+            && outline.bytes as usize <= MAX_BODY_BYTES
+            && round > blocks.root().checkpoint.round
+        {
             let batches = Vec::from_iter(cx.shelf.lacks(&outline.batches));
             if !batches.is_empty() {
+                if is_leaders && round >= present {
+                    cx.notify(Notice::Lacking(batches.clone()));
+                }
                 cx.notify(Notice::ForLanes(Input::Want { batches, leader }));
             }
             let (outline, patient_until) = (outline.clone(), cx.now + cx.chain.duration_of(PATIENCE));
@@ -145,9 +153,8 @@ impl Assembling {
                 _ if !blocks.may_execute() => {}
                 (Progress::Made(_), Some(block)) if is_wanted(block) => {
                     if let Progress::Made(made) = std::mem::replace(progress, Progress::Over) {
-                        made.validate(&block.header)
-                            .into_iter()
-                            .for_each(|it| cx.notify(Notice::Assembled(it.into())));
+                        let valid = made.validate(&block.header);
+                        cx.notify(valid.map_or(Notice::Mismatch(round), |it| Notice::Assembled(it.into())));
                     }
                 }
                 (Progress::Waiting, _) if self.running.is_none() => {

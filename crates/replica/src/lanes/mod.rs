@@ -47,6 +47,10 @@ impl LaneLink {
         self.told.is_some()
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.told.is_some_and(|told| told.is_behind)
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.machine.as_ref()?.deadline()
     }

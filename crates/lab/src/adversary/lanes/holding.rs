@@ -7,20 +7,14 @@ use tessel_replica::{Message, Output};
 use super::{own_shard, said};
 use crate::adversary::{Hand, Tactic, instead, sent};
 
-/// Claims to be next door to everyone, and never busy.
+/// Claims to be never busy, and never to pause.
 pub struct Beckon;
 
 impl Tactic for Beckon {
-    fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
+    fn alter(&mut self, _hand: &mut Hand, output: Output) -> Option<Output> {
         match said(&output).cloned() {
             Some(Lane::Welcome(welcome)) => {
                 let eager = Welcome { backlog_ms: Some(0), lag_ms: 0, ..*welcome };
-                // A second answer pretends that the greeting left a round trip later than it did.
-                if let (Some(greeted), &[peer]) = (eager.hello, &hand.recipients(&output)[..]) {
-                    let trip_ms = hand.least_link_ms(peer, hand.me) + hand.least_link_ms(hand.me, peer);
-                    let near = Welcome { hello: Some(greeted + trip_ms), ..eager.clone() };
-                    hand.send(vec![peer], Message::Lane(Lane::Welcome(near.into())));
-                }
                 instead(output, Message::Lane(Lane::Welcome(eager.into())))
             }
             Some(Lane::Taken { packed, queued, .. }) => {

@@ -3,7 +3,7 @@
 use tessel_lanes::{BatchId, Label, Message as Lane, Parcel, Shard, Welcome};
 use tessel_ledger::Entry;
 use tessel_network::shards::Body;
-use tessel_protocol::{Beat, Header, Height, Round, Time, Wallet};
+use tessel_protocol::{Beat, Header, Height, Round, Wallet};
 use tessel_replica::{Carriage, Message, Outline};
 
 use super::invent::Inventor;
@@ -96,13 +96,12 @@ impl Inventor<'_> {
         match message {
             Lane::Hello(hello) => {
                 (hello.lag_ms, hello.loss) = (self.short(hello.lag_ms), self.byte(hello.loss));
-                hello.sent = self.moment(hello.sent);
                 hello.round_trips.retain(|_| !self.dice.one_in(4));
                 hello.round_trips.iter_mut().for_each(|(_, ms)| *ms = self.short(*ms));
             }
             Lane::Welcome(welcome) => {
                 (welcome.run, welcome.lag_ms) = (self.dice.near(welcome.run), self.short(welcome.lag_ms));
-                welcome.hello = welcome.hello.map(|sent| self.moment(sent));
+                welcome.hello = welcome.hello.map(|token| token ^ u64::from(self.dice.one_in(2)));
                 welcome.backlog_ms = Some(self.short(0)).filter(|_| !self.dice.one_in(4));
                 welcome.key.0[0] ^= u8::from(self.dice.one_in(4));
                 if self.dice.one_in(2) {
@@ -171,10 +170,6 @@ impl Inventor<'_> {
         bytes.get_mut(place).into_iter().for_each(|byte| *byte ^= self.dice.number() as u8);
         bytes.truncate(self.dice.near(bytes.len() as u32) as usize);
         bytes.into()
-    }
-
-    fn moment(&mut self, time: Time) -> Time {
-        self.dice.pick(&[time, time + 1, time + 100, Time(0), Time(u64::MAX)])
     }
 
     fn short(&mut self, number: u16) -> u16 {

@@ -1,0 +1,80 @@
+//! The transfers that some lane already has, so that each is spread once, and a replacement runs before what it replaces.
+
+use foldhash::HashMap;
+use tessel_ledger::Entry;
+use tessel_protocol::{Height, ValidatorId};
+
+use crate::context::Context;
+use crate::interface::Held;
+
+/// A batch with a replacement is dated back by so many blocks at most, which come out of its lifetime.
+const MOST_BACKDATED: u32 = 2;
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    fingerprint: u64,
+    fee: u64,
+    /// Of its batch.
+    height: Height,
+    is_own: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Seen {
+    /// For each sender and nonce, the transfer with the highest fee.
+    best: HashMap<u64, Sighting>,
+    /// Their rivals, by fingerprint. There are few.
+    others: HashMap<u64, Sighting>,
+}
+
+/// Whoever makes two of these equal only makes two transfers count as rivals.
+fn place(entry: &Entry) -> u64 {
+    let transfer = &entry.signed().transfer;
+    u64::from_le_bytes(transfer.from.0.as_chunks().0[0]).wrapping_add(transfer.nonce)
+}
+
+impl Seen {
+    pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
+        for entry in held.batch.entries() {
+            let (fingerprint, fee) = (entry.fingerprint(), entry.signed().transfer.fee);
+            let new = Sighting { fingerprint, fee, height: held.height, is_own: held.id.packer == me };
+            let best = self.best.entry(place(entry)).or_insert(new);
+            if best.fingerprint != fingerprint
+                && (best.fee < fee || best.height + MOST_BACKDATED < new.height)
+            {
+                let outbid = std::mem::replace(best, new);
+                self.others.insert(outbid.fingerprint, outbid);
+            }
+            let same = if best.fingerprint == fingerprint {
+                best
+            } else {
+                self.others.entry(fingerprint).or_insert(new)
+            };
+            if new.is_own || !same.is_own {
+                *same = new;
+            }
+        }
+    }
+
+    /// A pass over them all is made only now and then, so each look-up checks the height too.
+    pub fn on_final(&mut self, cx: &Context) {
+        if cx.view.height.0.is_multiple_of(4) {
+            for all in [&mut self.best, &mut self.others] {
+                all.retain(|_, it| it.height + cx.bounds.lifetime > cx.view.head);
+            }
+        }
+    }
+
+    /// One that is sent `again` counts only in this lane. A batch that is about to expire may not be cited in time.
+    pub fn has(&self, cx: &Context, entry: &Entry, is_again: bool) -> bool {
+        let best = self.best.get(&place(entry)).filter(|it| it.fingerprint == entry.fingerprint());
+        best.or_else(|| self.others.get(&entry.fingerprint()))
+            .is_some_and(|it| it.height + cx.bounds.lifetime / 2 > cx.view.head && (it.is_own || !is_again))
+    }
+
+    /// The height of a batch in which this runs before a cheaper rival (C2).
+    pub fn height_for(&self, cx: &Context, entry: &Entry) -> Height {
+        let rival = self.best.get(&place(entry)).filter(|it| it.fee < entry.signed().transfer.fee);
+        rival.map_or(cx.view.head, |it| (it.height - 1).clamp(cx.view.head - MOST_BACKDATED, cx.view.head))
+    }
+}

@@ -1,0 +1,73 @@
+//! A node's courier, and packers that say one thing and do another (P2).
+
+use tessel_lanes::{Message, packers};
+use tessel_protocol::{Slot, ValidatorId};
+
+use crate::net::{Letter, Net};
+
+/// Enough for some to have no lane.
+fn with_a_node() -> (Net, ValidatorId) {
+    let net = Net::new(20);
+    let packers = packers(&net.chain, Slot(0));
+    let node = net.chain.validators().find(|it| !packers.contains(it)).unwrap();
+    (net, node)
+}
+
+/// The first packer that is sent a parcel gets none, and answers each as `answer` says. Returns where the parcels went.
+fn run_with_a_liar(net: &mut Net, ms: u64, answer: fn(u32) -> Message, sent: &mut Vec<ValidatorId>) {
+    net.run(ms, |letter| {
+        if let Message::Parcel(parcel) = &letter.message {
+            sent.push(letter.to);
+            if letter.to == sent[0] {
+                *letter = Letter { from: letter.to, to: letter.from, message: answer(parcel.serial) };
+            }
+        }
+        true
+    });
+}
+
+#[test]
+fn a_parcel_that_a_packer_swallows_or_detains_is_in_another_lane_within_a_second_and_the_next_avoids_it() {
+    let swallow = |serial| Message::Taken { packed: vec![serial], queued: Vec::new(), backlog_ms: 0 };
+    let detain = |serial| Message::Taken { packed: Vec::new(), queued: vec![serial], backlog_ms: 0 };
+    for answer in [swallow, detain] {
+        let ((mut net, node), mut sent) = (with_a_node(), Vec::new());
+        let transfers = net.transfers(0..6);
+        net.carry(node, &transfers[..5]);
+        run_with_a_liar(&mut net, 1_000, answer, &mut sent);
+        net.expect_all_to_hold(&transfers[..5]);
+
+        run_with_a_liar(&mut net, 5_000, answer, &mut sent);
+        net.carry(node, &transfers[5..]);
+        run_with_a_liar(&mut net, 1_000, answer, &mut sent);
+        net.expect_all_to_hold(&transfers);
+        assert!(sent.len() == 3 && !sent[1..].contains(&sent[0]), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_transfer_that_another_node_has_got_into_a_lane_is_not_spread_again() {
+    let (mut net, node) = with_a_node();
+    let (transfers, mut parcels) = (net.transfers(0..5), 0);
+    net.offer(net.packer(), &transfers);
+    net.run(300, |_| true);
+    net.carry(node, &transfers);
+    net.run(5_000, |letter| {
+        parcels += usize::from(matches!(letter.message, Message::Parcel(_)));
+        true
+    });
+    net.expect_all_to_hold(&transfers);
+    assert_eq!(parcels, 1);
+}
+
+#[test]
+fn b1404_a_replacement_is_dated_before_the_transfer_that_it_outbids() {
+    let (mut net, node) = with_a_node();
+    (0..3).for_each(|_| net.finalize(&[]));
+    for fee in [1, 5] {
+        net.carry(node, &net.transfers_of(0, fee, 0..1));
+        net.run(2_000, |_| true);
+    }
+    let [first, second] = &net.held[node.index()][..] else { panic!("{:?}", net.held[node.index()]) };
+    assert_eq!(second.height + 1, first.height);
+}
