@@ -19,7 +19,7 @@ Commit c85f9f99 is the last with the old path.
 So the path is still 673 lines longer than it began, orders included. The aim was none.
 
 **Upgrading.** `upgrade_four_one_by_one` and `upgrade_seven_one_by_one` ran real chains of 71f73975 at 500 transfers a second, and upgraded a validator every 24 s, and then the followers. With seed 235210 they paid 61,894 and 103,049.
-No promise broke, every slot had a block, and nothing was final for 1.0 s at most.
+No promise broke, every slot had a block, and nothing was final for 1.0 s at most. In `upgrade_stopped`, seed 909064, such a chain was stopped under load and went on with this build.
 
 **What a second reading of the new code found.**
 
