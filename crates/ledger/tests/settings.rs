@@ -233,6 +233,28 @@ fn a_replaced_key_spends_nothing_from_that_place_in_the_block_on() {
 }
 
 #[test]
+fn b1420_a_pool_holds_the_signing_of_a_transfer_that_can_still_be_paid() {
+    let world = World::choosing(naming(2), 200);
+    let mut pool = Pool::new(&world.chain, 100, world.state.clone(), Slot(0));
+    let [own, stranger, old, new] = [0, 1, 2, 3].map(|key| world.order(key, 7, 1));
+    let chain = world.chain.clone();
+    let offer = |pool: &mut Pool, signed: SignedTransfer| {
+        let answer = pool.admit(signed.verify(&chain).unwrap(), Time(0));
+        (answer, Vec::from_iter(pool.release(Time(0)).into_iter().map(|it| it.signed)))
+    };
+    let refused = (Err(Refusal::NotSpendingKey), Vec::new());
+    assert_eq!(offer(&mut pool, old), (Ok(()), vec![old]));
+    assert_eq!(offer(&mut pool, stranger), refused);
+
+    let (_, block, _) = world.build(&[], &[world.change(naming(3), 1, 1)]);
+    assert_eq!(pool.settle(Slot(1), &block), []);
+    assert_eq!(offer(&mut pool, new), (Ok(()), vec![new]));
+    assert_eq!(offer(&mut pool, old), refused);
+    assert_eq!(offer(&mut pool, own), (Ok(()), vec![own]));
+    assert_eq!(offer(&mut pool, new), (Ok(()), Vec::new()));
+}
+
+#[test]
 fn no_leader_can_put_a_replaced_keys_transfer_into_a_block() {
     let mut world = World::choosing(naming(2), 200);
     let stolen = [world.order(2, 1, 1), Wallet::dev(2).sign_for(world.transfer(Serial::Plain(0)))];

@@ -23,8 +23,7 @@ impl Pool {
     pub fn admit(&mut self, signed: Verified<SignedTransfer>, now: Time) -> Result<(), Refusal> {
         let (id, transfer) = (signed.transfer.id(), signed.transfer);
         if let Some(&key) = self.keys.get(&id) {
-            self.admit_again(key, signed);
-            return Ok(());
+            return self.admit_again(key, signed);
         }
         let (number, account) = self.screen(&signed)?;
         self.take_from_ration(number, account.nonce, &transfer, now)?;
@@ -65,18 +64,18 @@ impl Pool {
         Ok(())
     }
 
-    /// The account's own signature takes the place of a spending key's, which may be about to be replaced. So does the
-    /// signature of the key that has replaced it.
-    fn admit_again(&mut self, key: Key, signed: Verified<SignedTransfer>) {
-        let held = self.entries.get(&key).and_then(|entry| entry.signed.signer);
-        if held.is_some_and(|held| signed.signer != Some(held))
-            && (signed.signer.is_none() || self.screen(&signed).is_ok())
-            && let Some(entry) = self.entries.get_mut(&key)
-        {
-            entry.signed = signed;
-            // A lane may hold it under the other signature.
-            self.release.queue(key, entry, true);
+    /// A signing by another key is judged by itself. It takes the place of a spending key's, which has been replaced or
+    /// may be about to be.
+    fn admit_again(&mut self, key: Key, signed: Verified<SignedTransfer>) -> Result<(), Refusal> {
+        if self.entries.get(&key).is_some_and(|held| held.signed.signer != signed.signer) {
+            self.bar(&signed).map_or(Ok(()), Err)?;
+            if let Some(entry) = self.entries.get_mut(&key).filter(|held| held.signed.signer.is_some()) {
+                entry.signed = signed;
+                // A lane may hold it under the other signature.
+                self.release.queue(key, entry, true);
+            }
         }
+        Ok(())
     }
 
     /// The transfers that have been dropped for better ones since this was last asked.

@@ -168,7 +168,7 @@ fn with_a_replaced_key() -> (Node, SignedTransfer) {
 #[test]
 fn an_order_by_a_key_that_has_been_replaced_is_given_back() {
     let (mut node, signed) = with_a_replaced_key();
-    admit(&mut node, by_key(signed, 5)).unwrap();
+    assert_eq!(admit(&mut node, by_key(signed, 5)), Err(Refusal::NotSpendingKey));
     assert_eq!(run(&mut node, 4), (0, vec![(id(signed), Refusal::NotSpendingKey)]));
 }
 
