@@ -9,6 +9,7 @@ mod liars;
 mod limits;
 mod live;
 mod long_proofs;
+mod orders;
 mod outcomes;
 mod screening;
 #[path = "../stage/mod.rs"]
