@@ -1,6 +1,6 @@
 # 420. Orders, accounts' settings and validators' pay
 
-2027-01-10. **Agreed. [421](421-building-settings.md) has what is built, and lanes and commands do not carry it yet.** This is version 9 of the rules, and the only change of the signed formats that is planned. Version 8 brings lanes, and changes nothing that is signed.
+2027-01-10. **Built: see [421](421-building-settings.md) and [422](422-carrying-and-answering-orders.md).** This is version 9 of the rules, and the only change of the signed formats that is planned. Version 8 brings lanes, and changes nothing that is signed.
 
 ## The problem
 

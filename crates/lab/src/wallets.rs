@@ -27,8 +27,10 @@ impl Wallets {
 
     /// Derives at once the other wallets that these rows pay, for a caller that will ask for each many times.
     pub fn with_payees(mut self, rows: impl Iterator<Item = Row>) -> Self {
-        let numbers: HashSet<_> =
-            rows.map(|row| row.to).filter(|&it| it as usize >= self.funded.len()).collect();
+        let numbers: HashSet<_> = rows
+            .flat_map(|row| [row.to, row.key.unwrap_or(0)])
+            .filter(|&it| it as usize >= self.funded.len())
+            .collect();
         self.others = numbers.into_par_iter().map(|number| (number, Wallet::dev(number).address())).collect();
         self
     }
@@ -47,6 +49,11 @@ impl Wallets {
         self.funded.iter().map(|&address| Account { address, balance: FIRST_BALANCE, nonce: 0 }).collect()
     }
 
+    /// The spending key that signs a row, if one does.
+    pub fn key(&self, row: &Row) -> Option<Address> {
+        row.key.map(|key| self.address(key))
+    }
+
     pub fn transfer(&self, row: &Row, chain: &Chain, last_valid_slot: Slot) -> Transfer {
         Transfer {
             chain: chain.id(),
@@ -56,7 +63,7 @@ impl Wallets {
             fee: row.whole_fee(chain.genesis()),
             nonce: row.nonce,
             last_valid_slot,
-            tag: None,
+            tag: row.tag,
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct Fate<'a> {
     /// The number of its first well-signed row, or failing that its first row.
     pub number: u32,
     pub row: Row,
+    /// Whether all its well-signed rows are signed by that row's key.
+    pub has_one_key: bool,
     /// The earliest receipt.
     pub receipt: Option<&'a Answer>,
     /// The latest of the weightiest refusals by honest nodes.
@@ -64,7 +66,10 @@ impl<'a> Fate<'a> {
     /// Whether an honest node said that it is in no block, and never will be.
     pub(super) fn is_ruled_out(&self) -> bool {
         self.row.kind != Kind::Ok
-            || matches!(self.refused(), Some(Reason::Invalid | Reason::NonceUsed | Reason::Expired))
+            || matches!(
+                self.refused(),
+                Some(Reason::Invalid | Reason::NonceUsed | Reason::Expired | Reason::Repeat)
+            )
     }
 }
 
@@ -78,8 +83,8 @@ fn reason(answer: &Answer) -> Option<Reason> {
 /// The transfers, and what was said of each.
 pub(super) struct Fates<'a> {
     pub list: Vec<Fate<'a>>,
-    /// For each row, its kind and its transfer's place in the list.
-    rows: Vec<(Kind, u32)>,
+    /// For each row, its kind, its transfer's place in the list, and its spending key.
+    rows: Vec<(Kind, u32, Option<u32>)>,
 }
 
 impl<'a> Fates<'a> {
@@ -89,28 +94,40 @@ impl<'a> Fates<'a> {
         let mut transfers: Vec<_> =
             numbered.chunk_by(|(_, a), (_, b)| a.identity() == b.identity()).collect();
         transfers.sort_unstable_by_key(|rows| rows[0].0);
-        let mut fates = Self { list: Vec::new(), rows: vec![(Kind::Ok, 0); numbered.len()] };
+        let mut fates = Self { list: Vec::new(), rows: vec![(Kind::Ok, 0, None); numbered.len()] };
         for (place, rows) in (0..).zip(transfers) {
             for (number, row) in rows {
-                fates.rows[*number as usize] = (row.kind, place);
+                fates.rows[*number as usize] = (row.kind, place, row.key);
             }
             let (number, row) = rows[0];
             let unrecorded =
                 rows.iter().any(|(number, _)| run.record.unrecorded_rows.binary_search(number).is_ok());
             let (receipt, refusal, pending) = (None, None, None);
-            fates.list.push(Fate { number, row, receipt, refusal, pending, owed: false, unrecorded });
+            let has_one_key = rows.iter().all(|(_, other)| other.kind != Kind::Ok || other.key == row.key);
+            fates.list.push(Fate {
+                number,
+                row,
+                has_one_key,
+                receipt,
+                refusal,
+                pending,
+                owed: false,
+                unrecorded,
+            });
         }
         run.record.answers.iter().for_each(|answer| fates.note(run, answer));
         fates
     }
 
-    pub fn of_well_signed(&self, row: u32) -> Option<&Fate<'a>> {
-        let &(kind, place) = self.rows.get(row as usize)?;
-        (kind == Kind::Ok).then(|| &self.list[place as usize])
+    /// With that row's own key.
+    pub fn of_well_signed(&self, row: u32) -> Option<Fate<'a>> {
+        let &(kind, place, key) = self.rows.get(row as usize)?;
+        let fate = self.list[place as usize];
+        (kind == Kind::Ok).then_some(Fate { row: Row { key, ..fate.row }, ..fate })
     }
 
     fn note(&mut self, run: &Run, answer: &'a Answer) {
-        let Some(&(kind, place)) = self.rows.get(answer.row as usize) else { return };
+        let Some(&(kind, place, _)) = self.rows.get(answer.row as usize) else { return };
         let fate = &mut self.list[place as usize];
         // What is said of a forgery is not said of the transfer that it imitates.
         if kind != Kind::Ok && fate.row.kind == Kind::Ok {
@@ -149,7 +166,7 @@ impl<'a> Fates<'a> {
                 matches!(answer.reply, Reply::Receipt { block, .. } if can_fork(block.round));
             let forked =
                 history.fork.is_some() || history.halted || (may_be_private && !run.is_honest(answer.node));
-            let Some(&(kind, place)) = self.rows.get(answer.row as usize) else { continue };
+            let Some(&(kind, place, _)) = self.rows.get(answer.row as usize) else { continue };
             let fate = &self.list[place as usize];
             let (promise, wrong) = (Promise::Acknowledgment, |what| {
                 format!("validator {} {what} row {} at {}", answer.node, answer.row, run.when(answer.at))
@@ -176,7 +193,7 @@ impl<'a> Fates<'a> {
                 Reply::FalseReceipt => (promise, "gave a receipt that does not verify for"),
                 Reply::Pending if fate.row.kind != Kind::Ok => (promise, "accepted the unsigned"),
                 Reply::Refused(Reason::Expired) if answer.at < expiry => (promise, "gave up too early on"),
-                Reply::Refused(Reason::Invalid | Reason::NonceUsed | Reason::Expired)
+                Reply::Refused(Reason::Invalid | Reason::NonceUsed | Reason::Expired | Reason::Repeat)
                     if !forked && kind == Kind::Ok && fate.receipt.is_some() =>
                 {
                     (promise, "said that the chain will never hold the finalized")

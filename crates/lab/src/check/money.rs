@@ -62,7 +62,14 @@ pub(super) fn check<'a>(
     let (known, rest) = blocks.split_at(known.count());
 
     let mut books = Books::new(chain, wallets, run.last_valid_slot(chain));
-    known.iter().for_each(|contents| play(contents, &mut books, findings));
+    for contents @ Contents { block, .. } in known {
+        books.enter(
+            block.parent.round,
+            history.epochs.slot_of(block),
+            history.epochs.of_block(block).rules(),
+        );
+        play(contents, &mut books, findings);
+    }
     let played = known.last().map_or(Round(0), |last| last.block.checkpoint.round);
     if known.last().is_some_and(|last| last.block.state.root != books.ledger().tree().root()) {
         let detail = || format!("the balances of round {played} are not what the receipts give");
@@ -74,8 +81,9 @@ pub(super) fn check<'a>(
     }
     books.gap = rest.first().map(|first| first.block.checkpoint.round);
     for Receipted { block, fate, .. } in receipted.iter().filter(|it| it.block.round > played) {
-        let _ = books.pay(&books.transfer(&fate.row), block.round);
+        let _ = books.pay(&books.transfer(&fate.row), None, block.round);
     }
+    books.close();
     books
 }
 
@@ -97,8 +105,8 @@ fn final_blocks(
 fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
     let round = contents.block.checkpoint.round;
     let mut payments: BTreeMap<_, _> =
-        contents.unreceipted().map(|(index, it)| (index, (it, None))).collect();
-    books.unreceipted.extend(payments.values().map(|(transfer, _)| (transfer.id(), round)));
+        contents.unreceipted().map(|(index, it)| (index, (it, None, None))).collect();
+    books.unreceipted.extend(payments.values().map(|(transfer, ..)| (transfer.id(), round)));
     let mut violate = |promise, row: u32, flaw: &str| {
         findings.violate(promise, || format!("row {row} has a receipt for round {round}, but {flaw}"))
     };
@@ -111,12 +119,19 @@ fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
         if contents.stored.and_then(|stored| stored.get(&index)).is_some_and(|stored| *stored != transfer) {
             violate(Promise::Acknowledgment, fate.number, "the stored body holds another transfer there");
         }
-        payments.insert(index, (transfer, Some(fate.number)));
+        let key = books.key(&fate.row).filter(|_| fate.has_one_key);
+        payments.insert(index, (transfer, key, Some(fate.number)));
     }
-    for (transfer, row) in payments.into_values() {
-        match (books.pay(&transfer, round), row) {
+    for (transfer, key, row) in payments.into_values() {
+        match (books.pay(&transfer, key, round), row) {
             (Err(Unpayable::NonceUsed), Some(row)) => {
                 violate(Promise::AppliedOnce, row, "its nonce was used")
+            }
+            (Err(Unpayable::NotSpendingKey), Some(row)) => {
+                violate(Promise::Settings, row, "its key was not the account's there")
+            }
+            (Err(Unpayable::TagMissing | Unpayable::Forbidden), Some(row)) => {
+                violate(Promise::Settings, row, "an account's settings forbid it")
             }
             (Err(_), Some(row)) => violate(Promise::Conservation, row, "it is an overdraft or out of turn"),
             // The stored transfers were paid when they were executed, so only a receipt can be at fault.

@@ -33,6 +33,13 @@ pub fn with_lanes(mut scenario: Scenario, seed: u64) -> Scenario {
     scenario
 }
 
+/// Two firms pay orders beside its other traffic, and a thief has their keys.
+pub fn with_orders(mut scenario: Scenario) -> Scenario {
+    (scenario.rules, scenario.orders_per_second) = (Some(Rules::V9), 8_000.0 / f64::from(scenario.slot_ms));
+    allow_handovers(&mut scenario);
+    scenario
+}
+
 /// Leaves out what knows of one epoch only.
 pub(super) fn allow_handovers(scenario: &mut Scenario) {
     scenario.byzantine.retain(|group| group.behaviour != Behaviour::PrivateBranch);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_client::{BEHIND, Client, Error, Outcome, Pipeline, Ticket};
-use tessel_protocol::{Checkpoint, FinalityProof, ValidatorId};
+use tessel_protocol::{Checkpoint, FinalityProof, Transfer, ValidatorId};
 
 use super::Prepared;
-use crate::record::Reply;
+use crate::record::{Reason, Reply};
 use crate::workload::Kind;
 
 pub(super) struct Attempt {
@@ -61,8 +61,9 @@ pub(super) struct Translator(Option<(Arc<FinalityProof>, Checkpoint)>);
 
 impl Translator {
     /// `None` is a connection that failed.
-    pub fn reply(&mut self, word: Result<Outcome, Error>) -> Option<Reply> {
+    pub fn reply(&mut self, sent: &Transfer, word: Result<Outcome, Error>) -> Option<Reply> {
         Some(match word {
+            Ok(Outcome::Finalized { receipt }) if receipt.transfer != *sent => Reply::Refused(Reason::Repeat),
             Ok(Outcome::Finalized { receipt }) => {
                 self.0.take_if(|(known, _)| !Arc::ptr_eq(known, &receipt.finality));
                 let new = || (Arc::clone(&receipt.finality), receipt.finality.header.checkpoint());

@@ -124,7 +124,8 @@ impl<'a> Dispatcher<'a> {
     fn hear(&mut self, (attempt, word): (Attempt, Option<Result<Outcome, Error>>)) {
         let Clients { directory, progress, start, .. } = self.clients;
         let Some((item, call)) = self.open.get_mut(&attempt.row).map(|open| &mut **open) else { return };
-        let (now, reply, wake) = (clock::now(), word.and_then(|it| self.translator.reply(it)), call.wake());
+        let (now, reply, wake) =
+            (clock::now(), word.and_then(|it| self.translator.reply(&item.signed.transfer, it)), call.wake());
         if reply == Some(Reply::Pending) {
             progress.gauges.add("from_due_ms", "accepted", now.since(*start + u64::from(item.row.at_ms)));
         }

@@ -97,7 +97,11 @@ impl Clients {
     ) {
         let signer = Signer::new();
         let unsigned = |(_, row): &(u32, Row)| {
-            (row.signer(), self.wallets.transfer(row, &self.chain, self.last_valid_slot))
+            (
+                row.signer(),
+                self.wallets.key(row),
+                self.wallets.transfer(row, &self.chain, self.last_valid_slot),
+            )
         };
         while let chunk @ [_, ..] = &rows.by_ref().take(ROWS_PER_CHUNK).collect::<Vec<_>>()[..] {
             let mut shares = vec![Vec::new(); queues.len()];

@@ -9,7 +9,7 @@ use tessel_client::Outcome;
 use tessel_ledger::Refusal;
 use tessel_node::api::{self, History};
 use tessel_node::handle::Tip;
-use tessel_protocol::{Account, Address, Slot, ValidatorId, Verified};
+use tessel_protocol::{Account, Address, Serial, SignedTransfer, Slot, ValidatorId, Verified};
 use tessel_protocol::{FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
@@ -45,8 +45,8 @@ impl Clients {
         self.calls.iter().filter_map(|(call, _)| call.resent()).collect()
     }
 
-    fn verify(&mut self, epochs: &Epochs, id: TransferId, receipt: Option<Receipt>) -> Reply {
-        let Some(receipt) = receipt.filter(|receipt| receipt.transfer.id() == id) else {
+    fn verify(&mut self, epochs: &Epochs, sent: &Transfer, receipt: Option<Receipt>) -> Reply {
+        let Some(receipt) = receipt.filter(|receipt| receipt.transfer.pays_as(sent)) else {
             return Reply::FalseReceipt;
         };
         if self.proved.as_deref() != Some(&*receipt.finality) {
@@ -55,6 +55,7 @@ impl Clients {
         }
         let Some(chain) = epochs.chains().next() else { return Reply::FalseReceipt };
         match self.proved.as_ref().map(|proved| receipt.verify_with(chain, proved)) {
+            Some(Ok(())) if receipt.transfer != *sent => Reply::Refused(Reason::Repeat),
             Some(Ok(())) => {
                 Reply::Receipt { block: receipt.finality.header.checkpoint(), index: receipt.index }
             }
@@ -162,8 +163,9 @@ impl Simulation<'_> {
     fn call(&mut self, row: u32, node: ValidatorId) {
         let (transfer, at) = (self.transfer(row), Place::from(node.0));
         let well_signed = self.clients.rows[row as usize].kind == Kind::Ok;
-        let signer = if well_signed { transfer.from } else { tessel_protocol::Address([0; 32]) };
-        let verified = scheme::sign(transfer, &signer).verify(&self.chain);
+        let key = self.funds.wallets.key(&self.clients.rows[row as usize]);
+        let signer = if well_signed { key.unwrap_or(transfer.from) } else { Address([0; 32]) };
+        let verified = SignedTransfer { signer: key, ..scheme::sign(transfer, &signer) }.verify(&self.chain);
         let is_choosy = self.clients.calls[row as usize].0.is_choosy(&self.clients.directory);
         let (clock, crowding, now_ms) = (self.clock(node), self.crowding(at), self.agenda.now());
         let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else {
@@ -229,7 +231,8 @@ impl Simulation<'_> {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
                 for (id, rows) in paid.collect::<Vec<_>>() {
                     let receipt = block.transfers.position(&id).and_then(|index| block.receipt(index));
-                    let reply = self.clients.verify(&self.epochs, id, receipt);
+                    let sent = self.transfer(rows[0]);
+                    let reply = self.clients.verify(&self.epochs, &sent, receipt);
                     rows.into_iter().for_each(|row| self.reply(row, me, Some(reply)));
                 }
             }
@@ -257,7 +260,7 @@ impl Simulation<'_> {
                 return self.reply(row, me, Some(Reply::Pending));
             }
         };
-        let reply = self.hear(transfer.id(), answer);
+        let reply = self.hear(&transfer, answer);
         self.reply(row, me, Some(reply));
     }
 
@@ -268,16 +271,24 @@ impl Simulation<'_> {
         let Some(rows) = node.process.as_mut().and_then(|process| process.desk.waiting.remove(&id)) else {
             return;
         };
-        let reply = self.hear(id, api::Answer::Rejected(refusal.into()));
+        let sent = self.transfer(rows[0]);
+        let desk = self.node(at).and_then(|node| Some(&node.process.as_ref()?.desk));
+        let fate = match desk
+            .filter(|_| refusal == Refusal::NonceUsed && matches!(sent.serial(), Serial::Order(_)))
+        {
+            Some(desk) => desk.history.fate(&desk.tip, &sent),
+            None => Err(refusal.into()),
+        };
+        let reply = self.hear(&sent, fate.into());
         rows.into_iter().for_each(|row| self.reply(row, me, Some(reply)));
     }
 
     /// What a client makes of the API's answer.
-    fn hear(&mut self, id: TransferId, answer: api::Answer) -> Reply {
+    fn hear(&mut self, sent: &Transfer, answer: api::Answer) -> Reply {
         match answer.into() {
             Outcome::Finalized { receipt } => {
                 self.tally.reach("receipt from the store");
-                self.clients.verify(&self.epochs, id, Some(*receipt))
+                self.clients.verify(&self.epochs, sent, Some(*receipt))
             }
             other => other.into(),
         }

@@ -1,5 +1,6 @@
 //! What the clients send: the rows of a `transfers.csv`, or of the generator.
 
+pub(crate) mod firms;
 mod generator;
 
 use std::{io::Write, path::Path};
@@ -25,6 +26,9 @@ pub struct Row {
     pub fee: u64,
     /// Rows with different numbers come from different addresses, and are reported apart.
     pub client: u8,
+    pub tag: Option<u64>,
+    /// The wallet that signs as the sender's spending key.
+    pub key: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ pub enum Kind {
 impl Row {
     /// A well-signed row of client 0, with a fee of 1.
     pub fn new(at_ms: u32, from: u32, to: u32, amount: u64, nonce: u64, node: ValidatorId) -> Self {
-        Self { at_ms, from, to, amount, nonce, node, kind: Kind::Ok, fee: 1, client: 0 }
+        Self { at_ms, from, to, amount, nonce, node, kind: Kind::Ok, fee: 1, client: 0, tag: None, key: None }
     }
 
     /// What the row burns. Every row that pays a wallet with no account at the start adds the opening
@@ -50,12 +54,12 @@ impl Row {
 
     /// Unless its kind is `ok`, the signature is a well-formed one by the wrong wallet.
     pub fn signer(&self) -> u32 {
-        if self.kind == Kind::Ok { self.from } else { !self.from }
+        if self.kind == Kind::Ok { self.key.unwrap_or(self.from) } else { !self.from }
     }
 
-    /// Rows that agree on this are one transfer.
-    pub fn identity(&self) -> (u32, u64, u32, u64, u64) {
-        (self.from, self.nonce, self.to, self.amount, self.fee)
+    /// Rows that agree on this are one transfer, whichever key signs it.
+    pub fn identity(&self) -> (u32, u64, u32, u64, u64, Option<u64>) {
+        (self.from, self.nonce, self.to, self.amount, self.fee, self.tag)
     }
 }
 
@@ -71,19 +75,31 @@ struct Line {
     kind: Kind,
     fee: Option<u64>,
     client: Option<u8>,
+    tag: Option<u64>,
+    key: Option<u32>,
 }
 
 impl Line {
     fn row(self, number: u32) -> Result<Row> {
-        let Self { at_ms, from, to, amount, nonce, node, kind, fee, client } = self;
+        let Self { at_ms, from, to, amount, nonce, node, kind, fee, client, tag, key } = self;
         let (fee, client) = (fee.unwrap_or(1), client.unwrap_or(0));
         match (from.parse(), to.parse(), amount.parse(), nonce.parse()) {
             (Ok(from), Ok(to), Ok(amount), Ok(nonce)) => {
-                Ok(Row { at_ms, from, to, amount, nonce, node, kind, fee, client })
+                Ok(Row { at_ms, from, to, amount, nonce, node, kind, fee, client, tag, key })
             }
-            _ if kind == Kind::Garbage => {
-                Ok(Row { at_ms, from: u32::MAX, to: number, amount: 0, nonce: 0, node, kind, fee, client })
-            }
+            _ if kind == Kind::Garbage => Ok(Row {
+                at_ms,
+                from: u32::MAX,
+                to: number,
+                amount: 0,
+                nonce: 0,
+                node,
+                kind,
+                fee,
+                client,
+                tag,
+                key,
+            }),
             _ => bail!(
                 "row {number} needs whole numbers: wallets below 2^32, and an amount and a nonce below 2^64"
             ),

@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_protocol::{
-    Account, Address, ChainId, Operation, SignedTransfer, Slot, Transfer, WalletSignature,
+    Account, Address, ChainId, Operation, SignedTransfer, Slot, Transfer, WalletSignature, encode,
 };
 
-use crate::check::ledger::Ledger;
+use crate::check::{ledger::Ledger, settings::Settings};
 
 const MOST_OPERATIONS: u64 = 16;
 
@@ -31,7 +31,7 @@ impl Rest<'_> {
         (0..count).map(operation).collect()
     }
 
-    /// The next transfer, with the addresses and the nonce that `ledger` gives it.
+    /// The next transfer, with the addresses, the nonce and the spending key that `ledger` gives it.
     pub fn transfer(&mut self, ledger: &Ledger, chain: ChainId, slot: Slot) -> Result<SignedTransfer> {
         let account = |number: u64| {
             let found = ledger.accounts().get(usize::try_from(number)?).copied();
@@ -59,14 +59,38 @@ impl Rest<'_> {
             };
             return Ok(SignedTransfer::new(wage, WalletSignature([0; 64])));
         }
+        let mark =
+            if let [mark @ 0x90..=0x93, 0, ..] = *self.0 { self.bytes::<2>().map(|_| mark)? } else { 0 };
         let sender = self.number()?;
         let (Account { address: from, nonce, .. }, to) = (account(sender / 2)?, recipient(self)?);
         let (amount, fee, lifetime) = (self.number()?, self.number()?, self.number()?);
         let last_valid_slot = u32::try_from(u128::from(slot.0) + u128::from(lifetime));
         let last_valid_slot = Slot(last_valid_slot.context("its last valid slot is out of range")?);
         let tag = if sender % 2 == 1 { Some(self.number()?) } else { None };
+        let mut number_from = |first: u64| {
+            Some(self.number()?)
+                .filter(|&it| it < first)
+                .map(|it| first + it)
+                .context("its number is too high")
+        };
+        let nonce = match mark {
+            0x91 | 0x92 => number_from(1 << 63)?,
+            0x93 => number_from(1 << 62)?,
+            _ => nonce,
+        };
         let transfer = Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag };
-        Ok(SignedTransfer::new(transfer, WalletSignature(self.bytes()?)))
+        let policy = ledger.standing((sender / 2) as usize).policy;
+        if mark == 0x93 {
+            let mut changed = Settings::default();
+            changed.policy = policy;
+            changed.change(&transfer, slot);
+            let policies = encode(&(policy, changed.policy));
+            self.0 =
+                self.0.strip_prefix(&policies[..]).context("it spells other policies than the true ones")?;
+        }
+        let key = || policy.spending_key.context("its sender has no spending key");
+        let signer = matches!(mark, 0x90 | 0x92).then(key).transpose()?;
+        Ok(SignedTransfer { transfer, signature: WalletSignature(self.bytes()?), signer })
     }
 
     fn bytes<const N: usize>(&mut self) -> Result<[u8; N]> {

@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use tessel_protocol::{Chain, Header, Role, Rules, Transfer, ValidatorId};
 
-const FIRST_ORDER: u64 = 1 << 63;
+use crate::check::settings::FIRST_ORDER;
+
 const NUMBERS_PER_EPOCH: u64 = 2_048;
 const MOST_SHARE: u128 = 90;
 
