@@ -158,7 +158,12 @@ impl Nodes {
     pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> (Vec<&Client>, Option<Height>) {
         // Every proof waits for this, so within the survey one silent node would make all look silent.
         _ = timeout(deadline.saturating_duration_since(Instant::now()), self.home().agree()).await;
-        let answers = self.survey(wallet, second_opinion(deadline)).await;
+        let epoch = || self.home().verifier().latest().epoch().number;
+        let (known, mut answers) = (epoch(), self.survey(wallet, second_opinion(deadline)).await);
+        // A handover that the survey has brought to light begins that wait anew.
+        if epoch() > known && answers.iter().any(Option::is_none) {
+            answers = self.survey(wallet, second_opinion(deadline)).await;
+        }
         (
             rank(&answers).into_iter().map(|node| &self.clients[node]).collect(),
             answers.iter().flatten().filter_map(|(.., height)| *height).max(),
