@@ -9,6 +9,8 @@ from nacl.signing import SigningKey
 
 # SLOT_BYTES is that of version 3, whose genesis names none.
 SLOT_BYTES, BLOCK_BYTES, HEADER_BYTES = 2_000_000, 2_000_000, 2_000
+# The nonces of an account's first change of settings, and of its order 0.
+FIRST_CHANGE, FIRST_ORDER = 1 << 62, 1 << 63
 
 
 def uint(size, value):
@@ -61,8 +63,15 @@ class Wallet:
         self.address = address(bytes(self.key.verify_key))
         self.nonce = 0
 
-    def sign(self, transfer):
-        return {"transfer": transfer, "signature": self.key.sign(bytes.fromhex(transfer_id(transfer))).signature.hex()}
+    def sign(self, transfer, is_spending_key: bool = False):
+        id = bytes.fromhex(transfer_id(transfer))
+        message = id if int(transfer["nonce"]) < FIRST_CHANGE else digest("tessel/numbered", id)
+        signed = {"transfer": transfer, "signature": self.key.sign(message).signature.hex()}
+        return signed | ({"signer": self.address} if is_spending_key else {})
+
+
+# Wages come from here.
+MINT = address(bytes(32))
 
 
 @cache
@@ -83,6 +92,21 @@ def transfer_id(t):
 
 def account(a):
     return key_of(a["address"]) + uint(8, a["balance"]) + uint(8, a["nonce"])
+
+
+def settings(s: dict | None) -> bytes:
+    """What an account's leaf holds after the account."""
+    if s is None:
+        return b""
+    p = s["policy"]
+    policy = uint(1, p["takes_orders"]) + optional(lambda slot: uint(4, slot), p.get("tags_from"))
+    counts = b"".join(uint(8, s[name]) for name in ("changes", "orders", "fees", "pieces"))
+    return policy + optional(key_of, p.get("spending_key")) + counts + bytes.fromhex(s["used"])
+
+
+def terms_of(t: dict) -> tuple[str, str, str | None]:
+    """Two signings of an order that agree on these make the same payment."""
+    return t["to"], t["amount"], t.get("tag")
 
 
 def state(s):

@@ -87,6 +87,7 @@ class Verifier:
         for field in "name", "vote_key", "network_key":
             require(len({each[field] for each in validators.values()}) == len(validators), f"a repeated {field}")
         self.calendar, self.fees = f.Calendar(blocks, parameters.get("slot_bytes")), parameters["fees"]
+        self.rules = parameters.get("rules", 3)
         self.validators, self.quorum = validators, (2 * len(validators) + 2) // 3
         self.keys = {number: each["vote_key"] for number, each in validators.items()}
 
@@ -203,12 +204,14 @@ class Verifier:
     def balance(self, proof):
         require_shape(shapes.BALANCE, proof)
         state = self.final_header(proof)["state"]
-        top = f.climb(f.account(proof["account"]), proof["number"], state["accounts"], proof["path"])
+        content = f.account(proof["account"]) + f.settings(proof.get("settings"))
+        top = f.climb(content, proof["number"], state["accounts"], proof["path"])
         require(top == state["root"], "a path to another root")
 
     def failure(self, proof):
         require_shape(shapes.FAILURE, proof)
         transfer, reason = proof["transfer"], proof["reason"]
+        nonce = int(transfer["nonce"])
         require(transfer["chain"] == self.id, "another chain")
         require(proof["version"] == (reason.get("sender") or reason["rival"])["version"], "another version")
         require(proof["id"] == f.transfer_id(transfer), "another id")
@@ -216,7 +219,9 @@ class Verifier:
             self.balance(reason["sender"])
             sender, header = reason["sender"]["account"], reason["sender"]["finality"]["header"]
             require(sender["address"] == transfer["from"], "another sender")
-            require(int(sender["nonce"]) <= int(transfer["nonce"]), "a used nonce")
+            require(nonce < f.FIRST_ORDER, "an order, which can be signed again")
+            next_change = f.FIRST_CHANGE + int((reason["sender"].get("settings") or {}).get("changes", 0))
+            require((int(sender["nonce"]) if nonce < f.FIRST_CHANGE else next_change) <= nonce, "a used nonce")
             closed = self.of(header).calendar.closed_slot(header["beat"])
             require(closed >= transfer["last_valid_slot"], "not expired yet")
         else:
@@ -224,6 +229,7 @@ class Verifier:
             rival = reason["rival"]["transfer"]
             require((rival["from"], rival["nonce"]) == (transfer["from"], transfer["nonce"]), "no rival")
             require(f.transfer_id(rival) != proof["id"], "its own rival")
+            require(nonce < f.FIRST_ORDER or f.terms_of(rival) != f.terms_of(transfer), "an order that was paid")
 
     def certified(self, finality: dict, justification: dict) -> None:
         """Rules 3 and 4 of the feed."""

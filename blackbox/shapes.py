@@ -108,7 +108,7 @@ GENESIS = either(
         seats=exactly(0),
         **FOUNDING,
     ),
-    fields(version=exactly(4), rules=either(*map(exactly, (5, 6, 7, 8))), **CHANGING, **FOUNDING),
+    fields(version=exactly(4), rules=either(*map(exactly, (5, 6, 7, 8, 9))), **CHANGING, **FOUNDING),
 )
 CHECKPOINT = fields(round=U32, hash=HASH)
 VOTE = either(tagged("justify", source=CHECKPOINT, target=CHECKPOINT), tagged("finalize", target=CHECKPOINT))
@@ -139,7 +139,11 @@ TERMS = fields(
 HANDOVER = fields(finality=FINALITY, terms=TERMS)
 RECEIPT = tagged("receipt", version=version, transfer=TRANSFER, index=U32, path=listed(HASH), finality=FINALITY)
 ACCOUNT = fields(address=address, balance=u64, nonce=u64)
-BALANCE = tagged("balance", version=version, account=ACCOUNT, number=U32, path=listed(HASH), finality=FINALITY)
+POLICY = fields(takes_orders=lambda value: type(value) is bool, tags_from=optional(U32), spending_key=optional(address))
+SETTINGS = optional(fields(policy=POLICY, changes=u64, orders=u64, fees=u64, pieces=u64, used=HASH))
+BALANCE = tagged(
+    "balance", version=version, account=ACCOUNT, settings=SETTINGS, number=U32, path=listed(HASH), finality=FINALITY
+)
 REASON = either(tagged("expired", sender=BALANCE), tagged("replaced", rival=RECEIPT))
 FAILURE = tagged("failure", version=version, id=HASH, transfer=TRANSFER, reason=REASON)
 BLOCK = tagged("block", version=version, finality=FINALITY, justification=CERTIFICATE, transfers=listed(TRANSFER))

@@ -378,6 +378,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Yes |
 | [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost twice as much if every account has settings | Yes |
 | [422](422-carrying-and-answering-orders.md) | What does a repeat of an order hear, and how is that checked? | The first receipt if its terms agree, by two firms and a thief in the lab | Yes |
+| [423](423-a-new-chains-rules.md) | How does a new chain get rules that earlier verifiers refuse in a genesis? | By a handover that its founders approve from the start | Yes |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
 | [426](426-attacks-on-terms.md) | Where do the rules of terms fail? | Not in safety. Ten holes are mended, mostly where they meet the lanes, and six are open | No node runs it yet |
 | [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |
@@ -1040,3 +1041,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1476](508-one-path.md) | A follower paced itself as for crowded lanes | Fixed |
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |
 | [B1420](422-carrying-and-answering-orders.md) | A transfer that was signed again with a new spending key was dropped for its old signing | Fixed |
+| [B1421](423-a-new-chains-rules.md) | An early handover and a hung node made a balance stale | Fixed |

@@ -210,6 +210,7 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
 - [Building orders, settings and wages](421-building-settings.md) (421)
 - [Carrying orders, and answering for them](422-carrying-and-answering-orders.md) (422)
+- [How a new chain gets the newest rules](423-a-new-chains-rules.md) (423)
 
 Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-for-their-leader.md), [B69](B69-a-format-that-is-too-small.md).
 

@@ -188,11 +188,24 @@ class Record:
         for height in range(1, self.top + 1):
             header, numbers = self.blocks[height]
             least, opening = (int(self.verifier.of(header).fees[key]) for key in ("least", "opening"))
+            epoch = self.verifier.of(header)
+            most_wage = (
+                burned * 90 // 100 // len(epoch.keys) if epoch.rules >= 9 and f.role_of(header) == "closing" else 0
+            )
             for number in numbers:
                 if isinstance(number, str):
                     wrong.append(f"block {height} holds {number}, which was never signed")
                     continue
                 payer, payee, amount, fee, nonce, last = self.transfers[number]
+                if (
+                    payer == f.MINT
+                    and amount <= most_wage
+                    and nonce - f.FIRST_ORDER - 2048 * epoch.number in epoch.keys
+                ):
+                    accounts.setdefault(payee, [0, 0])[0] += amount
+                    touched.add(payee)
+                    burned -= amount
+                    continue
                 balance, next_nonce = accounts.get(payer, (-1, -1))
                 is_late = self.verifier.of(header).calendar.slot(header["beat"]) > last
                 if (

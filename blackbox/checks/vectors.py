@@ -21,9 +21,10 @@ def is_valid(check, *arguments):
 def wrong_vectors():
     for name in "vectors.json", "vectors-4.json":
         yield from wrong_in(json.loads((ROOT / "docs" / name).read_text()))
-    vectors = json.loads((ROOT / "docs" / "vectors-handovers.json").read_text())
-    verifier = Verifier(vectors["genesis"])
-    yield from (it["about"] for it in vectors["proofs"] if is_valid(verifier.saved, it["proof"]) != it["valid"])
+    for name in "vectors-handovers.json", "vectors-settings.json":
+        vectors = json.loads((ROOT / "docs" / name).read_text())
+        verifier = Verifier(vectors["genesis"])
+        yield from (it["about"] for it in vectors["proofs"] if is_valid(verifier.saved, it["proof"]) != it["valid"])
 
 
 def wrong_in(vectors):

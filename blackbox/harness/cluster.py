@@ -46,6 +46,8 @@ def free_subnet():
 class Cluster:
     # For `tessel genesis`, beside the usual ones.
     genesis_options: tuple[object, ...] = ()
+    # Most stories are about a first epoch. Without this, a handover in the first blocks brings the newest rules.
+    names_newest_rules = True
 
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
@@ -105,6 +107,8 @@ class Cluster:
         options = ["--name", "devnet", "--balances", balances, "--out", self.genesis_file.parent]
         options += ["--start", int(time.time()) + 5 + size // 5 + idle_wallets // 10_000]
         options += ["--slot-ms", slot_ms, *(["--blocks-per-slot", blocks_per_slot] if blocks_per_slot else [])]
+        if self.names_newest_rules and "--newest-rules" in self.tessel("genesis", "--help"):
+            options.append("--newest-rules")
         self.tessel("genesis", *options, *self.genesis_options, *(node.home / "entry.json" for node in nodes))
         self.genesis = json.loads(self.genesis_file.read_text())
         self.note("founded", genesis=self.genesis, wallets=wallets, balance=BALANCE)

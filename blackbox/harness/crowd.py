@@ -51,6 +51,8 @@ class Crowd:
         self.spare, self.open_orders = list(range(SPARE, HOT)), set()
         self.adopted, self.highest_read = [], 0
         self.allowed, self.epoch = [], 0
+        # By address, the accounts that commands have paid. Any may own a seat.
+        self.payees = {}
         self.tasks, self.streams, self.errors = set(), {}, []
         self.rate, self.extras, self.targets = 0, 0, None
         self.busy_share, self.most_backlog_s = 0.3, 30
@@ -134,9 +136,13 @@ class Crowd:
     def allow(self, payer: int | str, payee: int | str, amount: int | None) -> None:
         """A command is about to make one such transfer. An account is a wallet's number, or an escrow's address."""
         self.allowed.append((payer, payee, amount))
+        self.payees[f.address_of(payee)] = payee
 
     def adopt(self, id: bytes, transfer: dict) -> None:
-        """Numbers a transfer that was allowed, or that was signed with the hot wallet's key. Any other stays unknown."""
+        """Numbers a transfer that was allowed, a wage, or one signed with the hot wallet's key. Any other stays unknown."""
+        if transfer["from"] == f.MINT and transfer["to"] in self.payees:
+            self.number("allowed", id, transfer, f.MINT, self.payees[transfer["to"]])
+            return
         for payer, payee, amount in self.allowed:
             is_between = (f.address_of(payer), f.address_of(payee)) == (transfer["from"], transfer["to"])
             if is_between and amount in (None, int(transfer["amount"])):

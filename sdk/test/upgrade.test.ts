@@ -28,11 +28,11 @@ test("each order is paid and credited once, and its receipt verifies with only t
     while ((receipts.at(-1)?.finality.header.extension?.epoch ?? -1) < epoch)
       receipts.push(await queue.pay(order(receipts.length), { signal }));
   };
-  await payUntil(0);
+  await payUntil(1);
   assert.equal(homes.length, nodes.length);
   for (const [epoch, blocks, fee] of [
-    [1, "10", "3"],
-    [2, "3", "2"],
+    [2, "10", "3"],
+    [3, "3", "2"],
   ] as const) {
     // An approval is for one epoch, so every node must be in the latest.
     await Promise.all(

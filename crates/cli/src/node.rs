@@ -87,6 +87,9 @@ impl Init {
         let founded = if is_early { signer.found() } else { Ok(()) };
         // The next run would take half a record for a lost one.
         founded.inspect_err(|_| _ = is_first.then(|| fs::remove_file(config.record_path())))?;
+        if is_early {
+            config.approval().approve_newest_rules(&chain)?;
+        }
         unwritten.write(&self.home)?;
         if signer.marks().is_none() {
             text += "\nThe chain has started, and this validator has no signing record. It will join a live chain by \

@@ -1,7 +1,7 @@
 //! The options that set a chain's parameters, for the commands that found a chain or change one.
 
 use anyhow::Result;
-use tessel_protocol::{Fees, Parameters};
+use tessel_protocol::{Fees, Parameters, Rules};
 
 use crate::validator::SeatOptions;
 
@@ -18,6 +18,12 @@ pub struct FoundingOptions {
     /// Close an epoch after so many slots. Only then can validators change, so with 0 they never do. [default: a day's]
     #[arg(long, value_name = "SLOTS")]
     pub epoch_slots: Option<u32>,
+    /// Name the newest rules in the genesis. Without this it names earlier ones, and the founders change to the newest in
+    /// the first blocks.
+    // It gains a handover, of about 3 kB, in every saved receipt. Off, since release 0.3.0 refuses such a genesis, and so
+    // every receipt. Give it if nobody verifies with that release. See journal/420.
+    #[arg(long)]
+    newest_rules: bool,
     #[command(flatten)]
     pub seats: SeatOptions,
     #[command(flatten)]
@@ -29,7 +35,8 @@ impl FoundingOptions {
     pub fn parameters(&self, slot_ms: u32, deposit: u64, seats: u16) -> Result<Parameters> {
         let paced = Parameters::paced(slot_ms, self.blocks_per_slot, self.slot_bytes);
         let usual = Parameters { fees: self.fees.or(Fees::DEFAULT), deposit, seats, ..paced };
-        self.seats.founding(usual, self.epoch_slots, slot_ms)
+        let founded = self.seats.founding(usual, self.epoch_slots, slot_ms)?;
+        Ok(if self.newest_rules { Parameters { rules: Rules::NEWEST, ..founded } } else { founded })
     }
 }
 

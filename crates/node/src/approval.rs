@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Chain, Change, Rules};
+use tessel_protocol::{Chain, Change, Parameters, Rules, Slot};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::files;
@@ -46,6 +46,15 @@ impl ApprovalFile {
             &self.0,
             &serde_json::to_vec_pretty(&Approved { epoch: chain.epoch().number, change })?,
         )
+    }
+
+    /// For a founder of a chain that has not run yet. Its genesis names rules that release 0.3.0 can read, and a quorum
+    /// then changes to the newest in the first blocks. See journal/420.
+    pub fn approve_newest_rules(&self, genesis: &Chain) -> Result<()> {
+        let from = *genesis.parameters();
+        let to = Parameters { rules: Rules::NEWEST, ..from };
+        let change = Change { from, to, earliest: Slot(0), deadline: Some(Slot(0)), share: None };
+        if from == to || self.exists()? { Ok(()) } else { self.write(change, genesis) }
     }
 
     pub fn remove(&self) -> Result<()> {

@@ -23,7 +23,7 @@ impl SeatOptions {
         self.deposit.is_some() || self.seats.is_some()
     }
 
-    /// A new chain with seats has the newest rules.
+    /// The genesis of a chain with seats names the latest rules that release 0.3.0 can read. Its founders approve the newest.
     pub fn founding(&self, usual: Parameters, epoch_slots: Option<u32>, slot_ms: u32) -> Result<Parameters> {
         let asked = self.applied_to(usual, epoch_slots, slot_ms)?;
         Ok(if asked.rules >= Rules::V6 { Parameters { rules: Rules::V7, ..asked } } else { asked })

@@ -5,7 +5,7 @@ use nix::sys::signal::Signal;
 use tessel_node::devnet::free_addresses;
 use tessel_node::{Keys, founding::read_chain};
 use tessel_protocol::{
-    Address, Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, Wallet, fixture,
+    Address, Certificate, Evidence, Offence, Rules, SigningKey, Statement, ValidatorId, Wallet, fixture,
 };
 
 use crate::shell::Shell;
@@ -33,6 +33,32 @@ pub fn found_with(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64, opt
         if shell.json(&init)["marks"].is_null() {
             shell.ok(&format!("signer begin --home v{number}"));
         }
+    }
+}
+
+/// As an earlier release founded it: the chain stays under the rules of its genesis.
+pub fn found_under_old_rules(shell: &Shell, addresses: &[SocketAddr], options: &str) {
+    found_with(shell, addresses, -5, options);
+    (0..addresses.len()).for_each(|number| drop(shell.ok(&format!("upgrade withdraw --home v{number}"))));
+}
+
+#[test]
+fn early_and_late_founders_bring_the_newest_rules_at_once_unless_the_genesis_has_them() {
+    for (starts_in_s, options, in_genesis, epoch) in
+        [(8, "", 7, 1), (-5, "--epoch-slots 0", 4, 1), (-5, "--newest-rules", Rules::NEWEST.0, 0)]
+    {
+        let (shell, addresses) = (Shell::new(), free_addresses(4).unwrap());
+        found_with(&shell, &addresses, starts_in_s, &format!("--slot-ms 1000 {options}"));
+        assert_eq!(shell.read_json("net/genesis.json")["rules"], in_genesis);
+        // Founders who are late wait for all the others.
+        let started = 0..if starts_in_s > 0 { 3 } else { 4 };
+        let mut nodes = Vec::from_iter(started.map(|number| shell.start(&format!("node --home v{number}"))));
+        let url = format!("http://{}", addresses[0]);
+        nodes[0].wait_until(|| {
+            let (code, status) = shell.status(&url);
+            code == 0 && status["upgrades"]["parameters"]["rules"] == Rules::NEWEST.0
+        });
+        assert_eq!(shell.status(&url).1["epoch"], epoch);
     }
 }
 

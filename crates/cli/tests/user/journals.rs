@@ -56,7 +56,9 @@ impl Scene {
         let Self { shell, gateway, node, .. } = self;
         let proved = shell.json(&format!("balance payer.key --node {node} --proof proof.json"));
         let path = format!("/v1/accounts/{}/proof", proved["address"].as_str().unwrap());
-        gateway.state().old_answer = Some((path, shell.read("proof.json")));
+        let mut as_served = shell.read_json("proof.json");
+        as_served.as_object_mut().unwrap().remove("handovers");
+        gateway.state().old_answer = Some((path, as_served.to_string()));
     }
 
     fn posts(&self) -> usize {

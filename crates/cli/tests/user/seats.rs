@@ -7,7 +7,7 @@ use tessel_node::devnet::free_addresses;
 use tessel_node::founding::read_chain;
 use tessel_protocol::escrow;
 
-use crate::founding::found_with;
+use crate::founding::{found_under_old_rules, found_with};
 use crate::shell::{Background, Shell, until};
 
 struct Operators {
@@ -71,7 +71,7 @@ impl Operators {
 fn validators_join_rotate_and_leave_a_chain_that_was_founded_without_seats() {
     let all @ Operators { shell, addresses } =
         &Operators { shell: Shell::new(), addresses: free_addresses(7).unwrap() };
-    found_with(shell, &addresses[..4], -5, "--slot-ms 1000 --epoch-slots 0");
+    found_under_old_rules(shell, &addresses[..4], "--slot-ms 1000 --epoch-slots 0");
     let mut nodes = Vec::from_iter((0..4).map(|node| shell.start(&format!("node --home v{node}"))));
     nodes[3].wait_until(|| (0..4).all(|node| shell.status(&all.url(node)).0 == 0));
     for (owner, funds) in [("founder", 50), ("joiner", 150), ("doubter", 150)] {

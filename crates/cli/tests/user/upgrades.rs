@@ -3,7 +3,7 @@
 use serde_json::json;
 use tessel_node::devnet::free_addresses;
 
-use crate::founding::found_with;
+use crate::founding::found_under_old_rules;
 use crate::shell::{Shell, until};
 
 /// The guide's commands, for this validator.
@@ -17,10 +17,9 @@ fn guide(home: &str, url: &str) -> [String; 3] {
 #[test]
 fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
-    found_with(
+    found_under_old_rules(
         &shell,
         &addresses[..2],
-        -5,
         "--slot-ms 2000 --blocks-per-slot 4 --slot-bytes 2000000 --epoch-slots 0",
     );
     let [url, other, follower] = [0, 1, 2].map(|number| format!("http://{}", addresses[number]));
