@@ -21,7 +21,8 @@ import { ROSTER, WATCHERS, credulous, outcome, termsWith, until } from "./scene.
 const RECIPIENT = funded(9).address;
 
 const evm = await startEvm();
-let { devnet, urls, client } = await startDevnet();
+// All of this is in the first epoch. epochs.test.ts has a chain that is founded as usual.
+let { devnet, urls, client } = await startDevnet("--newest-rules");
 const { chain } = client;
 
 let watcherUrls: string[] = [];
