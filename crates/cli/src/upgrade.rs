@@ -5,7 +5,7 @@ use clap::Subcommand;
 use serde_json::json;
 use tessel_client::{Client, Upgrades, Verifier};
 use tessel_node::{Config, founding::read_chain};
-use tessel_protocol::{Approval, Chain, Change, Parameters, Rules, Slot};
+use tessel_protocol::{Approval, Chain, Change, Parameters, Pay, Rules, ShareChange, Slot};
 
 use crate::parameters::FeeOptions;
 use crate::printout::Printout;
@@ -33,6 +33,9 @@ pub struct Approve {
     new: New,
     #[command(flatten)]
     seats: SeatOptions,
+    /// How many percent of the fees the validators' owners get. The most is 90. [at first: 50]
+    #[arg(long, value_name = "PERCENT")]
+    share: Option<u8>,
     /// Make the change no earlier than this, in seconds since 1970: try $(date -d '2030-05-01 12:00 UTC' +%s).
     // It gains notice for users. Off, since only the operators know how much is due. Give it when clients must act
     // first. See journal/281.
@@ -92,6 +95,8 @@ impl Approve {
         let client = Client::new(&config.local_url(), Verifier::new(read_chain(&config.genesis)?.into()))?;
         let (chain, newest) = diagnose(ask(&client).await, &client).await?;
         let (from, slot) = (*chain.parameters(), |seconds| slot_at(&chain, seconds));
+        let registry = client.endpoint().seats().await?.registry;
+        let present = registry.pay.map_or(Pay::FIRST_SHARE, |pay| pay.share);
         let change = Change {
             from,
             to: self.seats.changing(
@@ -102,7 +107,7 @@ impl Approve {
             )?,
             earliest: self.not_before.map_or(Ok(Slot(0)), slot).context("--not-before")?,
             deadline: self.deadline.map(slot).transpose().context("--deadline")?,
-            share: None,
+            share: self.share.filter(|&to| to != present).map(|to| ShareChange { from: present, to }),
         };
         let rules = change.to.rules;
         ensure!(
@@ -111,7 +116,7 @@ impl Approve {
         );
         change.check_approvable(&chain, chain.slot_at(tessel_node::now()))?;
         let held = config.approval().read(&chain).context("run `tessel upgrade withdraw` first")?;
-        match held.filter(|held| held.check(&chain).is_ok()) {
+        match held.filter(|held| held.check(&chain).and(held.check_share(&registry)).is_ok()) {
             Some(held) if held == change => {
                 bail!("this validator approves change {} already", short_id(&held))
             }
@@ -203,6 +208,7 @@ pub fn list(parameters: &Parameters) -> String {
 pub fn describe(change: &Change) -> String {
     let changed = values(&change.from).into_iter().zip(values(&change.to)).filter(|(old, new)| old != new);
     let mut parts = Vec::from_iter(changed.map(|((name, old), (_, new))| format!("{name} {old} to {new}")));
+    parts.extend(change.share.map(|it| format!("share {} to {}", it.from, it.to)));
     parts.extend((change.earliest > Slot(0)).then(|| format!("not before slot {}", change.earliest)));
     parts.extend(change.deadline.map(|slot| format!("deadline in slot {slot}")));
     format!("{} ({})", short_id(change), parts.join(", "))

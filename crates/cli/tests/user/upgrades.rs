@@ -3,6 +3,7 @@
 use serde_json::json;
 use tessel_node::devnet::free_addresses;
 
+use crate::devnet::start;
 use crate::founding::found_under_old_rules;
 use crate::shell::{Shell, until};
 
@@ -93,4 +94,32 @@ fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     shell.ok(&format!("{send} 120"));
     drop((node, nodes));
     shell.ok("verify first.json second.json third.json --genesis net/genesis.json");
+}
+
+#[test]
+fn a_validator_is_paid_the_share_that_was_approved() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 3 --slot-ms 250 --epoch-slots 12");
+    let (node, home) = (format!("--node {}", nodes[0]), "--home net/validator-0");
+    let earnings = || shell.status(&nodes[0]).1["earnings"].take();
+    assert_eq!((&earnings()["share"], &earnings()["owner"]), (&json!(50), &json!(null)));
+    shell.fails(&format!("upgrade approve {home} --share 50"), "has these parameters already");
+    shell.fails(&format!("upgrade approve {home} --share 91"), "at most 90");
+    for share in [30, 80] {
+        assert!(
+            shell.ok(&format!("upgrade approve {home} --share {share}")).contains(&format!(" to {share})"))
+        );
+        until(|| earnings()["share"] == share);
+    }
+
+    shell.ok(&format!("validator claim {home} --owner dev:2 {node}"));
+    let balance =
+        || shell.json(&format!("balance dev:2 {node}"))["balance"].as_str().unwrap().parse::<u64>().unwrap();
+    let before = balance();
+    shell.ok(&format!("send {node} --from dev:0 --to dev:1 --amount 5 --fee 1000 --max-fee 1000"));
+    // The claim's own fees may fall into the same epoch.
+    let is_wage = |amount: u64| (800..820).contains(&amount);
+    until(|| earnings()["last"].as_str().is_some_and(|last| is_wage(last.parse().unwrap())));
+    assert!(is_wage(balance() - before));
+    assert!(shell.ok(&format!("status {node}")).contains("the seats share 80% of the fees"));
 }
