@@ -47,10 +47,13 @@ pub struct Build {
     amount: u64,
     /// One of its own for each payment, since no node knows what else you have built. `tessel balance`
     /// shows the first that is unused.
-    #[arg(long)]
-    nonce: u64,
+    #[arg(long, required_unless_present = "order")]
+    nonce: Option<u64>,
+    /// Or the number of the order that it pays, if the account takes orders.
+    #[arg(long, conflicts_with = "nonce", value_name = "N")]
+    order: Option<u64>,
     /// What is burned on top of the amount. [default: the chain's least fee, plus its opening fee unless
-    /// the node proves that the payee has an account]
+    /// the node proves that the payee has an account, and a record's fee if an order may need one]
     #[arg(long)]
     fee: Option<u64>,
     /// A number for the payee, such as the one by which an exchange knows your account.
@@ -149,13 +152,17 @@ impl Build {
     }
 
     async fn build(&self, client: &Client, from: Address, to: Address, recency: Recency) -> Result<Printout> {
-        let (chain, &Self { amount, nonce, tag, .. }) = (&client.present_chain().await?, self);
+        let (chain, &Self { amount, tag, .. }) = (&client.present_chain().await?, self);
+        let serial = self.order.map_or(Serial::Plain(self.nonce.unwrap_or(0)), Serial::Order);
+        let nonce = serial.nonce().context("a nonce is below 2^62, and an order's number below 2^63")?;
+        // This fails while the node is starting. Once it serves, it lacks a proof only before the first block.
+        let AccountStatus { account: payer, settings, height, .. } = client.endpoint().account(from).await?;
+        let has_paid_ahead = settings.is_some_and(|it| it.pieces < chain.fees().pieces_paid_by(it.fees));
+        let record = if self.order.is_none() || has_paid_ahead { 0 } else { chain.fees().record() };
         let fee = match self.fee {
             Some(fee) => fee,
-            None => client.fee_for(to).await?,
+            None => client.fee_for(to).await?.saturating_add(record),
         };
-        // This fails while the node is starting. Once it serves, it lacks a proof only before the first block.
-        let AccountStatus { account: payer, height, .. } = client.endpoint().account(from).await?;
         let mut proved = client.proved_slot(from).await.ok().flatten();
         if proved.is_none() {
             // A wallet that is not funded yet has no proof.
@@ -175,7 +182,7 @@ impl Build {
         );
         write(&self.out, &transfer)?;
         let mut text = format!("Wrote {}, to be signed:\n{}", self.out.display(), describe(&transfer, chain));
-        if nonce > payer.nonce {
+        if self.order.is_none() && nonce > payer.nonce {
             text += &format!("\nIt cannot be paid before the nonces from {} are.", payer.nonce);
         }
         if cost > payer.balance {

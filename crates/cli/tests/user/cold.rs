@@ -97,3 +97,22 @@ fn a_transfer_is_built_online_signed_offline_and_paid_once() {
     assert_eq!(online.json(&format!("balance {cold} {node}"))["balance"], "58");
     online.fails(&format!("{build} --amount 40 --nonce 0 --out again.json"), "nonce 0 is used");
 }
+
+#[test]
+fn a_cold_key_pays_an_order_once_however_often_it_is_built() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let node = format!("--node {} --genesis net/genesis.json", nodes[0]);
+    shell.ok(&format!("account set --from dev:0 --orders {node}"));
+    let build = format!("transfer build {node} --from dev:0 --to dev:1 --amount 5");
+    shell.fails(&format!("{build} --nonce {} --out change.json", 1u64 << 62), "below 2^62");
+    let [first, second] = [900, 800].map(|life| {
+        shell.ok(&format!("{build} --order 7 --valid-for {life} --out {life}.json"));
+        shell.ok(&format!(
+            "transfer sign {life}.json --genesis net/genesis.json --key dev:0 --yes --out {life}.signed"
+        ));
+        shell.json(&format!("transfer submit {life}.signed {node}"))["receipt"]["transfer"].take()
+    });
+    assert_eq!((&first, &second), (&shell.read_json("900.json"), &first));
+    assert_eq!(shell.json(&format!("balance dev:1 {node}"))["balance"], "1000000005");
+}
