@@ -32,6 +32,16 @@ const PASSING = [
 ];
 const OUTDATED = ["pending", "expired", "outbid", "busy", "fee_too_low"];
 
+const SHORT =
+  "the wallet's final balance does not cover it; it waits at a node until funds come, or it expires";
+
+type Extra = "opening" | "record";
+/** What to add to the fee for a refusal. A node that misses both names only the record. */
+const EXTRAS = new Map<string, Extra[]>([
+  ["opening_fee_missing", ["opening"]],
+  ["record_fee_missing", ["record", "opening"]],
+]);
+
 export interface NumberedOrder {
   /** From 0 to 2^63 − 1. Numbers that lie close together cost the least fee. */
   order: bigint | number | string;
@@ -51,8 +61,8 @@ interface Abortable {
 }
 
 type Draft = Pick<Transfer, "to" | "amount" | "tag" | "nonce">;
-/** What a node has said lately: the fee that would get in, and the slot of a final block. */
-type News = { feeNow: bigint; slot: number; heardMs: number };
+/** What a node has said lately: the fee that would get in, and the slot of a final block with the account's balance then. */
+type News = { feeNow: bigint; slot: number; balance?: bigint | undefined; heardMs: number };
 
 /**
  * Pays one account's orders. Any number of payers may do so at once, on any machines, with only the key in common.
@@ -163,16 +173,14 @@ export class Payer {
     longer?: number,
   ): Promise<[Receipt, boolean]> {
     const [client, slotMs] = [this.#client, this.#client.chain.genesis.slot_ms];
-    const purchases = new Map([
-      ["opening_fee_missing", draft.to],
-      ["record_fee_missing", String(BigInt(draft.nonce) / PAGE)],
-    ]);
-    const [extras, awaited] = [new Set<string>(), new Set<string>()];
+    const purchases = { opening: draft.to, record: String(BigInt(draft.nonce) / PAGE) };
+    const [extras, awaited] = [new Set<Extra>(), new Set<Extra>()];
+    const lacks = (code: string) => EXTRAS.get(code)?.find((each) => !extras.has(each));
     let news = await this.#hear(Infinity);
     // One crowded moment must not cost for ever.
     let bid = Date.now() - news.heardMs < slotMs ? news.feeNow : 0n;
     let signed: SignedTransfer | undefined;
-    for (let refusals = 0; ;) {
+    for (let refusals = 0, shortRounds = 0; ;) {
       await breathe();
       signal?.throwIfAborted();
       const [fee, present] = [this.#fee(extras, bid), Math.max(client.chain.slotNow(), news.slot)];
@@ -181,8 +189,7 @@ export class Payer {
         const payment = { ...draft, chain: client.chain.id, fee: String(fee), last_valid_slot };
         signed = await this.#signer.sign(payment, { maxFee: fee, changesSettings: longer !== undefined });
       }
-      const adds = (code: string) => purchases.has(code) && !extras.has(code);
-      const answer = await client.offer(signed, adds, { signal });
+      const answer = await client.offer(signed, (code) => lacks(code) !== undefined, { signal });
       if (!(answer instanceof Problem)) {
         const { fee, last_valid_slot } = answer.transfer;
         const isOwn =
@@ -191,14 +198,14 @@ export class Payer {
           last_valid_slot === signed.transfer.last_valid_slot;
         return [answer, isOwn];
       }
-      const { code } = answer;
-      if (adds(code)) {
-        const [what, other] = [purchases.get(code)!, this.#buying.get(purchases.get(code)!)];
-        if (other && !awaited.has(code)) {
-          awaited.add(code);
+      const [{ code }, extra] = [answer, lacks(answer.code)];
+      if (extra) {
+        const [what, other] = [purchases[extra], this.#buying.get(purchases[extra])];
+        if (other && !awaited.has(extra)) {
+          awaited.add(extra);
           await within(2 * slotMs, other);
         } else {
-          extras.add(code);
+          extras.add(extra);
           if (!other)
             this.#buying.set(
               what,
@@ -210,6 +217,10 @@ export class Payer {
       if (!PASSING.includes(code) && ++refusals === REFUSALS) throw answer;
       if (OUTDATED.includes(code)) {
         news = await this.#hear(slotMs / 4);
+        // A node keeps an order for which the funds have run out. Once is not enough, since it may just have been paid.
+        const isShort = code === "pending" && (news.balance ?? Infinity) < BigInt(draft.amount) + fee;
+        shortRounds = isShort ? shortRounds + 1 : 0;
+        if (shortRounds === 2) throw new Problem("insufficient_funds", SHORT, true);
         // What is to be cancelled may be waiting at that node, which gives its place only to a higher fee.
         const beating = code === "outbid" && isCancellation(signed.transfer) ? 2n * fee : 0n;
         bid = [bid, news.feeNow, beating].reduce((one, other) => (one > other ? one : other));
@@ -224,9 +235,9 @@ export class Payer {
   }
 
   /** The least, and what nodes have said is missing. So no payee is looked up. */
-  #fee(extras: Set<string>, bid: bigint): bigint {
+  #fee(extras: Set<Extra>, bid: bigint): bigint {
     const [{ least, opening }, most] = [this.#client.chainOf().epoch.parameters.fees, this.#most()];
-    const openings = Number(extras.has("opening_fee_missing")) + 3 * Number(extras.has("record_fee_missing"));
+    const openings = Number(extras.has("opening")) + 3 * Number(extras.has("record"));
     const needed = BigInt(least) + BigInt(openings) * BigInt(opening);
     if (needed > most)
       throw new RangeError(`the fee would be ${needed}, over ${most}: if that is meant, give maxFee`);
@@ -244,11 +255,10 @@ export class Payer {
         client.feeNow(2n ** 64n, { signal }).catch(() => 0n),
         client.account(this.#signer.address, { signal }).catch(() => undefined),
       ]);
-      return {
-        feeNow,
-        slot: Math.max(proof ? client.slotOf(proof.finality.header) : 0, known?.slot ?? 0),
-        heardMs: Date.now(),
-      };
+      const slot = proof ? client.slotOf(proof.finality.header) : 0;
+      const latest =
+        known && known.slot > slot ? known : { slot, balance: proof && BigInt(proof.account.balance) };
+      return { ...latest, feeNow, heardMs: Date.now() };
     };
     return this.#news === asked ? (this.#news = ask()) : this.#news!;
   }

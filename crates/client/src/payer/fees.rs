@@ -41,7 +41,8 @@ enum Purchase {
 pub struct News {
     heard: Instant,
     fee_now: u64,
-    proved: Option<Slot>,
+    /// The slot of the latest proof of the account, and its balance then.
+    proved: Option<(Slot, u64)>,
 }
 
 /// What all of a payer's orders know together.
@@ -59,20 +60,14 @@ pub struct Offer {
     turns: Vec<OwnedMutexGuard<()>>,
 }
 
-impl Extra {
-    pub fn asked_by(code: &str) -> Option<Self> {
-        match code {
-            "opening_fee_missing" => Some(Self::Opening),
-            "record_fee_missing" => Some(Self::Record),
-            _ => None,
-        }
-    }
-}
-
 impl News {
     /// The chain may be ahead of the clock.
     pub fn present(&self, chain: &Chain) -> Slot {
-        chain.slot_at(Utc::now().0).max(self.proved.unwrap_or_default())
+        chain.slot_at(Utc::now().0).max(self.proved.unwrap_or_default().0)
+    }
+
+    pub fn shows_too_little_for(&self, transfer: &Transfer) -> bool {
+        self.proved.is_some_and(|(_, balance)| Some(balance) < transfer.cost())
     }
 }
 
@@ -95,13 +90,17 @@ impl Market {
         }
         let ask = |node| async move {
             let node: &Client = node;
-            let (status, proved) = tokio::join!(node.endpoint().status(), node.proved_slot(account));
+            let (status, proof) = tokio::join!(node.endpoint().status(), node.account_proof(account));
             let status = status?;
             node.chain_in(status.epoch).await?;
-            Ok::<_, Error>((status.fee_now, proved.unwrap_or_default()))
+            let proved = proof
+                .ok()
+                .flatten()
+                .and_then(|it| Some((node.slot_of(&it.finality.header).ok()?, it.account.balance)));
+            Ok::<_, Error>((status.fee_now, proved))
         };
         let (fee_now, proved) = nodes.ask(deadline.min(Instant::now() + slot), ask).await.unwrap_or_default();
-        let proved = proved.max(news.and_then(|it| it.proved));
+        let proved = news.and_then(|it| it.proved).into_iter().chain(proved).max_by_key(|(slot, _)| *slot);
         *news.insert(News { heard: Instant::now(), fee_now, proved })
     }
 
@@ -133,8 +132,14 @@ impl Offer {
         if fee <= most { Ok(fee) } else { Err(over()) }
     }
 
-    pub fn lacks(&self, extra: Extra) -> bool {
-        !self.extras.contains(&extra)
+    /// What to add for a refusal. A node that misses both extras names only the record.
+    pub fn lacks(&self, code: &str) -> Option<Extra> {
+        let wanted: &[_] = match code {
+            "opening_fee_missing" => &[Extra::Opening],
+            "record_fee_missing" => &[Extra::Record, Extra::Opening],
+            _ => &[],
+        };
+        wanted.iter().copied().find(|it| !self.extras.contains(it))
     }
 
     /// If another order is buying the same, this one first waits for that, until `patience` at the latest.

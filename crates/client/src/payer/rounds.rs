@@ -34,7 +34,7 @@ impl Payer {
         let slot = nodes.chain().slot_duration();
         let (pause, round) = (slot / 10, SHORTEST_ROUND.max(ROUND_SLOTS * slot));
         let mut news = market.known(nodes, self.account, deadline).boxed().await;
-        let (mut offer, mut refusals) = (Offer::new(&news), 0);
+        let (mut offer, mut refusals, mut was_short) = (Offer::new(&news), 0, false);
         let (mut last, was_pending) = (None::<SignedTransfer>, AtomicBool::new(false));
         loop {
             let fee = offer.fee(&nodes.home().verifier().latest(), self.fee, self.max_fee)?;
@@ -45,7 +45,7 @@ impl Payer {
             });
             last = Some(signed);
             let (is_busy, can_add) = (window - room.available_permits() > Call::FEW, self.fee.is_none());
-            let adds = |code: &str| Extra::asked_by(code).filter(|&it| can_add && offer.lacks(it));
+            let adds = |code: &str| offer.lacks(code).filter(|_| can_add);
             let turn = |node: &Client, is_choosy| {
                 let place = nodes.clients().iter().position(|it| std::ptr::eq(it, node));
                 self.turn(
@@ -82,6 +82,13 @@ impl Payer {
             }
             if ["outbid", "busy", "pending", "expired", "fee_too_low"].contains(&&*code) {
                 news = market.fresh(nodes, self.account, deadline).boxed().await;
+                // A node keeps an order for which the funds have run out. Once is not enough, since it may just have been paid.
+                let is_short = code == "pending" && news.shows_too_little_for(&signed.transfer);
+                if is_short && was_short {
+                    let why = "the wallet's final balance does not cover it; it waits at a node until funds come, or it expires";
+                    return Err(PayError::Refused(Problem::new("insufficient_funds", why, true)));
+                }
+                was_short = is_short;
                 // What is to be cancelled may be waiting at that node, which gives its place only to a higher fee.
                 offer.raise(&news, (code == "outbid" && is_cancellation(&draft)).then_some(fee));
                 last = last.filter(|it| it.transfer.last_valid_slot > news.present(nodes.chain()));
