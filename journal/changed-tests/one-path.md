@@ -46,6 +46,7 @@ Peers' transfers in the pool (`peers_transfers_are_forgotten…`, `a_peers_trans
 | `a_proposer_gets_no_more_relayed…` | One body, and not seven |
 | The inbox's tests of turns | History stands in for the lane that went |
 | `b1130_…` | Its hosts are 64 times slower, and not 32, and clients' transfers cost the core nothing extra. Otherwise no sweep reaches a pool while its deposit is late |
+| `fees_that_are_never_paid…` | It counts the claims that pools accept and that parcels carry, where it counted those that were forwarded. Its bounds are the same |
 | `transfer_ns` | It is charged for clients' transfers and parcels |
 | `lab/tests/planted` | They name the slots' bytes that they had, since they plant sizes |
 | `relays_that_return_their_shards…` | It runs under rules 7, where shards are still short, and also under the newest |

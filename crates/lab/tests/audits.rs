@@ -240,6 +240,12 @@ fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
             {
                 claims += parcel.entries.len() / 80;
             }
+            // Among so few, a node packs its own clients' transfers. The busy wallet's are at node 0.
+            if let Output::Admitted { results, .. } = deed.output
+                && deed.by != ValidatorId(0)
+            {
+                claims += results.iter().flatten().count();
+            }
         });
         let waits = &report.whole.clients[&1].wait_ms;
         assert!(claims > 8 * 5_000, "only {claims} claims were made");
