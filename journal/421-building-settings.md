@@ -27,6 +27,20 @@ So any cost is under this host's noise.
 **A miss.** Plain transfers were to become no slower. That holds only while few accounts have settings. They cost a tenth more when one in a hundred has them, and twice as much when all do, since a changed group of eight hashes each neighbour's longer leaf again.
 Keeping each leaf's hash in its record would spare the neighbours, and was not tried.
 
+The tree later became twice as quick, which left that cost standing alone. So a row now has a bit for each account that requires tags, and an untagged payment reads no record. A group with a longer leaf is hashed once and not twice, and its records are asked for before the short leaves are hashed.
+The two builds ran alternately on one core. The three changes were not timed apart.
+
+| ms | Before | After |
+|---|---|---|
+| Plain, and no account has settings | 24.1, 23.9, 26.5 | 22.1, 21.6, 26.1 |
+| Plain, and one in a hundred has | 26.2, 23.3, 27.3 | 24.2, 24.4, 27.8 |
+| Plain, and all have | 68.7, 64.1, 78.9 | 34.3, 32.6, 40.0 |
+| Orders of one wallet | 34.4, 35.2, 36.8 | 36.8, 29.3, 35.8 |
+| Orders of all wallets | 121.7, 93.1, 112.6 | 79.8, 102.3, 91.5 |
+
+**It is still a miss,** of about a tenth with one in a hundred, and of a half with all, where it had grown to 2.8 times. A leaf with settings takes three blocks of SHA-256 where a plain one takes one, so only another format could close that:
+a leaf of 49 bytes, with a hash of the address and the settings in the address's place. It would need a table of those hashes, and every verifier to change again.
+
 ## Going back
 
 An old balance is proved by taking blocks back, so a change's spelling holds the policy before it, and the set of numbers has one shape however it was reached.

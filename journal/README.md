@@ -376,7 +376,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
 | [420](420-orders-settings-and-pay.md) | How do orders, accounts' settings and validators' pay enter the formats? | By ranges of the nonce, and a longer leaf for an account with settings | Yes |
-| [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost twice as much if every account has settings | Yes |
+| [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost half as much again if every account has settings | Yes |
 | [422](422-carrying-and-answering-orders.md) | What does a repeat of an order hear, and how is that checked? | The first receipt if its terms agree, by two firms and a thief in the lab | Yes |
 | [423](423-a-new-chains-rules.md) | How does a new chain get rules that earlier verifiers refuse in a genesis? | By a handover that its founders approve from the start | Yes |
 | [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |

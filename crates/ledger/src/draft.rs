@@ -333,7 +333,7 @@ impl Draft {
             Kind::Plain { .. } => Serial::Plain(sender.nonce).nonce().ok_or(InvalidBlock::Exhausted)? + 1,
             _ => sender.nonce,
         };
-        check_tag(transfer, self.slot, || self.records.get(to))?;
+        check_tag(transfer, self.slot, || self.records.tags_from(to))?;
         let signer = match compact.kind {
             Kind::Plain { by_key: false } => None,
             _ => self.check_record(compact, transfer, (least_fee, balance))?,

@@ -266,7 +266,7 @@ impl State {
             for ((&old, own), number) in accounts.iter().zip(self.tree.accounts_from(first)).zip(first..) {
                 let has_its_record = ranges.records.shares(self.records(), number);
                 if !has_its_record {
-                    *records.edit(number) = ranges.records.get(number).cloned().unwrap_or_default();
+                    records.extend([(number, ranges.records.get(number).cloned().unwrap_or_default())]);
                 }
                 changes.extend((old != own || !has_its_record).then_some((number, old)));
             }

@@ -71,17 +71,15 @@ impl Records {
     pub(crate) fn post(&mut self, compact: &Compact) {
         match &compact.kind {
             Kind::Plain { .. } | Kind::Wage { .. } => {}
-            &Kind::Order { number, .. } => {
-                let record = self.edit(compact.from);
+            &Kind::Order { number, .. } => self.edit(compact.from, |record| {
                 record.used.set(number, true);
                 (record.orders, record.fees) =
                     (record.orders.wrapping_add(1), record.fees.wrapping_add(credit(compact)));
-            }
-            Kind::Settings(step) => {
-                let record = self.edit(compact.from);
+            }),
+            Kind::Settings(step) => self.edit(compact.from, |record| {
                 (record.policy, record.changes) = (step.after, step.number + 1);
                 record.fees = record.fees.wrapping_add(credit(compact));
-            }
+            }),
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tessel_protocol::{AccountNumber, Settings};
+use tessel_protocol::{AccountNumber, Settings, Slot};
 
 use super::Record;
 
@@ -23,6 +23,8 @@ type Segment = [Row; SEGMENT_ROWS as usize];
 struct Row {
     /// A bit for each account that is in `records`.
     places: u64,
+    /// A bit for each that requires tags, so that a payment to any other reads no record.
+    tagged: u64,
     records: Option<Arc<Vec<Arc<Record>>>>,
 }
 
@@ -50,6 +52,27 @@ impl Records {
         let (.., bit) = place_of(number);
         let row = self.row(number).filter(|row| row.places & bit != 0)?;
         Some(&*row.records.as_ref()?[row.count_below(bit)]).filter(|record| record.changes > 0)
+    }
+
+    /// The slot from which an account requires tags.
+    #[inline]
+    pub(crate) fn tags_from(&self, number: AccountNumber) -> Option<Slot> {
+        self.row(number).filter(|row| row.tagged & place_of(number).2 != 0)?;
+        self.get(number)?.policy.tags_from
+    }
+
+    /// Those of a group of accounts within one row, which may be empty, each with its place in the group.
+    #[inline]
+    pub(crate) fn of_group(&self, first: AccountNumber, count: u32) -> impl Iterator<Item = (u32, &Record)> {
+        let (row, bit) = (self.row(first), place_of(first).2);
+        let mut places = row.map_or(0, |row| row.places >> (first % ROW_ACCOUNTS) & ((1 << count) - 1));
+        let records =
+            row.filter(|_| places != 0).and_then(|row| Some(&row.records.as_ref()?[row.count_below(bit)..]));
+        records.unwrap_or_default().iter().map_while(move |record| {
+            let place = (places != 0).then(|| places.trailing_zeros())?;
+            places &= places - 1;
+            Some((place, &**record))
+        })
     }
 
     pub fn settings(&self, number: AccountNumber) -> Option<Settings> {
@@ -86,8 +109,8 @@ impl Records {
         self.get(number).map(std::ptr::from_ref) == other.get(number).map(std::ptr::from_ref)
     }
 
-    /// This version's own copy of an account's record, which is made if there is none.
-    pub(crate) fn edit(&mut self, number: AccountNumber) -> &mut Record {
+    /// Changes this version's own copy of an account's record, which is made if there is none.
+    pub(crate) fn edit(&mut self, number: AccountNumber, change: impl FnOnce(&mut Record)) {
         let ((segment, row, bit), segments) = (place_of(number), Arc::make_mut(&mut self.0));
         segments.resize(segments.len().max(segment + 1), None);
         let segment =
@@ -98,13 +121,15 @@ impl Records {
             row.places |= bit;
             records.insert(place, Arc::default());
         }
-        Arc::make_mut(&mut records[place])
+        let record = Arc::make_mut(&mut records[place]);
+        change(record);
+        row.tagged = if record.policy.tags_from.is_some() { row.tagged | bit } else { row.tagged & !bit };
     }
 }
 
 impl Extend<(AccountNumber, Record)> for Records {
     fn extend<I: IntoIterator<Item = (AccountNumber, Record)>>(&mut self, records: I) {
-        records.into_iter().for_each(|(number, record)| *self.edit(number) = record);
+        records.into_iter().for_each(|(number, record)| self.edit(number, |old| *old = record));
     }
 }
 

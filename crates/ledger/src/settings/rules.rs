@@ -42,15 +42,15 @@ pub(crate) fn check_sender(
     if adds_record && transfer.fee < needed { Err(Refusal::RecordFeeMissing { needed }) } else { Ok(()) }
 }
 
-/// In a block of this slot. The recipient's record is looked up only if it matters.
+/// In a block of this slot. The recipient's requirement is looked up only if it matters.
 #[inline]
-pub(crate) fn check_tag<'a>(
+pub(crate) fn check_tag(
     transfer: &Transfer,
     slot: Slot,
-    recipient: impl FnOnce() -> Option<&'a Record>,
+    tags_from: impl FnOnce() -> Option<Slot>,
 ) -> Result<(), Refusal> {
     let is_missing = transfer.tag.is_none()
-        && recipient().and_then(|it| it.policy.tags_from).is_some_and(|from| from <= slot)
+        && tags_from().is_some_and(|from| from <= slot)
         && transfer.from != transfer.to;
     if is_missing { Err(Refusal::TagMissing) } else { Ok(()) }
 }
@@ -90,6 +90,6 @@ impl State {
             check_sender((chain.rules(), fees), transfer, *signer, record_of(&transfer.from), sums)?;
             left.ok_or(Refusal::InsufficientFunds)?;
         }
-        check_tag(transfer, Slot(u32::MAX), || record_of(&transfer.to))
+        check_tag(transfer, Slot(u32::MAX), || record_of(&transfer.to)?.policy.tags_from)
     }
 }

@@ -61,13 +61,14 @@ impl Undo {
 
 impl Records {
     pub(crate) fn undo(&mut self, account: AccountNumber, undo: &Undo) {
-        let record = self.edit(account);
-        undo.orders.iter().for_each(|&number| record.used.set(number, false));
-        record.orders = record.orders.wrapping_sub(undo.orders.len() as u64);
-        record.fees = record.fees.wrapping_sub(undo.credit);
-        if let Some(earliest) = undo.earliest.filter(|&(number, _)| number < record.changes) {
-            (record.changes, record.policy) = earliest;
-        }
+        self.edit(account, |record| {
+            undo.orders.iter().for_each(|&number| record.used.set(number, false));
+            record.orders = record.orders.wrapping_sub(undo.orders.len() as u64);
+            record.fees = record.fees.wrapping_sub(undo.credit);
+            if let Some(earliest) = undo.earliest.filter(|&(number, _)| number < record.changes) {
+                (record.changes, record.policy) = earliest;
+            }
+        });
     }
 
     /// Undoes what [`Self::post`] did.

@@ -103,19 +103,18 @@ fn hash_groups(
     records: &Records,
 ) -> Vec<Hash> {
     const GROUP: u32 = 1 << GROUP_LEVEL;
-    let mut hashes = merkle::subtrees(GROUP_LEVEL, contents);
-    // That takes leaves of one length, so the groups that have a longer one are done again, and together too.
-    let groups = hashes.iter_mut().zip(contents.chunks(GROUP as usize)).zip(firsts);
-    let mixed = Vec::from_iter(groups.filter(|&(_, first)| records.has_any(first, GROUP)));
-    if !mixed.is_empty() {
-        let contents = Vec::from_iter(mixed.iter().flat_map(|((_, group), _)| *group).copied());
-        let settings = (0..).step_by(GROUP as usize).zip(&mixed).flat_map(|(start, &(_, first))| {
-            records.settings_from(first, GROUP).map(move |(place, settings)| (start + place, settings))
-        });
-        let roots = (0..GROUP_LEVEL).fold(leaves(&contents, settings), |level, _| merkle::above(&level));
-        mixed.into_iter().zip(roots).for_each(|(((hash, _), _), root)| *hash = root);
+    let firsts = Vec::from_iter(firsts.take(contents.len().div_ceil(GROUP as usize)));
+    if !firsts.iter().any(|&first| records.has_any(first, GROUP)) {
+        return merkle::subtrees(GROUP_LEVEL, contents);
     }
-    hashes
+    // That takes leaves of one length. Here the records are asked for first, and come while the short leaves are hashed.
+    let of_group =
+        |(start, &first)| records.of_group(first, GROUP).map(move |(place, record)| (start + place, record));
+    let found = Vec::from_iter((0..).step_by(GROUP as usize).zip(&firsts).flat_map(of_group));
+    found.iter().for_each(|&(_, record)| prefetch(record));
+    let settings =
+        found.into_iter().filter(|(_, it)| it.changes > 0).map(|(place, it)| (place, it.settings()));
+    (0..GROUP_LEVEL).fold(leaves(contents, settings), |level, _| merkle::above(&level))
 }
 
 impl Span {
