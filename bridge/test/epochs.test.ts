@@ -86,15 +86,22 @@ test("B240: a bridge that is deployed after a handover pays each deposit once, w
   assert.equal(await run("refunds", ...urls, "--file", path("relay.json")), "id,to,amount");
 
   const advice = () =>
-    command(["check", env.BRIDGE_TX!, ...urls, ...terms], env).then(({ stderr }) => /no tag/.test(stderr), String);
+    command(["check", env.BRIDGE_TX!, ...urls, ...terms], env).then(
+      ({ stderr }) => /no tag/.test(stderr),
+      String,
+    );
   await until(async () => (await advice()) === true);
   const node = ["--node", urls[0]!, "--genesis", path("net/genesis.json")];
   execFileSync(TESSEL, ["account", "set", "--from", "dev:1", "--require-tag", ...node]);
   await until(async () => (await advice()) === false);
-  const untagged = spawnSync(TESSEL, ["send", "--from", "dev:6", "--to", "dev:1", "--amount", "10", ...node], {
-    encoding: "utf8",
-    env: { ...process.env, HOME: path("net"), XDG_STATE_HOME: path("net") },
-  });
+  const untagged = spawnSync(
+    TESSEL,
+    ["send", "--from", "dev:6", "--to", "dev:1", "--amount", "10", ...node],
+    {
+      encoding: "utf8",
+      env: { ...process.env, HOME: path("net"), XDG_STATE_HOME: path("net") },
+    },
+  );
   assert.match(untagged.stdout + untagged.stderr, /tag_missing/);
   await depositBy(client, 7, 10_000, tag);
   await minted(11_111n);
