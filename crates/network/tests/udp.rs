@@ -72,6 +72,24 @@ fn short_and_long_messages_reach_every_peer() {
     assert_eq!(ends[1].transport.counters().invalid_datagrams.get(), 3);
 }
 
+#[test]
+fn a_standby_that_begins_a_run_is_heard_at_once_and_as_another_run() {
+    let standby = End::start(&chain("a", 3), 0, 0);
+    let ends = network(3);
+    standby.transport.set_address(ValidatorId(1), ends[1].socket.local_addr().unwrap());
+    let run_of = |end: &End| {
+        end.transport.send(vec![ValidatorId(1)], Priority::Urgent, Purpose::Own, noise(9, 0).into());
+        ends[1].deliveries.recv_timeout(PATIENCE).unwrap().run
+    };
+    // It started before the active node, so its own numbers would pass for replays.
+    run_of(&ends[0]);
+    let runs = [(); 2].map(|()| {
+        standby.transport.begin_run();
+        run_of(&standby)
+    });
+    assert_ne!(runs[0], runs[1]);
+}
+
 /// Validator 1 hears at its address, and validator 2 has named a bystander's.
 #[test]
 fn answers_go_on_only_to_an_address_that_shows_that_it_hears() {

@@ -8,6 +8,7 @@
 //!
 //! The first shows that the validator is there now. So announcements need no order, and an old one, a wrong clock, an empty
 //! disk or a bystander's address changes nothing. By the second, a key that runs twice stays with the copy that came first.
+//! A remote signer's [`Takeover`] stands in for the second.
 //!
 //! Whoever gets no answer asks others for the silent peer's announcement, and greets it there. It also greets the other
 //! addresses of that peer's name, and moves to one of those by the same two rules.
@@ -16,6 +17,7 @@ mod former;
 mod listing;
 mod note;
 mod sounding;
+mod takeover;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -29,6 +31,8 @@ pub use self::note::{Announcement, NOTE_BYTES};
 use self::note::{Greeting, Note};
 use self::sounding::Panel;
 pub use self::sounding::Sounded;
+pub use self::takeover::Takeover;
+use self::takeover::{Duty, Succession, TAKEOVERS_PER_TICK};
 use crate::Release;
 
 /// How often to call [`Directory::tick`].
@@ -55,6 +59,8 @@ pub enum Effect {
     Call { to: ValidatorId, address: SocketAddr },
     /// All else for `peer` goes here from now on.
     Route { peer: ValidatorId, address: SocketAddr },
+    /// That address has just sent a token back, so answers may go there at once.
+    Credit { peer: ValidatorId, address: SocketAddr },
 }
 
 /// What is known of a peer.
@@ -99,6 +105,7 @@ struct Peer {
     /// The secrets behind the tokens for other addresses, and for its present one. Each serves for one answer.
     salts: [u64; 2],
     claim: Option<Claim>,
+    succession: Succession,
     greet_at: Instant,
     /// Greetings since it last answered, and since it last answered that it sends here.
     unanswered: u32,
@@ -118,6 +125,7 @@ impl Peer {
             owes_echo: false,
             salts: rand::random(),
             claim: None,
+            succession: Succession::default(),
             // In a fixed order, validators that start together would all greet the same peer.
             greet_at: now + Duration::from_nanos(rand::random_range(0..1_000_000)),
             unanswered: 0,
@@ -147,6 +155,8 @@ pub struct Directory {
     unplaced: Whereabouts,
     call_at: Instant,
     panel: Panel,
+    duty: Option<Duty>,
+    takeovers_left: u32,
     effects: Vec<Effect>,
 }
 
@@ -170,6 +180,8 @@ impl Directory {
             unplaced: Vec::new(),
             call_at: now,
             panel: Panel::new(),
+            duty: None,
+            takeovers_left: TAKEOVERS_PER_TICK,
             effects: Vec::new(),
         }
     }
@@ -201,11 +213,6 @@ impl Directory {
     /// Gives this validator an address to announce, unless it has one.
     pub fn announce(&mut self, sign: impl FnOnce() -> Option<Announcement>) {
         self.announcement = self.announcement.or_else(sign);
-    }
-
-    /// Greets every peer as at a start.
-    pub fn greet_everyone(&mut self, now: Instant) {
-        self.peers.iter_mut().for_each(|peer| (peer.greet_at, peer.unsettled) = (Peer::new(now).greet_at, 0));
     }
 
     /// Another address than its own, if a third or more of the validators send this one's messages there.
@@ -242,35 +249,44 @@ impl Directory {
 
     pub fn tick(&mut self, now: Instant) {
         self.call_former_addresses(now);
+        self.takeovers_left = TAKEOVERS_PER_TICK;
+        self.follow_takeovers(now);
         let mut due: Vec<_> = self.chain.validators().filter(|&id| id != self.me).collect();
         due.iter().for_each(|&id| self.try_claim(id, now));
         due.retain(|id| self.peers[id.index()].greet_at <= now);
         due.sort_by_key(|id| self.peers[id.index()].greet_at);
-        for id in due.into_iter().take(GREETINGS_PER_TICK) {
-            self.challenge(id);
-            if self.peers[id.index()].unanswered > 0 {
-                self.ask_after(id);
-                self.try_named(id, None);
-            }
-            let peer = &mut self.peers[id.index()];
-            (peer.unanswered, peer.unsettled) = (peer.unanswered + 1, peer.unsettled + 1);
-            peer.greet_at = now + Duration::from_secs(1 << peer.unsettled.min(8)).min(LONGEST_RETRY);
+        due.into_iter().take(GREETINGS_PER_TICK).for_each(|id| self.greet_in_turn(id, now));
+    }
+
+    fn greet_in_turn(&mut self, id: ValidatorId, now: Instant) {
+        self.show_takeover(id);
+        self.challenge(id);
+        if self.peers[id.index()].unanswered > 0 {
+            self.ask_after(id);
+            self.try_named(id, None);
         }
+        let peer = &mut self.peers[id.index()];
+        (peer.unanswered, peer.unsettled) = (peer.unanswered + 1, peer.unsettled + 1);
+        peer.greet_at = now + Duration::from_secs(1 << peer.unsettled.min(8)).min(LONGEST_RETRY);
+    }
+
+    /// `number` is that of the takeover that decided it, or zero.
+    fn grant(&mut self, id: ValidatorId, claim: &Claim, number: u64) {
+        if claim.announcement.is_none() && self.peers[id.index()].named.contains(&claim.address) {
+            self.change(id, |entry| (entry.listed, entry.announced) = (Some(claim.address), None));
+        } else if !self.adopt(id, claim.announcement) {
+            return;
+        }
+        tracing::info!(peer = %id, address = %claim.address, "a peer has moved");
+        self.note_moved(id, number);
+        self.effects.extend((number > 0).then_some(Effect::Credit { peer: id, address: claim.address }));
+        self.challenge(id);
     }
 
     fn try_claim(&mut self, id: ValidatorId, now: Instant) {
         let peer = &mut self.peers[id.index()];
         if let Some(claim) = peer.claim.take_if(|claim| claim.until <= now) {
-            let has_moved = if claim.announcement.is_none() && peer.named.contains(&claim.address) {
-                self.change(id, |entry| (entry.listed, entry.announced) = (Some(claim.address), None));
-                true
-            } else {
-                self.adopt(id, claim.announcement)
-            };
-            if has_moved {
-                tracing::info!(peer = %id, address = %claim.address, "a peer has moved");
-                self.challenge(id);
-            }
+            self.grant(id, &claim, 0);
         } else if let Some(claim) = peer.claim.as_mut().filter(|claim| claim.challenge_at <= now) {
             claim.challenge_at = now + CHALLENGE_GAP;
             self.challenge(id);
@@ -329,7 +345,11 @@ impl Directory {
             Some(Note::Sounding(token)) => {
                 self.panel.respond(token, now).into_iter().for_each(|it| self.tell(from, &Note::Response(it)))
             }
-            Some(Note::Response(response)) => self.panel.on_response(from, response, now),
+            Some(Note::Response(response)) => {
+                self.note_answer(true);
+                self.panel.on_response(from, response, now);
+            }
+            Some(Note::Takeover(takeover)) => self.on_takeover(from, takeover),
             None => {}
         }
     }
@@ -374,6 +394,12 @@ impl Directory {
             if may_be_elsewhere {
                 self.try_named(from, token);
             }
+        }
+        if proved.is_some() {
+            self.note_answer(false);
+        }
+        if self.peers[from.index()].claim.is_some() {
+            self.follow_takeovers(now);
         }
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Chain, Signature, SigningKey, Time, ValidatorId, encode};
 
+use super::Takeover;
 use crate::Release;
 
 /// Every note is padded to this, so no answer is longer than its question. A later release may put more in the padding.
@@ -60,6 +61,7 @@ pub(super) enum Note {
     /// A token to be sent back at once. A release that does not know this ignores it.
     Sounding(u64),
     Response(Response),
+    Takeover(Takeover),
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -82,7 +84,7 @@ impl Note {
         let is_sound = |it: &Announcement| Announcement::can_name(it.address);
         match &note {
             Self::Greeting(it) => it.release.is_printable() && it.announcement.iter().all(is_sound),
-            Self::Where(_) | Self::Sounding(_) | Self::Response(_) => true,
+            Self::Where(_) | Self::Sounding(_) | Self::Response(_) | Self::Takeover(_) => true,
             Self::There(_, announcement) => is_sound(announcement),
         }
         .then_some(note)

@@ -12,7 +12,7 @@ use super::Directory;
 use super::note::{Note, Response};
 
 const PANEL: usize = 6;
-/// For each of the panel. A peer takes four notes a second from another.
+/// For each of the panel. A peer takes ten notes a second from another.
 const SOUND_EVERY: Duration = Duration::from_secs(2);
 /// A minute's worth.
 const KEPT_SOUNDINGS: usize = 30;
@@ -101,7 +101,7 @@ impl Panel {
 }
 
 impl Directory {
-    /// Call it at each tick. It sends three notes a second at most, however many peers there are.
+    /// Call it at each tick. It sends three notes a second at most, however many peers there are, and ten more after a takeover.
     pub fn sound(&mut self, now: Instant, clock: Time) {
         let mut members = std::mem::take(&mut self.panel.members);
         members.retain(|it| self.chain.members().contains(it.id) && it.missed() < MISSED_IN_A_ROW);
@@ -116,6 +116,9 @@ impl Directory {
             soundings.drain(..soundings.len().saturating_sub(KEPT_SOUNDINGS - 1));
             soundings.push_back(Sounding { token, sent: now, answer: None });
             self.tell(*id, &Note::Sounding(token));
+        }
+        if let Some(id) = self.keep_in_touch(&Vec::from_iter(members.iter().map(|it| it.id))) {
+            self.tell(id, &Note::Sounding(0));
         }
         (self.panel.members, self.panel.clock) = (members, Some((clock, now)));
     }

@@ -79,27 +79,26 @@ impl Network {
     }
 
     fn run(&mut self, seconds: u32) {
-        for _ in 0..10 * seconds {
-            self.now += TICK;
-            while let Some(sent) = self.sent.get(self.delivered).filter(|it| it.at + self.delay <= self.now) {
-                if let Some(node) = self.nodes.get_mut(&sent.port).filter(|node| node.me == sent.to) {
-                    node.receive(sent.from, &sent.note, self.now);
-                }
-                self.delivered += 1;
+        (0..10 * seconds).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now += TICK;
+        while let Some(sent) = self.sent.get(self.delivered).filter(|it| it.at + self.delay <= self.now) {
+            if let Some(node) = self.nodes.get_mut(&sent.port).filter(|node| node.me == sent.to) {
+                node.receive(sent.from, &sent.note, self.now);
             }
-            for node in self.nodes.values_mut() {
-                node.tick(self.now);
-                for effect in node.take_effects() {
-                    match effect {
-                        Effect::Route { .. } => self.routes += 1,
-                        Effect::Call { address, .. } => self.calls.push((self.now, node.me, address.port())),
-                        Effect::Send { to, address, note } => self.sent.push(Sent {
-                            at: self.now,
-                            from: node.me,
-                            to,
-                            port: address.port(),
-                            note,
-                        }),
+            self.delivered += 1;
+        }
+        for node in self.nodes.values_mut() {
+            node.tick(self.now);
+            for effect in node.take_effects() {
+                match effect {
+                    Effect::Route { .. } => self.routes += 1,
+                    Effect::Credit { .. } => {}
+                    Effect::Call { address, .. } => self.calls.push((self.now, node.me, address.port())),
+                    Effect::Send { to, address, note } => {
+                        self.sent.push(Sent { at: self.now, from: node.me, to, port: address.port(), note })
                     }
                 }
             }
@@ -398,3 +397,4 @@ fn b1342_a_peer_stays_where_it_answers_though_its_name_turns_or_a_copy_runs_at_a
 }
 
 mod sounding;
+mod takeover;

@@ -97,6 +97,13 @@ impl Paths {
         }
     }
 
+    /// The directory's own token has come back from there.
+    pub fn on_proved(&mut self, peer: ValidatorId, address: SocketAddr) {
+        if let Some(token) = self.path(peer).filter(|path| path.address == address).map(|path| path.token) {
+            self.on_echo(peer, token);
+        }
+    }
+
     fn path(&mut self, peer: ValidatorId) -> Option<&mut Path> {
         self.0.get_mut(peer.index())?.as_mut()
     }

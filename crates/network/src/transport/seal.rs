@@ -53,7 +53,7 @@ struct Link {
 /// One validator's keys for every other, during one run.
 pub struct Seals {
     me: ValidatorId,
-    run: [u8; 8],
+    run: AtomicU64,
     version: u8,
     secret: NetworkSecret,
     /// This validator's vote key, and which of its network key's [`variants`] the chain knows it by.
@@ -106,8 +106,7 @@ impl Seals {
         clock_us: u64,
         is_peer: impl Fn(ValidatorId) -> bool,
     ) -> Self {
-        let (mut run, version, secret) = (rand::random::<[u8; 8]>(), Versions::OWN.writes, secret.clone());
-        run[5..].copy_from_slice(&[NAMES_CHAIN, chain.id().0[0], chain.id().0[1]]);
+        let (run, version, secret) = (draw_run(chain).into(), Versions::OWN.writes, secret.clone());
         let variant =
             chain.peers().get(me).and_then(|own| Some((own.vote_key, own.variant_of(secret.public())?)));
         let seals = Self {
@@ -183,7 +182,7 @@ impl Seals {
     /// `None` if the run names no chain.
     pub(super) fn is_of_this_chain(&self, run: u64) -> Option<bool> {
         let run = run.to_le_bytes();
-        (run[5] == NAMES_CHAIN).then(|| run[6..] == self.run[6..])
+        (run[5] == NAMES_CHAIN).then(|| run[6..] == self.run.load(Relaxed).to_le_bytes()[6..])
     }
 
     fn link<T>(&self, peer: ValidatorId, read: impl FnOnce(&Link) -> T) -> Option<T> {
@@ -223,7 +222,7 @@ impl Seals {
     fn header(&self, sequence: u64) -> [u8; HEADER_BYTES] {
         let mut header = [self.version; HEADER_BYTES];
         header[..2].copy_from_slice(&self.me.0.to_le_bytes());
-        header[2..SEQUENCE_AT].copy_from_slice(&self.run);
+        header[2..SEQUENCE_AT].copy_from_slice(&self.run.load(Relaxed).to_le_bytes());
         header[SEQUENCE_AT..17].copy_from_slice(&sequence.to_le_bytes()[..7]);
         header
     }
@@ -265,10 +264,20 @@ impl Seals {
         self.link(peer, |it| it.is_narrow.store(width == Width::Narrow, Relaxed));
     }
 
+    pub(super) fn draw_new_run(&self) {
+        self.run.store(draw_run(&self.chain.read()), Relaxed);
+    }
+
     /// Makes every later datagram to `peer` newer than `sequence`.
     pub(super) fn skip_past(&self, peer: ValidatorId, sequence: u64) {
         self.link(peer, |it| it.next_sequence.fetch_max(sequence.min(MAX_SKIP) + 1, Relaxed));
     }
+}
+
+fn draw_run(chain: &Chain) -> u64 {
+    let mut run = rand::random::<[u8; 8]>();
+    run[5..].copy_from_slice(&[NAMES_CHAIN, chain.id().0[0], chain.id().0[1]]);
+    u64::from_le_bytes(run)
 }
 
 /// The frame. A datagram that does not open is spoilt but for its header.

@@ -83,6 +83,9 @@ struct Shared {
     queued: Condvar,
     /// See [`Sender::set_eager`].
     is_eager: AtomicBool,
+    /// A new run is to be drawn before anything more leaves the outbox. It changes only under that one's lock.
+    owes_new_run: AtomicBool,
+    mbit_s: u32,
     stopping: AtomicBool,
 }
 
@@ -98,8 +101,7 @@ impl Transport {
         let Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver } = setup;
         socket::enlarge_send_buffer(&socket);
         let listener = Listener::new(socket);
-        let clock_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-        let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
+        let seals = Arc::new(Seals::new(chain, me, secret, clock_us()));
         let shared = Arc::new(Shared {
             rate: Mutex::new(Rate::of(chain)),
             paths: Mutex::new(Paths::new(chain.peers().width())),
@@ -110,6 +112,8 @@ impl Transport {
             highest_stranger: Mutex::default(),
             queued: Condvar::new(),
             is_eager: AtomicBool::new(false),
+            owes_new_run: AtomicBool::new(false),
+            mbit_s,
             stopping: AtomicBool::new(false),
             seals,
             counters,
@@ -138,9 +142,24 @@ impl Transport {
         self.shared.seals.admit(chain, |_| true);
     }
 
+    /// Goes on as after a restart: what waits is dropped, and all that follows is of another run. It is also numbered
+    /// from the clock, and so above whatever another node with this key has sent.
+    pub fn begin_run(&self) {
+        let Shared { outbox, seals, owes_new_run, mbit_s, .. } = &*self.shared;
+        let (mut outbox, width, clock_us) = (outbox.lock(), seals.validators(), clock_us());
+        *outbox = Outbox::new(width, *mbit_s, Instant::now());
+        (0..width as u16).for_each(|peer| seals.skip_past(ValidatorId(peer), clock_us));
+        owes_new_run.store(true, Relaxed);
+    }
+
     /// Nothing is sent to a peer until it has an address.
     pub fn set_address(&self, peer: ValidatorId, address: SocketAddr) {
         self.shared.paths.lock().set_address(peer, address, Instant::now());
+    }
+
+    /// See [`Effect::Credit`](crate::directory::Effect::Credit).
+    pub fn credit(&self, peer: ValidatorId, address: SocketAddr) {
+        self.shared.paths.lock().on_proved(peer, address);
     }
 
     /// Queues a message for these peers in turn, or drops it if it is too long, too much is waiting, or its asker has had its ration.
@@ -182,6 +201,10 @@ impl Transport {
     pub fn counters(&self) -> &Arc<Counters> {
         &self.shared.counters
     }
+}
+
+fn clock_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
 }
 
 fn joined(chain: &Chain) -> BTreeSet<ValidatorId> {
@@ -292,6 +315,9 @@ impl Shared {
     /// A batch of frames, or none after waiting for some, until the `alarm` at most.
     fn due_frames(&self, alarm: Option<Instant>) -> Vec<Departure<Outgoing>> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
+        if self.owes_new_run.swap(false, Relaxed) {
+            self.seals.draw_new_run();
+        }
         let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
         if frames.is_empty() && self.notes.lock().is_empty() {
             let pause = outbox.pause(now).unwrap_or(IDLE_TIMEOUT);

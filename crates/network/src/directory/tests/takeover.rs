@@ -1,0 +1,92 @@
+use super::*;
+
+impl Network {
+    /// A second node of validator 0, while the first goes on answering.
+    fn take_over(&mut self, port: u16, key: u16, number: u64) {
+        if !self.nodes.contains_key(&port) {
+            self.start(0, port, Some(self.signed(0, port)));
+        }
+        let takeover = Takeover::sign(&self.chain, &fixture::key(key), number, at(port)).unwrap();
+        self.nodes.get_mut(&port).unwrap().take_over(takeover, self.now);
+    }
+
+    fn sound_for(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            self.nodes.values_mut().for_each(|node| node.sound(self.now, tessel_protocol::Time(0)));
+            self.step();
+        }
+    }
+}
+
+#[test]
+fn a_takeover_is_told_to_all_at_once_and_moves_them_though_the_old_node_answers() {
+    let chain = fixture::chain(1_200);
+    let announcement = Announcement::sign(&chain, &fixture::key(0), at(100));
+    let mut node =
+        Directory::new(Arc::clone(&chain), ValidatorId(0), release("new"), announcement, Instant::now());
+    chain.validators().for_each(|peer| node.list(peer, at(peer.0 + 1)));
+    node.take_effects();
+    node.take_over(Takeover::sign(&chain, &fixture::key(0), 1, at(100)).unwrap(), Instant::now());
+    assert_eq!(node.take_effects().len(), 2 * 1_199);
+
+    let mut network = Network::of_four();
+    for (port, number) in [(100, 5), (200, 6), (100, 7)] {
+        network.take_over(port, 0, number);
+        let began = network.now;
+        while !network.nodes.get_mut(&port).unwrap().is_followed(network.now) {
+            network.step();
+        }
+        assert_eq!(network.ports_of(0), [port; 3]);
+        assert!(network.now <= began + 6 * TICK);
+    }
+}
+
+#[test]
+fn an_earlier_or_forged_takeover_moves_nobody_while_the_present_node_answers() {
+    let mut network = Network::of_four();
+    network.take_over(100, 0, 5);
+    network.run(1);
+    for (key, number) in [(0, 4), (0, 5), (1, 9)] {
+        network.take_over(200, key, number);
+        network.run(20);
+        assert_eq!(network.ports_of(0), [100; 3]);
+    }
+}
+
+#[test]
+fn a_takeover_moves_nobody_to_a_bystander() {
+    let mut network = Network::of_four();
+    network.start(0, 100, Some(network.signed(0, BYSTANDER)));
+    let takeover = Takeover::sign(&network.chain, &fixture::key(0), 5, at(BYSTANDER)).unwrap();
+    network.nodes.get_mut(&100).unwrap().take_over(takeover, network.now);
+    network.run(20);
+    assert_eq!(network.ports_of(0), [1; 3]);
+}
+
+#[test]
+fn after_the_signers_numbers_have_gone_back_only_one_move_takes_the_contest() {
+    let mut network = Network::of_four();
+    network.take_over(100, 0, u64::MAX);
+    network.run(1);
+    network.nodes.remove(&100);
+    network.take_over(200, 0, 5);
+    network.run(7);
+    assert_eq!(network.ports_of(0), [200; 3]);
+    network.take_over(100, 0, 6);
+    network.run(1);
+    assert_eq!(network.ports_of(0), [100; 3]);
+}
+
+#[test]
+fn a_node_that_has_taken_over_notices_a_cut_within_a_second() {
+    let mut network = Network::of_four();
+    network.take_over(100, 0, 5);
+    network.nodes.remove(&2);
+    for _ in 0..100 {
+        network.sound_for(1);
+        assert!(!network.nodes[&100].is_unheard());
+    }
+    network.nodes.retain(|&port, _| port == 100);
+    network.sound_for(9);
+    assert!(network.nodes[&100].is_unheard());
+}
