@@ -32,7 +32,8 @@ groups:
 
       - alert: TesselNotVoting
         expr: >-
-          increase(tessel_votes_signed_total[2m]) == 0 and on (instance) tessel_is_validator == 1
+          increase(tessel_votes_signed_total[2m]) == 0
+          and on (instance) (tessel_is_validator == 1 or on (instance) tessel_signer{state="unreachable"} == 1)
           unless on (instance) (tessel_own_votes{state="no_quorum"} == 1 or tessel_phase{phase="halted"} == 1)
         for: 3m
         labels: {severity: critical}

@@ -3,8 +3,8 @@
 (* for anything, and may not know that its session is over. The signer may  *)
 (* restart or lose its disk. A vote is one number here, with a branch, and  *)
 (* a store is the highest such number that it covers (S7 to S10). Old disks *)
-(* are left to Restarts.tla, since every session begins with L12. Like      *)
-(* Mirror.tla, this stands alone.                                           *)
+(* are left to Freshness.tla. To its peers each session is another run, as  *)
+(* Witnesses.tla needs. Like Mirror.tla, this stands alone.                 *)
 EXTENDS Rules
 
 CONSTANTS Nodes, Most, Epochs

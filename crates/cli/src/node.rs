@@ -10,9 +10,12 @@ use tessel_client::Endpoint;
 use tessel_node::config::{CONFIG_FILE, FollowerConfig, KEY_FILE, LogFormat};
 use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
+use tessel_node::remote::NodeKey;
 use tessel_node::{Config, Hooks, Keys};
 
 use crate::printout::{Format, Printout};
+
+const NODE_KEY_FILE: &str = "node.key";
 
 /// Write the config.toml of a validator, or of a follower, which verifies and serves but does not vote.
 #[derive(clap::Args)]
@@ -36,6 +39,9 @@ pub struct Init {
     /// that follows them while its key has no seat.
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
+    /// Be a node of the remote signer that listens there. The folder holds node.key, from `tessel signer admit`.
+    #[arg(long, value_name = "HOST:PORT", requires = "follow", conflicts_with = "address")]
+    signer: Option<String>,
     /// Keep every block's transfers for ever.
     // It sets `Config::archive`, which says what that gains and costs. See journal/95.
     #[arg(long)]
@@ -43,7 +49,7 @@ pub struct Init {
 }
 
 impl Init {
-    pub fn run(self) -> Result<Printout> {
+    pub fn run(mut self) -> Result<Printout> {
         let network = fs::canonicalize(&self.network)
             .with_context(|| format!("cannot open {}", self.network.display()))?;
         let chain = Arc::new(founding::read_chain(&network.join(GENESIS_FILE))?);
@@ -53,6 +59,19 @@ impl Init {
             .iter()
             .try_for_each(|url| Endpoint::from_address(url, None).map(drop))
             .context("--follow")?;
+        if let Some(signer) = self.signer.take() {
+            self.address =
+                Some(NodeKey::read(&self.home.join(NODE_KEY_FILE), chain.id())?.announcement.address);
+            let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
+            let udp = self.udp.map_or_else(|| self.usual_udp(&peers, 0), Ok)?;
+            let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
+            config.follower = Some(FollowerConfig { upstreams: self.follow });
+            if let Some(validator) = &mut config.validator {
+                (validator.key, validator.signer) = (NODE_KEY_FILE.into(), Some(signer));
+            }
+            config.write(&self.home)?;
+            return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
+        }
         if !self.follow.is_empty() && self.address.or(self.udp).is_none() {
             Config { archive: self.archive, ..Config::follower(&network, self.follow, self.http) }
                 .write(&self.home)?;

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_client::{CURRENT_WITHIN_SLOTS, PendingChange, READY_WITHIN_SLOTS, Release, Upgrades, Validators};
 use tessel_client::{Earnings, Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem, Readings};
+use tessel_client::{SignerState, SignerStatus};
 use tessel_protocol::{Chain, Rules, ValidatorId};
 
 use crate::printout::Printout;
@@ -51,11 +52,11 @@ impl Arguments {
         };
 
         let NodeStatus { name, phase, validators, quorum, slot, height, known_height, .. } = &status;
-        let role = status
-            .validator
-            .map_or(if seats.is_some() { "follower, with no seat" } else { "follower" }.into(), |me| {
-                format!("validator {}", named(chain, me))
-            });
+        let role = match (status.validator, status.signer) {
+            (Some(me), _) => format!("validator {}", named(chain, me)),
+            (None, Some(signer)) if signer.state != SignerState::Active => "standby".into(),
+            (None, _) => if seats.is_some() { "follower, with no seat" } else { "follower" }.into(),
+        };
         let detail = status.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
         let mut lines = vec![
             format!("state      {verdict}"),
@@ -72,6 +73,7 @@ impl Arguments {
                 self.names(chain, status.convicted.iter().copied()).unwrap_or("0".into())
             ),
         ];
+        lines.extend(status.signer.map(|signer| format!("signer     {}", signer_words(signer))));
         lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
         lines.extend(status.earnings.map(|it| format!("earnings   {}", earnings(it))));
         lines.extend(status.slow.as_ref().map(|slow| format!("slow       {}", slow.advice)));
@@ -169,10 +171,21 @@ pub fn named(chain: &Chain, validator: ValidatorId) -> String {
     format!("#{validator} {:?}", entry.map_or("", |entry| &entry.name))
 }
 
+fn signer_words(SignerStatus { state, standbys }: SignerStatus) -> String {
+    match state {
+        SignerState::Active => format!("remote, and serves this node; standbys: {standbys}"),
+        SignerState::Standby => "remote, and serves another node; this one is ready to take over".into(),
+        SignerState::Unreachable => {
+            "remote, and does not answer: check that it runs, and has admitted this node".into()
+        }
+    }
+}
+
 fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
     match status.phase {
         Phase::Halted => (5, "HALTED on a fork. Credit nothing".into()),
         _ if let Some(trouble) = &status.seat_trouble => (3, format!("ACT NOW: {trouble}")),
+        _ if status.signer.is_some_and(|it| it.state == SignerState::Unreachable) => (3, "NO SIGNER".into()),
         Phase::Starting | Phase::CatchingUp => (3, "NOT SERVING yet".into()),
         _ if !status.is_finalizing() => why_not_finalizing(status),
         Phase::Waiting => (3, "NOT VOTING, though the chain is finalizing".into()),

@@ -115,7 +115,7 @@ pub(crate) fn write_stamp(stamp: Hash) -> Vec<u8> {
 }
 
 /// A body's stamp, if it has one, and what follows.
-pub(crate) fn split_stamp(body: &[u8]) -> (Option<Hash>, &[u8]) {
+pub fn split_stamp(body: &[u8]) -> (Option<Hash>, &[u8]) {
     let stamped = body.strip_prefix(&STAMP_MARK).and_then(<[u8]>::split_first_chunk);
     stamped.map_or((None, body), |(stamp, transfers)| (Some(Hash(*stamp)), transfers))
 }

@@ -36,7 +36,7 @@ pub use addresses::Addresses;
 pub use balances::Balances;
 pub use batch::{Batch, Entry, Unreadable};
 pub use chunk::{Chunk, Page, Subtree};
-pub use compact::{STAMP_BYTES, body_lengths, operations, record_length};
+pub use compact::{STAMP_BYTES, body_lengths, operations, record_length, split_stamp};
 pub use draft::{Draft, Executed};
 pub use excerpt::{GROUP_TRANSFERS, Guide, positions_naming};
 pub use loading::BATCH_ACCOUNTS;

@@ -36,6 +36,13 @@ pub enum Answer {
     Sure(Marks),
 }
 
+impl Request {
+    /// Whether it speaks of the node's own start or challenges. A remote signer draws a challenge of its own instead.
+    pub(crate) fn rests_on_the_nodes_run(&self) -> bool {
+        matches!(self, Self::NoteHeld(_) | Self::NoteWitness(_) | Self::Cross(_) | Self::StandBy(_))
+    }
+}
+
 impl Signer {
     /// Believes whoever asks. A [`Service`](crate::remote::Service) checks first what it need not believe.
     pub(crate) fn serve(&mut self, request: Request) -> Result<Answer, SignerError> {

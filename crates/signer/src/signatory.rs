@@ -57,7 +57,7 @@ impl Signatory {
     /// one. So the caller must [enter](Self::enter) its epoch, and start as after a restart (L12).
     pub fn take_up_session(&mut self) -> bool {
         let Place::Remote(client) = &mut self.place else { return false };
-        client.take_up_session() && client.order(&self.chain, Order::Look, &mut self.view).is_ok()
+        client.take_up_session(&self.chain, &mut self.view)
     }
 
     /// Whether no other node has had anything signed, up to a moment within this call.

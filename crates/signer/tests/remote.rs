@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tessel_protocol::fixture::{self, Credulous, checkpoint, finalize, justify};
-use tessel_protocol::{Chain, Handover, Marks, Parameters, Round, Statement, ValidatorId, Vote};
-use tessel_signer::remote::{Call, Ending, Errand, Order, Pulse, Reply, Served, Service, Session};
+use tessel_protocol::{Chain, Handover, Hash, Marks, Parameters, Round, Statement, ValidatorId, Vote};
+use tessel_signer::remote::{
+    Call, Ending, Errand, Notice, Order, Proof, Pulse, Reply, Served, Service, Session,
+};
 use tessel_signer::{Answer, Assurance, MemoryMedium, Request, Signer};
 
 const ME: ValidatorId = ValidatorId(0);
@@ -14,7 +16,6 @@ struct Rig {
     service: Service,
     chain: Arc<Chain>,
     disk: MemoryMedium,
-    run: u64,
 }
 
 fn genesis() -> Arc<Chain> {
@@ -26,33 +27,52 @@ fn open(chain: &Arc<Chain>, disk: &MemoryMedium) -> Signer {
         .unwrap()
 }
 
+/// Here the challenge itself stands for the way from it to a block.
+fn serving(signer: Signer) -> Service {
+    Service::new(signer, || Hash(rand::random()), |_, _, challenge, stamping| challenge.0 == stamping)
+}
+
 fn closing(chain: &Chain, round: u32) -> Handover {
     fixture::handover(chain, fixture::header(chain, None, round), chain.next_terms(), 0)
 }
 
 impl Rig {
-    fn on(chain: Arc<Chain>, has_record: bool, may_rejoin: bool) -> Self {
+    fn on(chain: Arc<Chain>, has_record: bool) -> Self {
         let disk = MemoryMedium::default();
         let mut signer = open(&chain, &disk);
         if has_record {
             signer.found().unwrap();
         }
-        Self { service: Service::new(signer, 0, may_rejoin), chain, disk, run: 0 }
+        Self { service: serving(signer), chain, disk }
     }
 
     fn founded() -> Self {
-        Self::on(genesis(), true, false)
+        Self::on(genesis(), true)
     }
 
     /// With no mirror, as after a reboot.
     fn restart(&mut self) {
-        self.run += 1 << 32;
-        self.service = Service::new(open(&self.chain, &self.disk), self.run, false);
+        self.service = serving(open(&self.chain, &self.disk));
     }
 
     fn pulse(&mut self, node: u64, pulse: Pulse) -> Option<Session> {
-        let Ok(Reply::Session(session)) = self.service.handle(node, Call::Pulse(pulse)) else { panic!() };
-        session
+        self.call(node, Call::Pulse(pulse)).session
+    }
+
+    fn call(&mut self, node: u64, call: Call) -> Notice {
+        let Ok(Reply::Notice(notice)) = self.service.handle(node, call) else { panic!() };
+        notice
+    }
+
+    /// A block of this round, and a certificate of that one.
+    fn proof(&mut self, chain: &Chain, round: u32, later: u32) -> Proof {
+        let challenge = self.call(0, Call::Pulse(Pulse::default())).challenge.unwrap_or(Hash::ZERO);
+        let block = fixture::feed_block(chain, &[fixture::header(chain, None, round)]).finality;
+        Proof { block, stamping: challenge.0.into(), later: Some(fixture::quorum(chain, finalize(later, 0))) }
+    }
+
+    fn prove(&mut self, proof: &Proof) -> bool {
+        self.call(0, Call::Prove(proof.clone().into())).challenge.is_none()
     }
 
     fn seize(&mut self, node: u64) -> Session {
@@ -112,10 +132,44 @@ fn a_standby_takes_over_only_from_a_node_that_is_silent_behind_or_unheard() {
     };
     let unheard = |beat| Some(Pulse { is_unheard: true, ..at(beat) });
     assert_eq!(pulses_until_it_does(&|beat| Some(at(beat)), &|beat| at(beat + 3)), None);
-    assert_eq!(pulses_until_it_does(&|_| None, &at), Some(10));
-    assert_eq!(pulses_until_it_does(&|beat| Some(at(beat.min(300))), &at), Some(311));
-    assert_eq!(pulses_until_it_does(&unheard, &at), Some(200), "peers need time to move");
-    assert_eq!(pulses_until_it_does(&|_| unheard(5), &|_| at(5)), None, "the whole chain stands");
+    assert_eq!(pulses_until_it_does(&|_| None, &at), Some(20));
+    assert_eq!(pulses_until_it_does(&|beat| Some(at(beat.min(300))), &at), Some(307));
+    assert_eq!(pulses_until_it_does(&unheard, &at), Some(80), "peers need time to move");
+    assert_eq!(pulses_until_it_does(&|_| unheard(5), &|_| at(5)), Some(80), "the chain may need the seat");
+}
+
+#[test]
+fn two_nodes_that_are_both_unheard_get_ever_longer_turns() {
+    let (mut rig, mut active) = (Rig::founded(), 0);
+    rig.seize(active);
+    let mut turn = |well_for: u32| {
+        let pulses = (1..).find(|&beat| {
+            rig.pulse(active, Pulse { is_unheard: beat > well_for, ..Pulse::default() });
+            rig.pulse(1 - active, Pulse::default()).is_some()
+        });
+        active = 1 - active;
+        pulses.unwrap()
+    };
+    assert_eq!([0, 0, 0, 100, 0].map(&mut turn), [80, 160, 320, 104, 160]);
+}
+
+#[test]
+fn a_node_that_hangs_up_is_followed_at_once() {
+    let mut rig = Rig::founded();
+    rig.seize(0);
+    rig.service.on_gone(0);
+    assert!(rig.pulse(1, Pulse::default()).is_some());
+}
+
+#[test]
+fn handovers_are_shown_before_a_session_and_never_behind_the_active_nodes_back() {
+    let mut rig = Rig::founded();
+    let (first, ahead) = (closing(&rig.chain, 7), Pulse { epoch: 1, was_active: true, ..Pulse::default() });
+    let second = closing(&rig.chain.after(&first).unwrap(), 14);
+    assert_eq!(rig.pulse(0, ahead), None);
+    assert_eq!(rig.call(0, Call::Follow(first.into())).epoch, 1);
+    assert!(rig.pulse(0, ahead).is_some());
+    assert_eq!(rig.call(1, Call::Follow(second.into())).epoch, 1);
 }
 
 #[test]
@@ -143,7 +197,6 @@ fn no_request_takes_the_record_far_beyond_the_last_certificate() {
         [
             Request::NoteSkip(round),
             Request::SignSkip(round),
-            Request::NoteHeld(round),
             Request::Rejoin { floor: none, kept: round },
             Request::Rejoin { floor: Marks { source: round.number(), ..none }, kept: Round(0) },
             Request::MirrorFloor(Marks { target: round.number(), ..none }),
@@ -158,20 +211,60 @@ fn no_request_takes_the_record_far_beyond_the_last_certificate() {
 }
 
 #[test]
-fn a_record_is_begun_on_a_nodes_word_only_if_the_operator_allows_it_and_only_once() {
+fn no_nodes_word_begins_a_record_or_makes_it_sure() {
     let (floor, met) = (Marks::floor(Round(5), Round(5)), checkpoint(4, 0));
-    let rejoin = Request::Rejoin { floor, kept: Round(5) };
-    let mut rig = Rig::on(genesis(), false, false);
-    for request in [rejoin, Request::Raise(floor), Request::Cross(met), Request::StandBy(met)] {
-        assert!(rig.ask(Some(5), request).is_err() && rig.marks().is_none(), "{request:?}");
+    let (mut wiped, mut rebooted) = (Rig::on(genesis(), false), Rig::founded());
+    rebooted.restart();
+    for request in [
+        Request::Rejoin { floor, kept: Round(5) },
+        Request::MirrorFloor(floor),
+        Request::NoteHeld(Round(5)),
+        Request::Raise(floor),
+        Request::Cross(met),
+        Request::StandBy(met),
+    ] {
+        assert!(wiped.ask(Some(5), request).is_err() && wiped.marks().is_none(), "{request:?}");
+        _ = rebooted.ask(Some(5), request);
+        assert_eq!(rebooted.service.signer().assurance(), Assurance::Unsure, "{request:?}");
     }
+}
 
-    let mut rig = Rig::on(genesis(), false, true);
-    assert!(rig.ask(Some(5), Request::Cross(met)).is_err());
-    rig.ask(None, rejoin).unwrap();
-    rig.ask(None, Request::NoteWitness(met)).unwrap();
-    rig.order(None, Order::GiveUp(fixture::quorum(&rig.chain, finalize(8, 0)))).unwrap();
-    assert!(rig.ask(None, rejoin).is_err() && rig.marks().is_none());
+#[test]
+fn a_record_begins_nine_rounds_after_a_final_block_that_meets_the_signers_challenge() {
+    let (mut rig, chain) = (Rig::on(genesis(), false), genesis());
+    let of_an_earlier_run = rig.proof(&chain, 5, 14);
+    rig.restart();
+    let (session, true_one) = (rig.seize(0), rig.proof(&chain, 5, 14));
+    let later = |certificate| Proof { later: certificate, ..true_one.clone() };
+    let mut not_final = true_one.clone();
+    not_final.block.certificate = fixture::certificate(&chain, not_final.block.certificate.vote, [0, 1]);
+    for proof in [
+        of_an_earlier_run,
+        not_final,
+        later(None),
+        later(Some(fixture::quorum(&chain, finalize(13, 0)))),
+        later(Some(fixture::quorum(&chain, justify(5, 14, 0)))),
+        later(Some(fixture::certificate(&chain, finalize(14, 0), [0, 1]))),
+    ] {
+        assert!(!rig.prove(&proof) && rig.marks().is_none(), "{proof:?}");
+    }
+    assert!(rig.prove(&true_one));
+    assert_eq!(rig.marks(), Some(Marks { source: 28, target: 28, proposal: Round(14) }));
+    assert_ne!(rig.seize(0), session, "its node must look at the record again");
+
+    rig.order(None, Order::GiveUp(fixture::quorum(&chain, finalize(20, 0)))).unwrap();
+    assert!(!rig.prove(&true_one) && rig.marks().is_none(), "that vote may be newer than the challenge");
+}
+
+#[test]
+fn a_block_of_an_earlier_epoch_makes_a_blank_record_and_one_of_a_later_epoch_none() {
+    let (mut rig, earlier) = (Rig::on(genesis(), false), genesis());
+    let handover = closing(&earlier, 7);
+    let too_late = rig.proof(&earlier.after(&handover).unwrap(), 8, 17);
+    assert!(!rig.prove(&too_late));
+    rig.order(None, Order::Follow(handover.into())).unwrap();
+    let proof = Proof { later: None, ..rig.proof(&earlier, 5, 5) };
+    assert!(rig.prove(&proof) && rig.marks() == Some(Marks::default()));
 }
 
 #[test]
@@ -207,18 +300,9 @@ fn a_node_that_is_an_epoch_behind_has_nothing_signed_in_the_next() {
     assert!(rig.ask(None, vote).is_ok());
 }
 
-#[test]
-fn a_nodes_challenge_does_not_make_a_rebooted_signer_sure() {
-    let (mut rig, cross) = (Rig::founded(), Request::Cross(checkpoint(0, 0)));
-    assert!(rig.ask(None, cross).is_ok());
-    rig.restart();
-    assert!(rig.ask(None, cross).is_err());
-    assert_eq!(rig.service.signer().assurance(), Assurance::Unsure);
-}
-
 /// Both nodes are hostile, and any certificate that they show is believed.
 #[test]
-fn no_two_signatures_conflict_whatever_two_nodes_ask_across_restarts_and_handovers() {
+fn no_two_signatures_conflict_whatever_two_nodes_ask_across_restarts_lost_disks_and_handovers() {
     let founding = fixture::genesis_with(1, Parameters::DEFAULT.with_epoch_slots(5));
     let mut chains = vec![Arc::new(Chain::with_scheme(founding, Box::new(Credulous)).unwrap())];
     let mut handovers = Vec::new();
@@ -228,16 +312,30 @@ fn no_two_signatures_conflict_whatever_two_nodes_ask_across_restarts_and_handove
     }
     let mut counts = [0; 3];
     for seed in 0..20 {
-        let (mut rng, mut rig) = (StdRng::seed_from_u64(seed), Rig::on(Arc::clone(&chains[0]), true, false));
+        let (mut rng, mut rig) = (StdRng::seed_from_u64(seed), Rig::on(Arc::clone(&chains[0]), true));
         let (mut signed, mut sent) = (Vec::<(u32, Statement)>::new(), Vec::<Errand>::new());
+        let mut highest = 0;
         for step in 0..600u32 {
             let (node, epoch) = (rng.random_range(0..2), rng.random_range(0..=step as usize / 200));
             let (round, branch) = (step / 10 + rng.random_range(1..5), rng.random_range(0..2));
             let (source, met) = (rng.random_range(round.saturating_sub(4)..round), checkpoint(round, branch));
             let floor = Marks::floor(Round(source / 2), Round(source / 2));
-            let order = match rng.random_range(0..16) {
+            highest = highest.max(round);
+            let order = match rng.random_range(0..17) {
                 0 if rng.random_bool(0.3) => {
+                    rig.disk = if rng.random_bool(0.3) { MemoryMedium::default() } else { rig.disk.clone() };
                     rig.restart();
+                    continue;
+                }
+                // A block that is made now is in the newest epoch, and at most a run of skips back.
+                16 => {
+                    let (chain, block) = (&chains[step as usize / 200], highest.saturating_sub(8));
+                    let proof = rig.proof(
+                        chain,
+                        block.max(chain.origin().round.0 + 1),
+                        round + rng.random_range(0..4),
+                    );
+                    rig.prove(&proof);
                     continue;
                 }
                 1 | 2 if epoch > 0 => Order::Follow(handovers[epoch - 1].clone().into()),

@@ -21,7 +21,7 @@ pub use statement::{
 };
 pub use status::{
     AccountStatus, CURRENT_WITHIN_SLOTS, Earnings, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS,
-    RoundSummary,
+    RoundSummary, SignerState, SignerStatus,
 };
 pub use tessel_protocol::BlockPage;
 pub use transfer::{

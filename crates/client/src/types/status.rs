@@ -14,6 +14,35 @@ pub const READY_WITHIN_SLOTS: u32 = 5;
 /// Whatever its clock says, a node is not ready unless it has every block that was final this long ago.
 pub const CURRENT_WITHIN_SLOTS: u32 = 2 * READY_WITHIN_SLOTS;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SignerStatus {
+    pub state: SignerState,
+    /// How many nodes of the seat are connected to the signer and not active, this one included.
+    pub standbys: u16,
+}
+
+/// How a node stands with its remote signer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SignerState {
+    /// The signer serves this node.
+    Active,
+    /// It serves another, and this one follows the chain meanwhile.
+    Standby,
+    /// It does not answer, or has not admitted this node.
+    Unreachable,
+}
+
+impl SignerState {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Active => "active",
+            Self::Standby => "standby",
+            Self::Unreachable => "unreachable",
+        }
+    }
+}
+
 /// What a node is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -119,6 +148,8 @@ pub struct NodeStatus {
     pub seat_trouble: Option<String>,
     /// Whether its validator knows that its disk is no old image, and so is a witness for those who start. A follower has none.
     pub sure: Option<bool>,
+    /// Null unless its vote key is at a remote signer.
+    pub signer: Option<SignerStatus>,
     /// While it has too few witnesses to start: the validators whose answers would end that wait.
     #[serde(default)]
     pub awaited: Vec<ValidatorId>,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tessel_node::remote::{NodeKey, decode};
-use tessel_protocol::{Marks, Round, Vote, encode, fixture};
-use tessel_signer::remote::{Call, Ending, Errand, Order, Pulse, Reply, Service, Session};
+use tessel_node::remote::{NodeKey, Response, decode, is_stamped};
+use tessel_protocol::{Hash, Marks, Round, Vote, encode, fixture};
+use tessel_replica::Trail;
+use tessel_signer::remote::{Call, Ending, Errand, Order, Proof, Pulse, Reply, Service, Session};
 use tessel_signer::{MemoryMedium, Request};
 
 use crate::host::signer;
@@ -12,10 +13,11 @@ use crate::sample::{ME, SAMPLE};
 
 /// Frames from two nodes, each after a byte that says whose it is. No two votes that are signed may conflict.
 pub fn calls(mut input: &[u8]) -> bool {
-    _ = (decode::<Reply>(&mut { input }), NodeKey::parse(&String::from_utf8_lossy(input)));
+    _ = (decode::<Response>(&mut { input }), NodeKey::parse(&String::from_utf8_lossy(input)));
     let mut signer = signer(&SAMPLE.chain, ME, MemoryMedium::default()).expect("an empty record opens");
     signer.raise(Marks::default()).expect("memory does not fail");
-    let (mut service, mut signed) = (Service::new(signer, 0, false), Vec::<(u32, Vote)>::new());
+    let (mut service, mut signed) =
+        (Service::new(signer, || Hash::ZERO, is_stamped), Vec::<(u32, Vote)>::new());
     while let Some((&node, rest)) = input.split_first() {
         input = rest;
         let Ok(call) = decode::<Call>(&mut input) else { break };
@@ -46,7 +48,12 @@ pub fn call_seeds() -> Vec<Vec<u8>> {
         let ending = Some(Ending::Certified(certificate.clone()));
         Call::Errand(Errand { session: Session::MIN, epoch: chain.epoch().id(), ending, order }.into())
     };
-    let opening = [Call::Hello, Call::Pulse(Pulse { was_active: true, ..Pulse::default() })];
+    let (block, trail) = (
+        fixture::feed_block(&chain, &fixture::branch(&chain, [1])).finality,
+        Trail { challenge: Hash::ZERO, legs: Vec::new() },
+    );
+    let proof = Proof { block, stamping: encode(&(trail, vec![0u8; 0])), later: Some(certificate.clone()) };
+    let opening = [Call::Prove(proof.into()), Call::Pulse(Pulse { was_active: true, ..Pulse::default() })];
     vec![
         opening
             .into_iter()

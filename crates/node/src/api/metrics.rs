@@ -11,7 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, RoundSummary};
+use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, RoundSummary, SignerState, SignerStatus};
 use tessel_ledger::Refusal;
 use tessel_replica::{Event, keeper_count};
 use tessel_store::Heights;
@@ -191,6 +191,15 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
     }
     registry.register("phase", "1 for the phase that the node is in", phases);
+    if let Some(SignerStatus { state, standbys }) = status.signer {
+        let states = Labelled::<Gauge>::default();
+        for each in [SignerState::Active, SignerState::Standby, SignerState::Unreachable] {
+            states.get_or_create(&[("state", each.name())]).set((each == state).into());
+        }
+        registry.register("signer", "1 for how this node stands with its remote signer", states);
+        let help = "Nodes of this seat that are ready to take over";
+        registry.register("signer_standbys", help, ConstGauge::new(u64::from(standbys)));
+    }
     add_attendance(&mut registry, api);
     add_history(&mut registry, api);
     add_slowness(&mut registry, &status);

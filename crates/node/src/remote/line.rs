@@ -1,58 +1,98 @@
-//! A node's connection to its signer: the core thread's errands, and a thread that dials and sends the pulses.
+//! A node's connection to its signer. One thread has it: that dials, sends the pulses, and carries the core thread's errands.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tessel_client::OwnVotes;
+use tessel_client::{SignerState, SignerStatus};
+use tessel_network::directory::Takeover;
 use tessel_network::transport::{Datagram, Wire};
-use tessel_signer::remote::{Call, Errand, Line, Pulse, Reply, Served, Session};
+use tessel_protocol::Handover;
+use tessel_signer::remote::{Call, Errand, Line, Notice, PULSE_GAP, Proof, Pulse, Reply, Served, Session};
 
-use super::{Connection, NodeKey};
+use super::{Connection, NodeKey, Response};
 use crate::handle::Handle;
 
-const PULSE_GAP: Duration = Duration::from_millis(100);
-/// A little less than the signer waits for a silent node. Were this one still heard then, peers would refuse to move.
+/// The core thread waits for this long beyond twice an errand's usual time. It then goes on without that signature, and
+/// waits for no other until the signer has answered.
+const PATIENCE: Duration = Duration::from_millis(100);
+const LONGEST_USUAL: Duration = Duration::from_millis(400);
+/// By then the signer has given a waiting node the session. Were this one still heard, peers of an earlier release would refuse to move.
 const QUIET_AFTER: Duration = Duration::from_millis(800);
 const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// How often it looks whether peers have followed.
+const LOOK_GAP: Duration = Duration::from_millis(2);
+
+/// The node's way to its peers, once they know its key.
+pub(crate) trait Herald: Send + Sync {
+    fn announce(&self, takeover: Takeover);
+    fn is_followed(&self) -> bool;
+    fn is_unheard(&self) -> bool;
+}
+
+enum Task {
+    Run(Box<Errand>, SyncSender<Served>),
+    Prove(Box<Proof>),
+    Stop,
+}
+
+struct State {
+    /// The last on the present connection.
+    notice: Option<Notice>,
+    /// The last session for which peers have come here. Until then the replica goes on following.
+    followed: Option<Session>,
+    answered: Instant,
+    /// A moving mean of the errands' times.
+    usual: Duration,
+    /// Whether an errand that the core thread has given up on is still under way.
+    is_overdue: bool,
+    /// The last session that the node has quit.
+    quit: Option<Session>,
+}
 
 pub struct SignerLine {
     address: String,
     key: NodeKey,
-    /// With the signer's run.
-    connection: Mutex<Option<(Connection, u64)>>,
-    /// The run that answered before the node started.
-    first_run: Option<u64>,
-    /// Zero is none. It changes only under the connection's lock.
-    session: AtomicU64,
-    answered: Mutex<Instant>,
-    /// `None` until the node runs, since it asks for no session before.
-    pulse: Mutex<Option<Pulse>>,
+    state: Mutex<State>,
+    herald: OnceLock<Weak<dyn Herald>>,
+    tasks: Sender<Task>,
+    /// Until the thread has it.
+    queue: Mutex<Option<Receiver<Task>>>,
+}
+
+/// Dropping it closes the connection, and so hands the seat to a standby.
+pub(crate) struct Attending(Sender<Task>);
+
+impl Drop for Attending {
+    fn drop(&mut self) {
+        _ = self.0.send(Task::Stop);
+    }
 }
 
 impl SignerLine {
-    /// A signer that does not answer is dialled until it does.
-    pub fn start(address: &str, key: NodeKey) -> Result<Arc<Self>> {
-        let first_run = dial(address, &key).ok().map(|(_, run)| run);
-        let (connection, session, pulse) = Default::default();
-        let answered = Instant::now().into();
-        let line =
-            Arc::new(Self { address: address.into(), key, connection, first_run, session, answered, pulse });
-        let kept = Arc::downgrade(&line);
-        thread::Builder::new().name("signer".into()).spawn(move || keep_up(&kept))?;
-        Ok(line)
+    pub(crate) fn new(address: &str, key: NodeKey) -> Arc<Self> {
+        let (answered, usual) = (Instant::now(), Duration::ZERO);
+        let state =
+            State { notice: None, followed: None, answered, usual, is_overdue: false, quit: None }.into();
+        let ((tasks, queue), herald) = (mpsc::channel(), OnceLock::new());
+        Arc::new(Self { address: address.into(), key, state, herald, tasks, queue: Some(queue).into() })
     }
 
-    /// Keeps the pulses telling how the node is.
-    pub(crate) async fn report(self: Arc<Self>, node: Handle) {
-        loop {
-            let is_unheard = node.validators().own_votes == Some(OwnVotes::Unheard);
-            *self.pulse.lock() = Some(Pulse { round: node.status().round, is_unheard, was_active: false });
-            tokio::time::sleep(PULSE_GAP).await;
-        }
+    /// Begins to ask for sessions. It calls `wake` when one begins or ends.
+    pub(crate) fn attend(
+        self: &Arc<Self>,
+        node: Handle,
+        wake: impl Fn() + Send + 'static,
+    ) -> Result<Attending> {
+        let queue = self.queue.lock().take().context("the line is in use")?;
+        let mut caller =
+            Caller { line: Arc::clone(self), node, connection: None, takeover: None, was_active: false };
+        thread::Builder::new().name("signer".into()).spawn(move || caller.keep_up(&queue, wake))?;
+        Ok(Attending(self.tasks.clone()))
     }
 
     /// Peers keep a seat at any address that answers for it. So a node with no session sends them nothing.
@@ -60,85 +100,177 @@ impl SignerLine {
         Box::new(Gate(self, wire))
     }
 
-    /// Any failure closes the connection, so that no reply is ever taken for another call's.
-    fn call(&self, call: &Call) -> Result<Reply> {
-        let mut connection = self.connection.lock();
-        let Some((link, _)) = connection.as_mut() else { bail!("the connection has closed") };
-        let reply = link.send(call).and_then(|()| link.receive());
-        *self.answered.lock() = Instant::now();
-        match reply {
-            Ok(Reply::Session(session)) => self.session.store(session.map_or(0, Session::get), SeqCst),
-            Ok(_) => {}
-            Err(_) => {
-                *connection = None;
-                self.session.store(0, SeqCst);
-            }
-        }
-        reply
+    pub(crate) fn notice(&self) -> Option<Notice> {
+        self.state.lock().notice
     }
 
-    fn beat(&self, pulse: Pulse) -> Result<bool> {
-        if self.connection.lock().is_none() {
-            let connection = dial(&self.address, &self.key)?;
-            *self.connection.lock() = Some(connection);
-        }
-        Ok(matches!(self.call(&Call::Pulse(pulse))?, Reply::Session(Some(_))))
+    pub(crate) fn announce_by(&self, herald: Weak<dyn Herald>) {
+        _ = self.herald.set(herald);
+    }
+
+    pub(super) fn prove(&self, proof: Proof) {
+        _ = self.tasks.send(Task::Prove(proof.into()));
+    }
+
+    pub(crate) fn status(&self) -> SignerStatus {
+        let (state, standbys) = match self.notice().filter(|_| self.is_answered()) {
+            Some(Notice { session: Some(_), standbys, .. }) => (SignerState::Active, standbys),
+            Some(Notice { standbys, .. }) => (SignerState::Standby, standbys),
+            None => (SignerState::Unreachable, 0),
+        };
+        SignerStatus { state, standbys }
+    }
+
+    fn granted(&self) -> Option<Session> {
+        let state = self.state.lock();
+        state.notice?.session.filter(|&it| Some(it) != state.quit)
+    }
+
+    fn herald(&self) -> Option<Arc<dyn Herald>> {
+        self.herald.get()?.upgrade()
+    }
+
+    fn is_answered(&self) -> bool {
+        self.state.lock().answered.elapsed() < QUIET_AFTER
     }
 }
 
 impl Line for SignerLine {
     fn session(&self) -> Option<Session> {
-        Session::new(self.session.load(SeqCst))
+        self.granted().filter(|&it| Some(it) == self.state.lock().followed)
     }
 
     fn run(&self, errand: Errand) -> Option<Served> {
-        match self.call(&Call::Errand(errand.into())) {
-            Ok(Reply::Served(served)) => return Some(*served),
-            Ok(_) => {}
-            Err(error) => tracing::warn!("the signer has not answered: {error:#}"),
-        }
-        None
+        let patience =
+            Some(self.state.lock()).filter(|it| !it.is_overdue).map(|it| PATIENCE + 2 * it.usual)?;
+        let (reply, replied) = mpsc::sync_channel(1);
+        self.tasks.send(Task::Run(errand.into(), reply)).ok()?;
+        replied.recv_timeout(patience).ok().or_else(|| {
+            // The thread replies under this lock, so it cannot do so between the look and the note.
+            let (mut state, last_look) = (self.state.lock(), replied.try_recv());
+            state.is_overdue = matches!(last_look, Err(mpsc::TryRecvError::Empty));
+            last_look.ok()
+        })
     }
 
-    fn predates_node(&self) -> bool {
-        self.connection.lock().as_ref().is_some_and(|&(_, run)| Some(run) == self.first_run)
+    fn quit(&self, session: Session) {
+        self.state.lock().quit = Some(session);
     }
 }
 
-fn dial(address: &str, key: &NodeKey) -> Result<(Connection, u64)> {
-    let mut connection = key.dial(address)?;
-    connection.send(&Call::Hello)?;
-    let Reply::Hello(run) = connection.receive()? else { bail!("it is no signer") };
-    Ok((connection, run))
+struct Caller {
+    line: Arc<SignerLine>,
+    node: Handle,
+    connection: Option<Connection>,
+    /// Until peers have been told.
+    takeover: Option<Takeover>,
+    was_active: bool,
 }
 
-/// Ends with the node.
-fn keep_up(line: &Weak<SignerLine>) {
-    let (mut was_active, mut said, mut warn_at) = (false, None, Instant::now());
-    while let Some(line) = line.upgrade() {
-        let pulse = *line.pulse.lock();
-        match pulse.map(|pulse| line.beat(Pulse { was_active, ..pulse })) {
-            Some(Ok(is_active)) => {
-                (was_active, warn_at) = (is_active, Instant::now());
-                if said.replace(is_active) != Some(is_active) {
-                    tracing::info!(
-                        "the signer has made this node {}",
-                        if is_active { "active" } else { "a standby" }
+impl Caller {
+    fn keep_up(&mut self, queue: &Receiver<Task>, wake: impl Fn()) {
+        let (mut pulse_at, mut warn_at, mut said, mut woken) = (Instant::now(), Instant::now(), None, None);
+        loop {
+            // The pulse comes first, or errands that keep coming would hide from the signer that this node is ailing.
+            let is_announcing = self.line.granted() != self.line.session();
+            let pause = pulse_at.checked_duration_since(Instant::now());
+            let pause = pause.map(|it| if is_announcing { it.min(LOOK_GAP) } else { it });
+            let done = match pause.map_or(Err(RecvTimeoutError::Timeout), |it| queue.recv_timeout(it)) {
+                Ok(Task::Run(errand, reply)) => self.run(errand, reply),
+                Ok(Task::Prove(proof)) => self.call(&Call::Prove(proof)).map(drop),
+                Ok(Task::Stop) | Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) if Instant::now() < pulse_at => Ok(()),
+                Err(RecvTimeoutError::Timeout) => {
+                    let done = self.pulse();
+                    pulse_at = Instant::now() + PULSE_GAP;
+                    done
+                }
+            };
+            self.announce();
+            let (session, is_active) = (self.line.session(), self.line.granted().is_some());
+            if std::mem::replace(&mut woken, session) != session {
+                wake();
+            }
+            match done {
+                Ok(()) if self.connection.is_some() && said.replace(is_active) != Some(is_active) => {
+                    let part = if is_active { "active" } else { "a standby" };
+                    tracing::info!("the signer has made this node {part}");
+                    warn_at = Instant::now();
+                }
+                Err(error) if warn_at <= Instant::now() => {
+                    (said, warn_at) = (None, Instant::now() + WARN_EVERY);
+                    tracing::warn!(
+                        "this node does not vote, since it cannot use its signer at {} ({error:#}): check that `tessel \
+                         signer serve` runs there, and has admitted this node",
+                        self.line.address
                     );
                 }
+                _ => {}
             }
-            Some(Err(error)) if warn_at <= Instant::now() => {
-                (said, warn_at) = (None, Instant::now() + WARN_EVERY);
-                tracing::warn!(
-                    "this node does not vote, since it cannot use its signer at {} ({error:#}): check that `tessel \
-                     signer serve` runs there, and has admitted this node",
-                    line.address
-                );
-            }
-            _ => {}
         }
-        drop(line);
-        thread::sleep(PULSE_GAP);
+    }
+
+    fn announce(&mut self) {
+        let Some(granted) = self.line.granted() else { return };
+        let herald = self.line.herald();
+        herald.iter().for_each(|herald| self.takeover.take().into_iter().for_each(|it| herald.announce(it)));
+        if self.line.session().is_none() && herald.is_none_or(|it| it.is_followed()) {
+            self.line.state.lock().followed = Some(granted);
+        }
+    }
+
+    fn run(&mut self, errand: Box<Errand>, reply: SyncSender<Served>) -> Result<()> {
+        let began = Instant::now();
+        let replied = self.call(&Call::Errand(errand));
+        let mut state = self.line.state.lock();
+        (state.usual, state.is_overdue) = ((7 * state.usual + began.elapsed().min(LONGEST_USUAL)) / 8, false);
+        if let Ok(Reply::Served(served)) = &replied {
+            _ = reply.try_send(Served::clone(served));
+        }
+        drop(reply);
+        replied.map(drop)
+    }
+
+    fn pulse(&mut self) -> Result<()> {
+        if self.line.granted() != self.line.notice().and_then(|it| it.session) {
+            self.hang_up();
+        }
+        if self.connection.is_none() {
+            self.connection = Some(self.line.key.dial(&self.line.address)?);
+        }
+        let (status, was_active) = (self.node.status(), self.was_active);
+        let (epoch, is_unheard) =
+            (status.chain.epoch().number, was_active && self.line.herald().is_some_and(|it| it.is_unheard()));
+        let mut reply =
+            self.call(&Call::Pulse(Pulse { epoch, round: status.round, is_unheard, was_active }))?;
+        let mut shown = None;
+        while let Reply::Notice(Notice { session: None, epoch: closed, .. }) = reply
+            && closed < epoch
+            && shown.replace(closed) != Some(closed)
+            && let Some(handover) = self.node.store().handover(closed)
+        {
+            reply = self.call(&Call::Follow(Handover::clone(&handover).into()))?;
+        }
+        // A signer that was behind has yet to offer the session to anyone.
+        self.was_active = self.line.granted().is_some() || (was_active && shown.is_some());
+        Ok(())
+    }
+
+    /// Any failure closes the connection, so that no reply is ever taken for another call's.
+    fn call(&mut self, call: &Call) -> Result<Reply> {
+        let link = self.connection.as_mut().context("the connection has closed")?;
+        let response = link.send(call).and_then(|()| link.receive());
+        let Response { reply, takeover } = response.inspect_err(|_| self.hang_up())?;
+        let mut state = self.line.state.lock();
+        (state.answered, self.takeover) = (Instant::now(), takeover.or(self.takeover));
+        if let Reply::Notice(notice) = reply {
+            state.notice = Some(notice);
+        }
+        Ok(reply)
+    }
+
+    fn hang_up(&mut self) {
+        (self.connection, self.line.state.lock().notice) = (None, None);
     }
 }
 
@@ -146,8 +278,27 @@ struct Gate(Arc<SignerLine>, Box<dyn Wire>);
 
 impl Wire for Gate {
     fn send(&mut self, batch: Vec<Datagram>) {
-        if self.0.session().is_some() && self.0.answered.lock().elapsed() < QUIET_AFTER {
+        if self.0.granted().is_some() && self.0.is_answered() {
             self.1.send(batch);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture;
+    use tessel_signer::remote::Order;
+
+    use super::*;
+
+    /// Nothing takes the tasks here, as when the thread waits for a signer that hangs.
+    #[test]
+    fn only_the_first_errand_waits_for_a_signer_that_hangs() {
+        let chain = fixture::chain(4);
+        let line = SignerLine::new("", NodeKey::sample(&chain));
+        let errand =
+            Errand { session: Session::MIN, epoch: chain.epoch().id(), ending: None, order: Order::Look };
+        (0..100).for_each(|_| assert_eq!(line.run(errand.clone()), None));
+        assert_eq!(line.queue.lock().take().unwrap().try_iter().count(), 1);
     }
 }

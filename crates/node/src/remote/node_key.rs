@@ -43,6 +43,14 @@ impl NodeKey {
         borsh::from_slice(&hex::decode(text.trim().strip_prefix(LABEL)?).ok()?).ok()
     }
 
+    #[cfg(test)]
+    pub(super) fn sample(chain: &Chain) -> Self {
+        let key = Keys::from_seed([0; 32]).vote_key();
+        let announcement = Announcement::sign(chain, &key, ([127, 0, 0, 1], 1).into()).unwrap();
+        let (chain, vote_key) = (chain.id(), key.public_key());
+        Self { chain, vote_key, signer: Hash::ZERO, link_seed: [0; 32], network_seed: [0; 32], announcement }
+    }
+
     pub fn network_secret(&self) -> NetworkSecret {
         NetworkSecret::from_seed(&self.network_seed)
     }
@@ -81,7 +89,7 @@ pub fn admit(config: &Config, chain: &Chain, name: &str, address: SocketAddr, ou
     seed::write_text(out, &format!("{LABEL}{}", hex::encode(encode(&key))))?;
     files::create_folder(&folder(config))?;
     let fingerprint = LinkKey::from_seed(&key.link_seed)?.fingerprint();
-    files::create(&entry, format!("{fingerprint}\n").as_bytes(), files::PUBLIC).map(|()| entry)
+    files::create(&entry, format!("{fingerprint} {address}\n").as_bytes(), files::PUBLIC).map(|()| entry)
 }
 
 /// It follows from the vote key, so a signer that moves keeps its nodes.
@@ -93,12 +101,28 @@ pub(super) fn folder(config: &Config) -> PathBuf {
     config.data.join("nodes")
 }
 
-/// The nodes that are admitted now, by name. A file that cannot be read admits nobody.
-pub(super) fn admitted(folder: &Path) -> Vec<(String, Hash)> {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|it| Some((it.file_name().into_string().ok()?, fingerprint_in(&it.path())?))).collect()
+/// A node's file at the signer.
+#[derive(Clone, PartialEq)]
+pub(super) struct Admission {
+    pub name: String,
+    pub fingerprint: Hash,
+    pub address: SocketAddr,
 }
 
-pub(super) fn fingerprint_in(file: &Path) -> Option<Hash> {
-    files::read_text(file).ok()?.trim().parse().ok()
+impl Admission {
+    /// A file that cannot be read admits nobody.
+    pub fn all(folder: &Path) -> Vec<Self> {
+        let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(|it| Self::read(folder, it.file_name().to_str()?)).collect()
+    }
+
+    pub fn read(folder: &Path, name: &str) -> Option<Self> {
+        let text = files::read_text(&folder.join(name)).ok()?;
+        let (fingerprint, address) = text.trim().split_once(' ')?;
+        Some(Self {
+            name: name.into(),
+            fingerprint: fingerprint.parse().ok()?,
+            address: address.parse().ok()?,
+        })
+    }
 }

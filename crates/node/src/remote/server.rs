@@ -10,12 +10,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use tessel_network::directory::Takeover;
+use tessel_protocol::{Chain, bls};
 use tessel_signer::SignerError;
-use tessel_signer::remote::{Reply, Service};
+use tessel_signer::remote::{Notice, Reply, Service};
 
-use super::node_key::{admitted, fingerprint_in, folder, signers_key};
+use super::node_key::{Admission, folder, signers_key};
 use super::tls::{Connection, LinkKey};
-use crate::{Config, founding, runtime};
+use super::{Response, is_stamped};
+use crate::{Config, challenges, founding, runtime};
 
 /// Beyond this the oldest handshake is ended, so strangers that send nothing cannot keep a node out.
 const MOST_HANDSHAKES: usize = 64;
@@ -25,35 +28,62 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 const _: () = assert!(Service::REACH == tessel_consensus::LONGEST_RUN + 1);
 
-struct Server {
-    service: Mutex<Service>,
+/// The signer's end of the handshake.
+pub struct Door {
     key: LinkKey,
     nodes: PathBuf,
+}
+
+impl Door {
+    pub fn of(config: &Config) -> Result<Self> {
+        Ok(Self { key: signers_key(&config.keys()?)?, nodes: folder(config) })
+    }
+
+    /// Returns once the other end has shown that it is admitted.
+    pub fn accept(&self, socket: TcpStream) -> Result<Connection> {
+        self.admit(socket).map(|(connection, _)| connection)
+    }
+
+    fn admit(&self, socket: TcpStream) -> Result<(Connection, Admission)> {
+        let nodes = Admission::all(&self.nodes);
+        let (connection, key) =
+            Connection::accept(socket, &self.key, nodes.iter().map(|it| it.fingerprint).collect())?;
+        Ok((connection, nodes.into_iter().find(|it| it.fingerprint == key).context("it is not admitted")?))
+    }
+}
+
+struct Server {
+    /// With the number of the last takeover.
+    service: Mutex<(Service, u64)>,
+    chain: Arc<Chain>,
+    vote_key: bls::SecretKey,
+    door: Door,
     handshakes: Mutex<VecDeque<(u64, TcpStream)>>,
     failures: mpsc::Sender<SignerError>,
 }
 
 /// Runs this home's signer as the whole of a process, until a signal or a failure of its disk. A kill is safe at any moment.
-pub fn serve(config: &Config, listen: SocketAddr, may_rejoin: bool) -> Result<Infallible> {
+pub fn serve(config: &Config, listen: SocketAddr) -> Result<Infallible> {
     runtime::as_process(config.log, |serving| {
         let (chain, keys) = (Arc::new(founding::read_chain(&config.genesis)?), config.keys()?);
         let mut signer = config.open_signer_with(&keys, &chain)?;
         config.retirement().check()?;
         signer.doubt_a_late_founder(crate::now())?;
-        ensure!(
-            may_rejoin || signer.record_marks().and(signer.witness()).is_some(),
-            "this home has no signing record that is known to be whole: run `tessel signer import` with its history, \
-             or read about --rejoin in `tessel signer serve --help`"
-        );
+        if signer.record_marks().is_none() {
+            tracing::warn!(
+                "there is no signing record here, so it begins one once a node has shown it the live chain"
+            );
+        }
         let listener =
             tessel_network::bind_tcp(listen).with_context(|| format!("cannot listen on TCP {listen}"))?;
         listener.set_nonblocking(false)?;
         tracing::info!(chain = %chain.id(), listen = %listener.local_addr()?, "the signer has started");
         let (failures, failed) = mpsc::channel();
         let server = Arc::new(Server {
-            service: Service::new(signer, rand::random(), may_rejoin).into(),
-            key: signers_key(&keys)?,
-            nodes: folder(config),
+            service: (Service::new(signer, challenges::random, is_stamped), 0).into(),
+            chain,
+            vote_key: keys.vote_key(),
+            door: Door { key: signers_key(&keys)?, nodes: folder(config) },
             handshakes: Mutex::default(),
             failures,
         });
@@ -85,47 +115,54 @@ impl Server {
     }
 
     fn attend(&self, caller: u64, socket: TcpStream, from: SocketAddr) {
-        let nodes = admitted(&self.nodes);
-        let accepted = Connection::accept(socket, &self.key, nodes.iter().map(|it| it.1).collect());
+        let admitted = self.door.admit(socket);
         self.handshakes.lock().retain(|it| it.0 != caller);
-        let (mut connection, key) = match accepted {
-            Ok(accepted) => accepted,
-            Err(error) => return tracing::debug!(%from, "a connection was refused: {error:#}"),
-        };
-        let Some((node, _)) = nodes.iter().find(|it| it.1 == key) else { return };
-        tracing::info!(node, %from, "a node has connected");
+        match admitted {
+            Ok((connection, node)) => {
+                tracing::info!(node = node.name, %from, "a node has connected");
+                let Err(error) = self.answer(caller, connection, &node);
+                self.service.lock().0.on_gone(caller);
+                tracing::warn!(node = node.name, "a node has gone: {error:#}");
+            }
+            Err(error) => tracing::debug!(%from, "a connection was refused: {error:#}"),
+        }
+    }
+
+    fn answer(&self, caller: u64, mut connection: Connection, node: &Admission) -> Result<Infallible> {
         let (mut session, mut checked) = (None, Instant::now());
-        let mut answer = || {
+        loop {
             let call = connection.receive()?;
             if checked.elapsed() >= RECHECK_EVERY {
-                ensure!(fingerprint_in(&self.nodes.join(node)) == Some(key), "it has been shut out");
+                ensure!(
+                    Admission::read(&self.door.nodes, &node.name).as_ref() == Some(node),
+                    "it has been shut out"
+                );
                 checked = Instant::now();
             }
-            let reply = self.service.lock().handle(caller, call);
-            let reply =
-                reply.map_err(|failure| self.failures.send(failure)).ok().context("the signer has failed")?;
+            let mut locked = self.service.lock();
+            let (service, number) = &mut *locked;
+            let was_sure = service.is_sure();
+            let reply = service.handle(caller, call).map_err(|failure| self.failures.send(failure));
+            let (reply, mut takeover) = (reply.ok().context("the signer has failed")?, None);
+            if service.is_sure() && !was_sure {
+                tracing::info!("it has been shown the live chain, and is sure of its signing record");
+            }
             match &reply {
-                Reply::Session(now @ Some(_)) if std::mem::replace(&mut session, *now) != *now => {
-                    tracing::info!(node, "this node is now the active one");
+                Reply::Notice(Notice { session: now @ Some(_), .. })
+                    if std::mem::replace(&mut session, *now) != *now =>
+                {
+                    // The clock orders them across restarts. If it has gone back, peers only move later.
+                    *number = crate::now().0.max(*number + 1);
+                    takeover = Takeover::sign(&self.chain, &self.vote_key, *number, node.address);
+                    tracing::info!(node = node.name, "this node is now the active one");
                 }
-                Reply::Served(served) => {
-                    served
-                        .answer
-                        .as_ref()
-                        .err()
-                        .into_iter()
-                        .for_each(|why| tracing::debug!(node, "refused: {why}"));
+                Reply::Served(served) if let Err(why) = &served.answer => {
+                    tracing::debug!(node = node.name, "refused: {why}")
                 }
                 _ => {}
             }
-            connection.send(&reply)
-        };
-        let error = loop {
-            if let Err(error) = answer() {
-                break error;
-            }
-        };
-        self.service.lock().on_gone(caller);
-        tracing::warn!(node, "a node has gone: {error:#}");
+            drop(locked);
+            connection.send(&Response { reply, takeover })?;
+        }
     }
 }

@@ -12,12 +12,12 @@ use anyhow::Result;
 use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK, Whereabouts};
+use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK, Takeover, Whereabouts};
 use tessel_network::transport::Transport;
 use tessel_network::{Versions, reachable};
 use tessel_protocol::{ValidatorId, encode};
 
-use crate::{files, handle::Handle};
+use crate::{files, handle::Handle, remote::Herald};
 
 /// A peer can move often, and each write is synced.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -120,6 +120,9 @@ impl Greeter {
                 Effect::Call { to, address } => {
                     reachable(address, local).into_iter().for_each(|it| self.transport.call(to, it))
                 }
+                Effect::Credit { peer, address } => {
+                    reachable(address, local).into_iter().for_each(|it| self.transport.credit(peer, it))
+                }
                 Effect::Route { peer, address } => match reachable(address, local) {
                     Some(address) => self.transport.set_address(peer, address),
                     None => tracing::warn!(%peer, "{local} cannot reach {address}; listen on IPv6"),
@@ -163,6 +166,22 @@ impl Greeter {
             );
         }
         first.is_some() || elsewhere > 0
+    }
+}
+
+impl Herald for Greeter {
+    fn announce(&self, takeover: Takeover) {
+        self.transport.begin_run();
+        self.directory.lock().take_over(takeover, Instant::now());
+        self.carry_out();
+    }
+
+    fn is_followed(&self) -> bool {
+        self.directory.lock().is_followed(Instant::now())
+    }
+
+    fn is_unheard(&self) -> bool {
+        self.node.status().validator.is_some() && self.directory.lock().is_unheard()
     }
 }
 

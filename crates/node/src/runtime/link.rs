@@ -62,7 +62,6 @@ impl Link {
                 .inbox
                 .ignore(Senders::Validators, self.upstreams.as_ref().map_or(0, |it| it.clients().len())),
         }
-        self.validators().into_iter().for_each(|peers| peers.greet_everyone());
         // Only now, since what the members have sent a newcomer so far waits in its socket.
         if let Some(me) = self.berth.as_ref().and_then(|it| it.number(chain))
             && let Some(berth) = self.berth.take()
@@ -70,6 +69,7 @@ impl Link {
             self.peers = Some(Peers::start(berth, chain, me, Arc::clone(&self.inbox))?);
         }
         self.locate(status);
+        self.validators().into_iter().for_each(|peers| peers.on_seated());
         Ok(())
     }
 

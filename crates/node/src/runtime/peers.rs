@@ -117,7 +117,7 @@ pub(super) struct Peers {
     registry: Option<Arc<Registry>>,
     /// The last that the replica was told of.
     stranger: Option<ValidatorId>,
-    directing: Greeter,
+    directing: Arc<Greeter>,
     greeter: Running,
     _porter: Porter,
 }
@@ -185,6 +185,8 @@ impl Peers {
                 .name("resolver".into())
                 .spawn(move || resolve(names, local, directory, look_up))?;
         }
+        let directing = Arc::new(greeter.clone());
+        node.signer().iter().for_each(|line| line.announce_by(Arc::<Greeter>::downgrade(&directing)));
         Ok(Self {
             _porter: Porter::start(porters, node, me, Arc::clone(&transport))?,
             transport,
@@ -193,7 +195,7 @@ impl Peers {
             keys,
             registry: None,
             stranger: None,
-            directing: greeter.clone(),
+            directing,
             greeter: greeter.start()?,
         })
     }
@@ -205,9 +207,12 @@ impl Peers {
         (self.chain, self.registry) = (chain, None);
     }
 
-    /// Its peers may have sent to another node of this seat meanwhile.
-    pub fn greet_everyone(&self) {
-        self.directing.directory.lock().greet_everyone(Instant::now());
+    /// The replica has taken the seat. With a remote signer the record may have been put back meanwhile, so peers must not
+    /// take its answers from now on for those of the same run (L12).
+    pub fn on_seated(&self) {
+        if self.directing.node.signer().is_some() {
+            self.transport.begin_run();
+        }
     }
 
     /// What the transport has heard of strangers, if that has changed.

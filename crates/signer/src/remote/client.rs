@@ -11,10 +11,10 @@ use crate::{Answer, Assurance, RecordView, Request, SignerError};
 pub trait Line: Send + Sync {
     /// The one that this node has, as far as it knows.
     fn session(&self) -> Option<Session>;
-    /// Waits for the reply, for a bounded time. If there is none, the errand's session is over for good: nothing is sent again.
+    /// Waits only briefly for the reply. If there is none, the errand may or may not be carried out.
     fn run(&self, errand: Errand) -> Option<Served>;
-    /// Whether this run of the signer began before the node drew its first challenge.
-    fn predates_node(&self) -> bool;
+    /// Ends this session, if it still has it.
+    fn quit(&self, session: Session);
 }
 
 pub(crate) struct Client {
@@ -26,23 +26,29 @@ pub(crate) struct Client {
     /// The highest round that it has seen end in this session and epoch, and the certificate until that is sent.
     ended: Round,
     ending: Option<Ending>,
-    /// The last request that changed nothing, while the view has stayed the same.
-    idle: Option<Request>,
 }
 
 impl Client {
     pub fn new(line: Arc<dyn Line>) -> Self {
-        Self { line, session: None, epoch: 0, ended: Round(0), ending: None, idle: None }
+        Self { line, session: None, epoch: 0, ended: Round(0), ending: None }
     }
 
     pub fn is_in_session(&self) -> bool {
         self.session.is_some() && self.session == self.line.session()
     }
 
-    pub fn take_up_session(&mut self) -> bool {
+    pub fn take_up_session(&mut self, chain: &Chain, view: &mut RecordView) -> bool {
         let Some(session) = self.line.session().filter(|&it| Some(it) != self.session) else { return false };
         *self = Self { session: Some(session), ..Self::new(Arc::clone(&self.line)) };
-        true
+        self.look_or_quit(chain, Order::Look, view)
+    }
+
+    /// The node cannot go on without this view, and each session begins by asking for it.
+    fn look_or_quit(&mut self, chain: &Chain, order: Order, view: &mut RecordView) -> bool {
+        *view = RecordView::default();
+        let is_answered = !matches!(self.order(chain, order, view), Err(SignerError::NoAnswer));
+        self.session.filter(|_| !is_answered).into_iter().for_each(|session| self.line.quit(session));
+        is_answered
     }
 
     /// A node that catches up sees thousands, so only the highest is sent, with the next errand.
@@ -68,10 +74,12 @@ impl Client {
         order: Order,
         view: &mut RecordView,
     ) -> Result<Answer, SignerError> {
-        let (ending, before) = (self.ending.take(), *view);
-        *view = RecordView::default();
-        let served = self.run(chain, ending, order).ok_or(SignerError::NoAnswer)?;
-        self.epoch = served.epoch.number;
+        // Within a session, a view can lack only what this node has asked for. The signer refuses whatever that rules out.
+        let Some(served) = self.run(chain, self.ending.clone(), order) else {
+            *view = if self.is_in_session() { *view } else { RecordView::default() };
+            return Err(SignerError::NoAnswer);
+        };
+        (self.epoch, self.ending) = (served.epoch.number, None);
         *view = match served.epoch == chain.epoch().id() {
             true => served.view,
             false => {
@@ -79,38 +87,23 @@ impl Client {
                 RecordView { witness: served.view.witness, is_ahead, ..RecordView::default() }
             }
         };
-        self.idle.take_if(|_| *view != before);
         served.answer.map_err(SignerError::Refused)
     }
 
-    /// The replica repeats some requests at every step. They cost a round trip only if they can have an effect.
     pub fn ask(
         &mut self,
         chain: &Chain,
         request: Request,
         view: &mut RecordView,
     ) -> Result<Answer, SignerError> {
-        if !self.is_in_session() || self.idle == Some(request) {
-            return Err(SignerError::NoAnswer);
-        }
-        let (is_repeated, may_help) = match request {
-            // A challenge shows that a block is newer than the node's start, and what counts is the signer's.
-            Request::NoteWitness(_) | Request::StandBy(_) => {
-                (true, view.witness.is_none() && self.line.predates_node())
+        match request {
+            // E5 speaks of one run, and the node's is not the signer's. But a sure record needs no such proof.
+            Request::Cross(_) if view.marks.is_some() && view.assurance == Assurance::Sure => {
+                Ok(Answer::Done)
             }
-            Request::Cross(_) => (false, view.marks.is_some() && view.assurance == Assurance::Sure),
-            Request::NoteHeld(_) => (true, view.mirrored.is_some()),
-            _ => (false, true),
-        };
-        if !may_help {
-            return Err(SignerError::NoAnswer);
+            _ if request.rests_on_the_nodes_run() => Err(SignerError::NoAnswer),
+            _ => self.order(chain, Order::Ask(request), view),
         }
-        let before = *view;
-        let answer = self.order(chain, Order::Ask(request), view);
-        if is_repeated && *view == before {
-            self.idle = Some(request);
-        }
-        answer
     }
 
     /// If this fails, the view shows no record.
@@ -122,10 +115,10 @@ impl Client {
         view: &mut RecordView,
     ) {
         (self.ended, self.ending) = (Round(0), None);
-        while self.epoch < chain.epoch().number
-            && let Some(handover) = handover(self.epoch)
-            && self.order(chain, Order::Follow(Handover::clone(&handover).into()), view).is_ok()
-        {}
-        _ = self.order(chain, if is_witnessed { Order::Carry } else { Order::Look }, view);
+        for closed in self.epoch..chain.epoch().number {
+            let Some(handover) = handover(closed) else { break };
+            self.look_or_quit(chain, Order::Follow(Handover::clone(&handover).into()), view);
+        }
+        self.look_or_quit(chain, if is_witnessed { Order::Carry } else { Order::Look }, view);
     }
 }

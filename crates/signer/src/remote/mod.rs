@@ -5,16 +5,21 @@
 //! authenticated and in order.
 
 mod client;
+mod freshness;
 mod roster;
 mod service;
 
 use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Certificate, EpochId, Handover, Round, SkipCertificate, Verified};
+use tessel_protocol::{
+    Certificate, EpochId, FinalityProof, Handover, Hash, Round, SkipCertificate, Verified,
+};
 
 pub(crate) use self::client::Client;
 pub use self::client::Line;
+pub use self::freshness::IsStamped;
+pub use self::roster::PULSE_GAP;
 pub use self::service::Service;
 use crate::{Answer, RecordView, Request};
 
@@ -23,15 +28,17 @@ pub type Session = NonZeroU64;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    /// Asks which run of the signer this is.
-    Hello,
-    /// Each node sends one ten times a second, and learns whether it has the session.
+    /// Each node sends one after every [`PULSE_GAP`], and learns whether it has the session.
     Pulse(Pulse),
+    /// A signer starts at the genesis. It is shown the handovers before it gives a session, so that no vote waits for them.
+    Follow(Box<Handover>),
+    Prove(Box<Proof>),
     Errand(Box<Errand>),
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pulse {
+    pub epoch: u32,
     pub round: Round,
     /// Whether its peers have stopped answering it.
     pub is_unheard: bool,
@@ -62,6 +69,16 @@ pub enum Order {
     GiveUp(Certificate),
 }
 
+/// That a block was made after the signer drew its challenge.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    pub block: FinalityProof,
+    /// What shows that the block depends on the challenge. See [`IsStamped`].
+    pub stamping: Vec<u8>,
+    /// Finalizes a block [`Service::REACH`] rounds later. It is needed only for a seat in that block's epoch.
+    pub later: Option<Certificate>,
+}
+
 /// What ends a round.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ending {
@@ -71,11 +88,21 @@ pub enum Ending {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// A number that the signer draws at each start.
-    Hello(u64),
-    /// To a pulse, and to an errand of a session that is over.
-    Session(Option<Session>),
+    /// To all but an errand of the present session.
+    Notice(Notice),
     Served(Box<Served>),
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    /// The caller's.
+    pub session: Option<Session>,
+    /// How many nodes wait for it.
+    pub standbys: u16,
+    /// The signer's.
+    pub epoch: u32,
+    /// While the signer is not sure of its record: what a [`Proof`] must meet.
+    pub challenge: Option<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,30 +1,35 @@
 //! The signer's end, which checks what a signer inside a node takes on trust.
 //!
-//! Invariant (promise 4): no call lowers the marks within an epoch, or takes the record to an earlier one. Nor does any
-//! make a record where there is none, unless the operator has allowed that. So S5 holds whatever nodes say.
+//! Invariant (promise 4): no call lowers the marks within an epoch, or takes the record to an earlier one. And none
+//! makes a record, or makes it sure, but by a proof of `freshness`. So S5 holds whatever nodes say.
 
 use std::sync::Arc;
 
-use tessel_protocol::{Certificate, Handover, Marks, Round};
+use tessel_protocol::{Certificate, Handover, Hash, Marks, Round};
 
 use super::roster::{Caller, Roster};
-use super::{Call, Ending, Errand, Order, Reply, Served};
-use crate::{Answer, Assurance, Request, Signer, SignerError};
+use super::{Call, Ending, Errand, IsStamped, Notice, Order, Reply, Served};
+use crate::{Answer, Assurance, Loss, Request, Signer, SignerError};
+
+const NO_WORD: &str = "no node's word begins a signing record, or makes it sure";
 
 pub struct Service {
-    signer: Signer,
-    roster: Roster,
-    run: u64,
-    may_rejoin: bool,
+    pub(super) signer: Signer,
+    pub(super) roster: Roster,
+    /// It was drawn after all that the record may lack was signed.
+    pub(super) challenge: Hash,
+    pub(super) is_stamped: IsStamped,
+    draw: fn() -> Hash,
 }
 
 impl Service {
     /// No honest node asks for anything further beyond the last certificate: S8's longest run of skips, and one.
     pub const REACH: u32 = 9;
 
-    /// `run` is drawn at random. With `may_rejoin`, a node's start (L12) may make a record, until there is one that has a witness.
-    pub fn new(signer: Signer, run: u64, may_rejoin: bool) -> Self {
-        Self { signer, roster: Roster::new(run), run, may_rejoin }
+    /// Nobody must be able to foresee what `draw` gives, and it must never give the same twice.
+    pub fn new(signer: Signer, draw: fn() -> Hash, is_stamped: IsStamped) -> Self {
+        let run = draw().0.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        Self { signer, roster: Roster::new(run), challenge: draw(), is_stamped, draw }
     }
 
     pub fn signer(&self) -> &Signer {
@@ -33,20 +38,30 @@ impl Service {
 
     /// `caller` numbers the connection. An error is fatal, and a refusal is a reply.
     pub fn handle(&mut self, caller: Caller, call: Call) -> Result<Reply, SignerError> {
-        let errand = match call {
-            Call::Hello => return Ok(Reply::Hello(self.run)),
-            Call::Pulse(pulse) => return Ok(Reply::Session(self.roster.on_pulse(caller, pulse))),
-            Call::Errand(errand) if self.roster.hear(caller) == Some(errand.session) => errand,
-            Call::Errand(_) => return Ok(Reply::Session(None)),
+        let session = self.roster.hear(caller);
+        let done = match call {
+            Call::Errand(errand) if session == Some(errand.session) => {
+                let answer = unless_fatal(self.run(*errand))?;
+                let (epoch, view) = (self.signer.chain.epoch().id(), self.signer.view());
+                return Ok(Reply::Served(Served { answer, epoch, view }.into()));
+            }
+            Call::Pulse(pulse)
+                if !self.roster.is_free() || pulse.epoch <= self.signer.chain.epoch().number =>
+            {
+                self.roster.on_pulse(caller, pulse);
+                Ok(())
+            }
+            Call::Follow(handover) if self.roster.is_free() => self.follow(&handover),
+            Call::Prove(proof) => self.on_proof(*proof),
+            Call::Errand(_) | Call::Pulse(_) | Call::Follow(_) => Ok(()),
         };
-        self.may_rejoin &= self.signer.record_marks().and(self.signer.witness()).is_none();
-        let answer = match self.run(*errand) {
-            Err(error) if error.is_fatal() => return Err(error),
-            answer => answer.map_err(|refusal| refusal.to_string()),
-        };
-        Ok(Reply::Served(
-            Served { answer, epoch: self.signer.chain.epoch().id(), view: self.signer.view() }.into(),
-        ))
+        _ = unless_fatal(done)?;
+        Ok(Reply::Notice(Notice {
+            session: self.roster.hear(caller),
+            standbys: self.roster.standbys(),
+            epoch: self.signer.chain.epoch().number,
+            challenge: self.open_challenge(),
+        }))
     }
 
     /// That connection has closed.
@@ -88,7 +103,10 @@ impl Service {
     fn carry(&mut self) -> Result<(), SignerError> {
         let chain = Arc::clone(&self.signer.chain);
         let is_witnessed = self.signer.witness().is_some_and(|it| it.round <= chain.origin().round);
-        self.signer.enter(chain, is_witnessed)
+        let is_sure = self.signer.assurance() == Assurance::Sure && self.signer.record_is_earlier();
+        self.signer.enter(chain, is_witnessed)?;
+        // E5: a sure record that has not been in this epoch has signed nothing here.
+        if is_sure && is_witnessed { self.signer.vouch(Assurance::Sure) } else { Ok(()) }
     }
 
     fn give_up(&mut self, proof: &Certificate) -> Result<(), SignerError> {
@@ -96,35 +114,27 @@ impl Service {
             && self.signer.denies(&proof.vote)
             && proof.check_signature(&self.signer.chain).is_ok();
         require(is_proof, "that certificate has no vote that the record lacks")?;
+        self.challenge = (self.draw)();
         self.signer.give_up_record(&proof.vote)
     }
 
     fn ask(&mut self, request: Request) -> Result<Answer, SignerError> {
-        let has_record = self.signer.marks().is_some();
-        let on_trust = || {
-            require(
-                self.may_rejoin,
-                "no node's word begins a signing record, unless the signer runs with --rejoin",
-            )
-        };
         match request {
-            Request::SignSkip(round) | Request::NoteSkip(round) | Request::NoteHeld(round) => {
-                self.reaches(round)?
-            }
+            Request::SignSkip(round) | Request::NoteSkip(round) => self.reaches(round)?,
             Request::MirrorFloor(floor) => self.reaches_marks(floor)?,
             Request::Rejoin { floor, kept } => {
+                require(self.signer.marks().is_some(), NO_WORD)?;
                 self.reaches(kept).and(self.reaches_marks(floor))?;
-                if !has_record {
-                    on_trust()?;
-                }
             }
-            Request::Raise(floor) => on_trust().and(self.reaches_marks(floor))?,
-            Request::NoteWitness(_) | Request::StandBy(_) => on_trust()?,
-            // E5 speaks of one run, and the node's is not the signer's. But a sure record needs no such proof.
-            Request::Cross(_) => {
-                let is_sure = has_record && self.signer.assurance() == Assurance::Sure;
-                return require(is_sure, "the signer is not sure of its record").map(|()| Answer::Done);
+            // Its operator has said on this machine that the chain has never run.
+            Request::Raise(floor) if self.signer.loss() == Some(Loss::FoundedLate) => {
+                require(self.signer.chain.epoch().number == 0, NO_WORD).and(self.reaches_marks(floor))?
             }
+            Request::Raise(_)
+            | Request::NoteHeld(_)
+            | Request::NoteWitness(_)
+            | Request::StandBy(_)
+            | Request::Cross(_) => return Err(refusal(NO_WORD)),
             // The signer itself holds these to S5 and S8.
             Request::SignVote(_)
             | Request::SignProposal(_)
@@ -148,10 +158,18 @@ impl Service {
     }
 }
 
-fn refusal(reason: &str) -> SignerError {
+/// A refusal becomes its reason.
+fn unless_fatal<T>(done: Result<T, SignerError>) -> Result<Result<T, String>, SignerError> {
+    match done {
+        Err(error) if error.is_fatal() => Err(error),
+        done => Ok(done.map_err(|refusal| refusal.to_string())),
+    }
+}
+
+pub(super) fn refusal(reason: &str) -> SignerError {
     SignerError::Refused(reason.into())
 }
 
-fn require(holds: bool, reason: &str) -> Result<(), SignerError> {
+pub(super) fn require(holds: bool, reason: &str) -> Result<(), SignerError> {
     if holds { Ok(()) } else { Err(refusal(reason)) }
 }

@@ -12,12 +12,16 @@ const LIST_MS = 2000;
 const NAMED_SILENT = 5;
 const POLL_MS = path ? 2000 : 500;
 
+function signerOf({ signer }) {
+  return signer?.state === "active" ? [element("span", "", `, with a remote signer and ${signer.standbys ? "a" : "no"} standby`)] : [];
+}
+
 function drawHeader(status) {
   const phase = status.phase === "running" && isStalled(status) ? "not finalizing" : status.phase.replace("_", " ");
   $("phase").textContent = phase;
   $("phase").dataset.tone = { running: "good", halted: "bad" }[phase] ?? "warn";
   $("chain-name").textContent = tamed(status.name);
-  draw($("role"), [status.validator === null ? element("span", "", "Follower") : validatorLink(status.validator)]);
+  draw($("role"), [status.validator === null ? element("span", "", status.signer ? "Standby" : "Follower") : validatorLink(status.validator), ...signerOf(status)]);
   $("chain-id").textContent = status.chain;
   $("version").textContent = `Version ${status.version}`;
   document.body.className = status.phase;
@@ -42,6 +46,7 @@ function stallOf(status) {
 function noticeFor(status) {
   if (status.phase === "halted") return "";
   if (status.seat_trouble) return `Act now: ${status.seat_trouble}.`;
+  if (status.signer?.state === "unreachable") return "This node cannot vote: its remote signer does not answer.";
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
   if (isStalled(status)) return stallOf(status);

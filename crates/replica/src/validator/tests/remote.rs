@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use tessel_protocol::Hash;
 use tessel_signer::Signatory;
 use tessel_signer::remote::{Call, Errand, Line, Pulse, Reply, Served, Service, Session};
 
@@ -11,13 +12,14 @@ use super::*;
 struct Direct {
     service: Mutex<Service>,
     session: Mutex<Option<Session>>,
+    is_late: Mutex<bool>,
 }
 
 impl Direct {
     fn seize(&self, node: u64) -> Option<Session> {
         (0..100).find_map(|_| {
             match self.service.lock().unwrap().handle(node, Call::Pulse(Pulse::default())) {
-                Ok(Reply::Session(session)) => session,
+                Ok(Reply::Notice(notice)) => notice.session,
                 _ => None,
             }
         })
@@ -35,11 +37,11 @@ impl Line for Direct {
             *self.session.lock().unwrap() = None;
             return None;
         };
-        Some(*served)
+        Some(*served).filter(|_| !*self.is_late.lock().unwrap())
     }
 
-    fn predates_node(&self) -> bool {
-        true
+    fn quit(&self, _: Session) {
+        *self.session.lock().unwrap() = None;
     }
 }
 
@@ -50,7 +52,11 @@ fn active_node() -> (Starter, Arc<Direct>) {
         Signer::open(Arc::clone(&chain), ME, Box::new(Credulous), Box::<MemoryMedium>::default()).unwrap();
     signer.found().unwrap();
     let key = signer.vote_key();
-    let line = Arc::new(Direct { service: Service::new(signer, 0, false).into(), session: None.into() });
+    let line = Arc::new(Direct {
+        service: Service::new(signer, || Hash::ZERO, |_, _, _, _| false).into(),
+        session: None.into(),
+        is_late: false.into(),
+    });
     let mut signer = Signatory::remote(chain, key, line.clone());
     assert!(!signer.take_up_session() && signer.seat().is_none());
     *line.session.lock().unwrap() = line.seize(0);
@@ -68,6 +74,19 @@ fn a_node_that_has_been_replaced_answers_no_starter_for_the_seat() {
     line.seize(1);
     assert_eq!(node.validator.answer(&node.bench.cx, ValidatorId(1), 8), Standing::NoRecord);
     assert_eq!(node.validator.signer.seat(), None);
+}
+
+#[test]
+fn a_late_reply_costs_only_that_signature_unless_the_node_is_entering_an_epoch() {
+    let (mut node, line) = active_node();
+    let (signer, vote) = (&mut node.validator.signer, fixture::finalize(START, 0));
+    *line.is_late.lock().unwrap() = true;
+    assert!(signer.sign_vote(vote).is_err() && signer.seat() == Some(ME) && signer.marks().is_some());
+    *line.is_late.lock().unwrap() = false;
+    assert!(signer.sign_vote(vote).is_ok());
+    *line.is_late.lock().unwrap() = true;
+    signer.enter(Arc::clone(&node.bench.cx.chain), true, |_| None).unwrap();
+    assert_eq!((signer.seat(), signer.marks()), (None, None));
 }
 
 #[test]
