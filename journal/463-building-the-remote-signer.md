@@ -3,6 +3,7 @@
 **Problem.** [Entry 459](459-a-remote-signer-and-a-standby.md) designed a remote signer and a standby, and nothing had tested that design. This entry lists what broke when it was read against the code, what was built, and what that measures.
 
 **Result.** The signer and the standby work, and no test has got a conflicting vote out of them. **A failover takes 7 to 11 s, where the aim was 2 s,** and a planned one is no quicker.
+Entries 464, [465](465-a-signer-that-trusts-no-node.md) and [466](466-a-failover-in-under-a-second.md) have since replaced `--rejoin`, the contest and the nine rounds.
 
 ## Where the design failed
 
@@ -32,7 +33,7 @@
 
 ## What it costs
 
-Medians of 500 calls over loopback, in a test build with four validators, on a machine that others were using. `what_a_signature_costs` in `cli/tests/user/failover.rs` repeats it.
+Medians of 500 calls over loopback, in a test build with four validators, on a machine that others were using. `what_a_signature_costs` in `cli/tests/user/failover` repeats it.
 
 | | Record on a tmpfs | On the shared disk |
 |---|---|---|

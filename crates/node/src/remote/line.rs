@@ -22,6 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const LONGEST_USUAL: Duration = Duration::from_millis(400);
 /// By then the signer has given a waiting node the session. Were this one still heard, peers of an earlier release would refuse to move.
 const QUIET_AFTER: Duration = Duration::from_millis(800);
+const REDIAL_GAP: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// How often it looks whether peers have followed.
@@ -182,7 +183,7 @@ impl Caller {
                 Err(RecvTimeoutError::Timeout) if Instant::now() < pulse_at => Ok(()),
                 Err(RecvTimeoutError::Timeout) => {
                     let done = self.pulse();
-                    pulse_at = Instant::now() + PULSE_GAP;
+                    pulse_at = Instant::now() + if done.is_ok() { PULSE_GAP } else { REDIAL_GAP };
                     done
                 }
             };
