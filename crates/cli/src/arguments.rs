@@ -14,7 +14,7 @@ use tessel_node::config::{MIRROR_VARIABLE, SEAL_VARIABLE};
 use tessel_node::{PASSWORD_FILE_VARIABLE, secrets::Secret};
 
 /// The options that take what looks like a secret. No message quotes these.
-const URLS: [&str; 3] = ["nodes", "follow", "id"];
+const URLS: [&str; 4] = ["nodes", "follow", "without", "id"];
 const HASHES: [&str; 2] = ["id", "trust_chain"];
 const EXTENSIONS: [&str; 7] = ["json", "csv", "tsv", "txt", "toml", "key", "receipt"];
 

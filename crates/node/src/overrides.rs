@@ -29,6 +29,8 @@ pub struct Override<'a> {
     pub seat: Option<ValidatorId>,
     /// `Sure` says that the disk has all that the key has signed. Any other word lets it sign on from where it is.
     pub word: Assurance,
+    /// For a risk: the only upstreams that may stay silent, as the refusal names them. `None` lets any.
+    pub without: Option<&'a [String]>,
 }
 
 /// How far an upstream has got.
@@ -46,8 +48,8 @@ struct BlockSummary {
 }
 
 impl Override<'_> {
-    /// Fails if the word is known to be wrong. Returns the upstreams that gave no answer in time. They cannot bar it,
-    /// since they may be validators that have been stopped for the same command.
+    /// Fails if the word is known to be wrong. Returns the upstreams that gave no answer in time. They may be validators that
+    /// are down, but also the only holders of final blocks. So the operator who takes a risk must name each.
     pub async fn check(&self, patience: Duration) -> Result<Vec<String>> {
         let upstreams = self.config.follower.iter().flat_map(|it| &it.upstreams);
         let upstreams = upstreams.map(|url| Endpoint::new(url)).collect::<Result<Vec<_>, _>>()?;
@@ -66,6 +68,12 @@ impl Override<'_> {
         let mut unheard = Vec::new();
         for (url, answer) in upstreams.iter().map(Endpoint::url).zip(answers) {
             let Some(Progress { height, finalized }) = answer else {
+                ensure!(
+                    self.without.is_none_or(|without| without.contains(&url)),
+                    "the upstream {url} does not answer for this chain, and may have final blocks that this store lacks, so \
+                     going on could fork the chain. Start it and try again. Only if it is gone or has no later blocks, add \
+                     --without {url}"
+                );
                 unheard.push(url);
                 continue;
             };

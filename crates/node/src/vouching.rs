@@ -35,6 +35,9 @@ pub struct Vouching {
 struct Note {
     run: Hash,
     assurance: Assurance,
+    /// See [`Override::without`].
+    #[serde(default)]
+    without: Vec<String>,
     /// On the last word.
     verdict: Option<Verdict>,
 }
@@ -53,7 +56,7 @@ impl Vouching {
     }
 
     /// Returns once the running node has taken the word, with the upstreams that it could not compare.
-    pub fn tell(&self, assurance: Assurance) -> Result<Vec<String>> {
+    pub fn tell(&self, assurance: Assurance, without: &[String]) -> Result<Vec<String>> {
         let (mut deadline, mut told) = (Instant::now() + UPSTREAM_PATIENCE + PATIENCE, None);
         while Instant::now() < deadline {
             let is_answered = !self.word.exists();
@@ -62,9 +65,10 @@ impl Vouching {
             }
             // Until the node has started, this may be the note of an earlier run. Nobody then takes the word away.
             match read(&self.run) {
-                Ok(note) if told != Some(note.run) => {
-                    write(&self.word, &Note { run: *told.insert(note.run), assurance, verdict: None })?
-                }
+                Ok(note) if told != Some(note.run) => write(
+                    &self.word,
+                    &Note { run: *told.insert(note.run), assurance, without: without.into(), verdict: None },
+                )?,
                 Ok(Note { verdict: Some(Err(refusal)), .. }) if is_answered => bail!(refusal),
                 Ok(note) if is_answered && note.assurance >= assurance => {
                     return Ok(note.verdict.and_then(Result::ok).unwrap_or_default());
@@ -82,7 +86,12 @@ impl Vouching {
     }
 
     pub(crate) async fn watch(self, config: Config, node: Handle) {
-        let mut note = Note { run: Hash(rand::random()), assurance: Assurance::Unsure, verdict: None };
+        let mut note = Note {
+            run: Hash(rand::random()),
+            assurance: Assurance::Unsure,
+            without: Vec::new(),
+            verdict: None,
+        };
         loop {
             self.look(&mut note, &config, &node).await.unwrap_or_else(|error| {
                 tracing::debug!("cannot take its operator's word on its disk: {error:#}")
@@ -95,7 +104,7 @@ impl Vouching {
         let path = self.word.clone();
         let word = spawn_blocking(move || read(&path)).await?.ok().filter(|it| it.run == note.run);
         if let Some(word) = &word {
-            note.verdict = Some(take(config, node, word.assurance, UPSTREAM_PATIENCE).await);
+            note.verdict = Some(take(config, node, word.assurance, &word.without, UPSTREAM_PATIENCE).await);
             tracing::info!(verdict = ?note.verdict, "its operator has given a word on its disk");
         }
         note.assurance = node.status().assurance.unwrap_or_default();
@@ -111,9 +120,17 @@ impl Vouching {
     }
 }
 
-async fn take(config: &Config, node: &Handle, word: Assurance, patience: Duration) -> Verdict {
+async fn take(
+    config: &Config,
+    node: &Handle,
+    word: Assurance,
+    without: &[String],
+    patience: Duration,
+) -> Verdict {
     let status = node.status();
-    let asked = Override { config, store: node.store(), chain: &status.chain, seat: status.validator, word };
+    let without = (word != Assurance::Sure).then_some(without);
+    let asked =
+        Override { config, store: node.store(), chain: &status.chain, seat: status.validator, word, without };
     let unheard = asked.check(patience).await.map_err(|refusal| format!("{refusal:#}"))?;
     while !node.vouch(word) {
         sleep(LOOK_INTERVAL).await;
@@ -124,7 +141,7 @@ async fn take(config: &Config, node: &Handle, word: Assurance, patience: Duratio
 /// `never_restored`. A store that has gone back may catch up, so the word is tried until it passes.
 pub(crate) async fn take_standing_word(config: Config, node: Handle) {
     let (slot, mut has_warned) = (node.chain().slot_duration(), false);
-    while let Err(refusal) = take(&config, &node, Assurance::Sure, slot).await {
+    while let Err(refusal) = take(&config, &node, Assurance::Sure, &[], slot).await {
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!("never_restored does not vouch for this disk: {refusal}");
         }

@@ -94,8 +94,13 @@ fn b1300_no_word_is_taken_for_a_disk_that_an_upstream_shows_to_be_old() {
         both_are_refused();
         assert_eq!(shell.status(&url(1)).1["sure"], false);
 
+        // B1460: it has the blocks all the same.
+        follower.signal(Signal::SIGSTOP);
+        shell.fails("signer vouch --home v1 --accept-risk", "does not answer");
         drop(follower);
-        let said = shell.output(["signer", "vouch", "--home", "v1", "--accept-risk"], []);
+        shell.fails("signer vouch --home v1 --accept-risk --without http://another", "does not answer");
+        let said =
+            shell.output(["signer", "vouch", "--home", "v1", "--accept-risk", "--without", &url(4)], []);
         assert!(said.status.success() && String::from_utf8_lossy(&said.stderr).contains("was not compared"));
     }
 }

@@ -1,0 +1,12 @@
+# Tests that changed with the signer's proof and takeovers
+
+Entries [465](../465-a-signer-that-trusts-no-node.md) and [466](../466-a-failover-in-under-a-second.md) have the rules.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_record_is_begun_on_a_nodes_word_only_if_the_operator_allows_it…`, `a_nodes_challenge_does_not_make_a_rebooted_signer_sure` | Became `no_nodes_word_begins_a_record_or_makes_it_sure`, and two tests of the proof | `--rejoin` is gone |
+| `a_signer_that_has_lost_its_record_rejoins_only_when_told_to` | Became `a_signer_whose_disk_is_lost_or_put_back…` | The same |
+| `no_request_takes_the_record_far…` | Lost `NoteHeld` | That is now always refused |
+| `a_standby_takes_over_only_from…` | Other counts of pulses. An unheard node is now replaced even if the chain stands | Pulses are four times as frequent, and the chain may stand for want of that seat |
+| `a_seat_goes_on_voting…` | Has two more faults and a load, and judges signatures where it read traces | Stricter |
+| `b1300_…` | Its last `--accept-risk`, beside a dead follower, must first be refused, and then passes with `--without` | [B1460](../B1460-a-risk-beside-a-frozen-follower.md) |
