@@ -108,6 +108,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed when lanes became the only path](changed-tests/one-path.md)
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
 - [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
+- [Tests that changed with the signer's proof and takeovers](changed-tests/the-remote-signer.md)
 
 </details>
 
@@ -392,6 +393,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Built in part, with corrections |
 | [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | A failover takes 7 to 11 s |
+| [465](465-a-signer-that-trusts-no-node.md) | Must a remote signer trust its nodes? | No: it draws a challenge. But an old image beside a hostile node cannot be told from a power cut | Three gaps closed, and two proved open |
+| [466](466-a-failover-in-under-a-second.md) | How does a standby vote within 2 s? | A takeover that the signer signs, and taking the seat once peers have moved | 0.6 s, where it took 9 |
 | [461](461-trying-the-fixes.md) | Do the fixes since 71f73975 hold for someone who did not write them? | Most do. Two faults of `send` were mended, and a frozen follower still allows a fork | Yes |
 | [434](434-every-step-of-a-transfer.md) | Does the simulator predict the collapse at 12,000 a second? | No. It now charges for every step, but a host's validators do not compete for its cores | Yes |
 | [445](445-a-block-after-its-signatures.md) | What does a block cost once its signatures are checked? | About 2.5 µs a transfer, mostly for hashing and for copying nodes | Yes |
@@ -1042,3 +1045,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |
 | [B1420](422-carrying-and-answering-orders.md) | A transfer that was signed again with a new spending key was dropped for its old signing | Fixed |
 | [B1421](423-a-new-chains-rules.md) | An early handover and a hung node made a balance stale | Fixed |
+| [B1460](B1460-a-risk-beside-a-frozen-follower.md) | `vouch --accept-risk` forked a chain whose follower was frozen | Fixed |
