@@ -53,6 +53,10 @@ pub(crate) async fn is_true(nodes: &[Client], Place { height, checkpoint, epoch 
     if let Some(home) = home.as_ref().filter(|it| it.origin().hash == checkpoint.hash) {
         return Some((home.epoch().height, home.origin()) == (height, checkpoint));
     }
+    // Only the genesis is there, and no node has a header to show for it.
+    if height == Height(0) {
+        return Some(false);
+    }
     let begun = home.as_ref().map_or(Height(0), |it| it.epoch().height);
     let pages = nodes.iter().map(|node| node.endpoint().ancestors(checkpoint, begun).boxed());
     let (page, _) = timeout(EVIDENCE_TIME, select_ok(Vec::from_iter(pages))).await.ok()?.ok()?;
