@@ -106,6 +106,7 @@ pub(crate) fn read_bech32m<T: BorshDeserialize>(text: &str, prefix: Hrp) -> Opti
 as_text!(Address, "^tsl1[02-9ac-hj-np-z]{58}$");
 
 /// A wallet's secret key. It has no `Debug` or `Display`, so it cannot reach a log.
+#[derive(Clone)]
 pub struct Wallet(ed25519_zebra::SigningKey);
 
 impl Wallet {

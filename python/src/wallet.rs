@@ -1,0 +1,77 @@
+//! A wallet's key. Its secret never becomes a Python object.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use pyo3::prelude::*;
+use tessel_files::keyfile::{self, KeyFile};
+use tessel_files::keystore::Password;
+use tessel_protocol::{self as protocol, Payee, Slot, Transfer};
+
+use crate::chain::Chain;
+use crate::errors::{bad_value, of_file};
+use crate::values::{self, to_json};
+
+#[pyclass(frozen, module = "tessel")]
+pub struct Wallet(pub protocol::Wallet);
+
+#[pymethods]
+impl Wallet {
+    #[staticmethod]
+    #[pyo3(signature = (path, *, password = None))]
+    fn load(py: Python, path: PathBuf, password: Option<&str>) -> PyResult<Self> {
+        let given = password.map(|it| Password::new(it).without_outer_space());
+        let open = || KeyFile::read(&path)?.wallet(|_| given.context("the key file needs its `password`"));
+        py.detach(open).map(Self).map_err(of_file)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (path, *, password = None))]
+    fn create(py: Python, path: PathBuf, password: Option<&str>) -> PyResult<Self> {
+        let given = password.map(|it| Password::new(it).without_outer_space());
+        if given.as_ref().is_some_and(Password::is_empty) {
+            return Err(bad_value("the password is empty; leave it out for a key file with none"));
+        }
+        py.detach(|| keyfile::create(&path, &rand::random(), &given.unwrap_or_default()))
+            .map(Self)
+            .map_err(of_file)
+    }
+
+    #[staticmethod]
+    fn from_seed(seed: &[u8]) -> PyResult<Self> {
+        let seed = seed.try_into().map_err(|_| bad_value("a seed has 32 bytes"))?;
+        Ok(Self(protocol::Wallet::from_seed(seed)))
+    }
+
+    #[staticmethod]
+    fn dev(number: u32) -> Self {
+        Self(protocol::Wallet::dev(number))
+    }
+
+    #[getter]
+    fn address(&self) -> String {
+        self.0.address().to_string()
+    }
+
+    #[pyo3(signature = (chain, *, to, amount, fee, nonce, last_valid_slot, tag = None))]
+    #[expect(clippy::too_many_arguments, reason = "they are named")]
+    fn sign(
+        &self,
+        chain: &Chain,
+        to: &str,
+        amount: u64,
+        fee: u64,
+        nonce: u64,
+        last_valid_slot: u32,
+        tag: Option<u64>,
+    ) -> PyResult<String> {
+        let (from, last_valid_slot) = (self.0.address(), Slot(last_valid_slot));
+        chain.inner.check_use(from).map_err(bad_value)?;
+        let (Payee { address: to, tag }, chain) = (values::payee(to, tag, &chain.inner)?, chain.inner.id());
+        Ok(to_json(&self.0.sign(Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag })))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<tessel.Wallet {}>", self.0.address())
+    }
+}
