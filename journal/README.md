@@ -405,6 +405,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [462](462-a-second-reading-of-the-speed-work.md) | Do the quicker signatures, roots and spans give the answers of 71f73975? | Yes, side by side. Two faults of damaged spans were mended | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
+| [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
+| [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 
 ## Bugs
@@ -1040,6 +1042,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Partly fixed |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Fixed |
+| [B1470](B1470-the-first-cursor-of-another-chain.md) | The first cursor of another chain blamed the nodes | Fixed |
 | [B1475](508-one-path.md) | An order that became payable was never released | Fixed |
 | [B1476](508-one-path.md) | A follower paced itself as for crowded lanes | Fixed |
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |

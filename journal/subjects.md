@@ -385,6 +385,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 
 - [When a client calls a second node](51-a-second-node.md) (51)
 - [A withdrawal queue](66-a-withdrawal-queue.md) (66)
+- [A Python client](504-a-python-client.md) (504)
 - [Clients at the edges](67-clients-at-the-edges.md) (67)
 - [An SDK that says why, and refuses what loses money](102-an-sdk-that-says-why.md) (102)
 - [How long the SDK's and the bridge's tests take](103-the-typescript-suites.md) (103)
@@ -531,6 +532,7 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 - [One core for the node and the simulator](03-one-core-for-node-and-simulator.md) (3)
 - [A replica made of parts](45-a-replica-of-parts.md) (45)
 - [A short manual](205-a-short-manual.md) (205)
+- [Making room in the manual](503-room-in-the-manual.md) (503)
 - [Counting every word of the manual](280-counting-every-word.md) (280)
 - [The small switches](281-the-small-switches.md) (281)
 - [Details that left the manual](206-details-that-left-the-manual.md) (206)
