@@ -336,7 +336,7 @@ mod among_many {
     }
 }
 
-/// As release 0.1 wrote them, but for the outlines, which are not read.
+/// As release 0.3 wrote them, but for the outlines, which are not read.
 fn write_former_span(disk: &MemoryFs, first: u32, last: &Block) {
     let (offsets, height) = (last.header.height.0 - first + 2, last.header.height.0);
     let columns: (Vec<u64>, Vec<u64>) = last.state.accounts().map(|it| (it.balance, it.nonce)).unzip();

@@ -14,7 +14,7 @@ use crate::sample::SAMPLE;
 
 const FOLDERS: [&str; 2] = ["store/statements/spans", "store/statements/balances"];
 
-/// The sample's store, with spans and saved balances, and with a span of release 0.1 for its first block.
+/// The sample's store, with spans and saved balances, and with a span of release 0.3 for its first block.
 static DISK: LazyLock<MemoryFs> = LazyLock::new(|| {
     let disk = Arc::new(MemoryFs::clone(&SAMPLE.files));
     let columns: (Vec<_>, Vec<_>) =

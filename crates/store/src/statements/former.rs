@@ -1,4 +1,4 @@
-//! Converting the spans of release 0.1.
+//! Converting the spans of release 0.3.
 //!
 //! One of those begins with an offset of eight bytes for each block, and one more. The last leads to every balance and nonce
 //! after its last block, compressed and checksummed. Only these are kept, since they cannot be worked out across pruned blocks.

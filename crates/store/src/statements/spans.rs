@@ -42,7 +42,7 @@ pub(crate) struct Spans {
     pub(super) files: Shelf,
     /// Each is named by the one block after which it was saved.
     pub(super) saved: Shelf,
-    /// The spans of release 0.1, which are yet to be converted.
+    /// The spans of release 0.3, which are yet to be converted.
     pub(super) former: Shelf,
     /// The crowns after blocks that are in no span yet.
     pub(super) loose: Mutex<RangeMap<Height, Crown>>,
