@@ -109,6 +109,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
 - [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
 - [Tests that changed with the signer's proof and takeovers](changed-tests/the-remote-signer.md)
+- [Narrow datagrams](changed-tests/narrow-datagrams.md)
 
 </details>
 
@@ -403,6 +404,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [448](448-wake-ups-and-page-faults.md) | What keeps the kernel busy? | Wake-ups, page faults and new threads, which are now fewer | Yes |
 | [460](460-liars-against-lanes.md) | What can a lying third do to lanes? | No false vote, but packers can lose transfers and spoil honest leaders' blocks | Yes |
 | [462](462-a-second-reading-of-the-speed-work.md) | Do the quicker signatures, roots and spans give the answers of 71f73975? | Yes, side by side. Two faults of damaged spans were mended | Yes |
+| [487](487-fewer-wake-ups.md) | Why does receiving cost so much? | Wake-ups, and a signature for each batch. Shards now wait, and are checked together | Two fifths less |
+| [488](488-datagrams-for-tunnels.md) | How do datagrams pass a tunnel, beside an older release? | In narrow fragments, for peers that say that they read them | Yes |
+| [489](489-a-share-of-the-lanes.md) | What may one peer cost the lanes? | A third of what all have left | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
@@ -1049,3 +1053,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1420](422-carrying-and-answering-orders.md) | A transfer that was signed again with a new spending key was dropped for its old signing | Fixed |
 | [B1421](423-a-new-chains-rules.md) | An early handover and a hung node made a balance stale | Fixed |
 | [B1460](B1460-a-risk-beside-a-frozen-follower.md) | `vouch --accept-risk` forked a chain whose follower was frozen | Fixed |
+| [B1445](488-datagrams-for-tunnels.md) | Full datagrams were lost in tunnels that drop fragments | Fixed |
+| [B1446](488-datagrams-for-tunnels.md) | The simulator still sends a body's shard in one datagram | Open |
+| [B1447](489-a-share-of-the-lanes.md) | One peer could flood the receiving thread with lanes' messages | Fixed |

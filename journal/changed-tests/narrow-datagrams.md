@@ -1,0 +1,8 @@
+# Narrow datagrams
+
+[Entry 488](../488-datagrams-for-tunnels.md) gave `cut` narrow fragments. No bound was loosened.
+
+- The tests in `network/tests/intake.rs` and the outbox's tests, which count wide datagrams, now ask for those by name. New tests cover the narrow ones.
+- `a_message_is_weighed_by_the_frames_that_it_is_cut_into` checks both widths, and two more lengths.
+- The lanes' test network shows each machine a step's messages before it hands them over, as [a node does](../487-fewer-wake-ups.md).
+- The siege's row `credit` sends the same probes through a helper, which the new row `lanes` shares.
