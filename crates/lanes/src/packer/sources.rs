@@ -5,7 +5,7 @@
 //! a node gets room only in step with what has been paid for it. Transfers that their nodes do not expect to run are judged
 //! together and apart, since any client can send those through an honest node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, hash_map};
 
 use foldhash::HashMap;
 use tessel_ledger::{Entry, Transfers};
@@ -67,12 +67,12 @@ impl Sources {
     pub fn on_packing(&mut self, cx: &Context, source: Origin, entries: &[Entry]) {
         for id in entries.iter().map(|entry| short(&entry.id())) {
             // One id can be signed by any number of keys. Only one of those can be paid.
-            if self.packed.contains_key(&id) {
-                self.waste(cx, source, 1.0);
-            } else {
-                self.packed.insert(id, Packed { source, is_left_over: false });
+            if let hash_map::Entry::Vacant(place) = self.packed.entry(id) {
+                place.insert(Packed { source, is_left_over: false });
                 self.fresh.push_back((cx.view.head, id));
                 self.sources.entry(source).or_default().unpaid += 1;
+            } else {
+                self.waste(cx, source, 1.0);
             }
         }
     }
