@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use rand::seq::SliceRandom;
 use tessel_protocol::{Signers, Time, ValidatorId};
 
+use crate::bounds::{Allowance, Pace};
 use crate::context::Context;
 use crate::message::Hello;
 use crate::shard::MOST_SHARDS;
@@ -25,6 +26,8 @@ const MOST_MEMBERS: usize = 250;
 pub(crate) const LARGEST_GROUP: usize = 2 * MOST_MEMBERS;
 /// A validator is served for so many periods after its last greeting, and relays for one.
 const SERVED_PERIODS: u32 = 4;
+/// So many of its greetings are answered in a period, or at once. An honest one sends under six.
+const MOST_GREETINGS: usize = 8;
 /// It relays unless its lag is over the first of these, and so many times its group's median. But two thirds
 /// always do, since liars would claim the least.
 const EASY_LAG_MS: u16 = 2;
@@ -43,6 +46,7 @@ struct Heard {
     at: Time,
     hello: Hello,
     group: Option<usize>,
+    greetings: Allowance,
 }
 
 pub(super) struct Group {
@@ -77,9 +81,16 @@ fn distance(one: &Place, other: &Place) -> Option<u32> {
 }
 
 impl Groups {
-    pub fn on_hello(&mut self, now: Time, from: ValidatorId, hello: Hello) {
-        let group = self.heard.get(&from).and_then(|it| it.group);
-        self.heard.insert(from, Heard { at: now, hello, group });
+    /// Says whether the greeting is worth an answer.
+    pub fn on_hello(&mut self, cx: &Context, from: ValidatorId, hello: Hello) -> bool {
+        let (group, mut greetings) =
+            self.heard.get(&from).map(|it| (it.group, it.greetings)).unwrap_or_default();
+        // A greeting counts as a period, in microseconds.
+        let each = cx.bounds.period.as_micros() as usize;
+        let pace = Pace { per_second: MOST_GREETINGS * 1_000_000, burst: MOST_GREETINGS * each };
+        let is_due = greetings.try_spend(each, pace, cx.now);
+        self.heard.insert(from, Heard { at: cx.now, hello, group, greetings });
+        is_due
     }
 
     pub fn group_of(&self, validator: ValidatorId) -> Option<&Group> {

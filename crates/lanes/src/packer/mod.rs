@@ -115,9 +115,11 @@ impl Packer {
     }
 
     pub fn on_hello(&mut self, cx: &mut Context, from: ValidatorId, hello: Hello, lag_ms: u16) {
-        let group = self.groups.group_of(from).map(|group| &group.members);
-        cx.send(from, self.welcome(cx, Some(hello.token), group, lag_ms));
-        self.groups.on_hello(cx.now, from, hello);
+        let token = hello.token;
+        if self.groups.on_hello(cx, from, hello) {
+            let group = self.groups.group_of(from).map(|group| &group.members);
+            cx.send(from, self.welcome(cx, Some(token), group, lag_ms));
+        }
     }
 
     pub fn on_parcel(&mut self, cx: &Context, from: ValidatorId, parcel: Parcel) {

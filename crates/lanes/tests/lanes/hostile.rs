@@ -1,6 +1,6 @@
 //! Nodes, relays and packers that lie.
 
-use tessel_lanes::{BatchId, Bounds, Label, Message, Shard, Welcome};
+use tessel_lanes::{BatchId, Bounds, Hello, Label, Message, Shard, Welcome};
 use tessel_protocol::{Height, SignedTransfer, Signers, ValidatorId, Wallet};
 
 use crate::net::Net;
@@ -152,4 +152,22 @@ fn a_packer_that_floods_has_only_three_windows_kept() {
     }
     let kept: usize = net.held[VICTIM.index()].iter().map(|held| held.bytes).sum();
     assert!((2 * window..3 * window + 14_000).contains(&kept), "{kept} bytes of a window of {window}");
+}
+
+/// A slot takes 4 s, and an honest validator greets a packer at most 8 times in that.
+#[test]
+fn greetings_without_end_get_few_answers_and_cost_others_none() {
+    let mut net = Net::new(4);
+    let hello = Message::Hello(Hello { token: 7, round_trips: Vec::new(), lag_ms: 0, loss: 0 });
+    let mut answers = [0; 4];
+    for _ in 0..8 {
+        (0..500).for_each(|_| net.post(LIAR, VICTIM, hello.clone()));
+        net.post(ValidatorId(2), VICTIM, hello.clone());
+        net.run(500, |letter| {
+            let is_answer = matches!(&letter.message, Message::Welcome(it) if it.hello == Some(7));
+            answers[letter.to.index()] += usize::from(is_answer);
+            true
+        });
+    }
+    assert!(answers[LIAR.index()] <= 32 && answers[2] == 8, "{answers:?}");
 }
