@@ -151,8 +151,9 @@ fn renew<T>(
         for (edit, room) in edits.iter().zip(rooms).take(NODES_AT_ONCE) {
             edit.old.prefetch();
             room.prefetch();
-            foresee(edit);
         }
+        // This may read the old nodes.
+        edits.iter().take(NODES_AT_ONCE).for_each(&foresee);
     };
     ask_for(edits, rooms.as_slice());
     let mut rest = edits;
