@@ -94,11 +94,10 @@ impl Courier {
     /// Makes parcels of these, which leave with the next [`Self::send_due`].
     pub fn carry(&mut self, cx: &Context, released: &[Released]) {
         let (state, numbered) = (&cx.view.state, self.accounts.front().copied().unwrap_or(0));
-        state.prefetch(released.iter().map(|it| &it.signed.transfer));
         // Among many fees few parcels would be full, so each goes by the least of a range.
         let kind = |it: &Released| (it.ticket.bid().map(u64::checked_ilog2), it.is_again);
         for alike in released.chunk_by(|one, next| kind(one) == kind(next)) {
-            let entries = Vec::from_iter(alike.iter().map(|it| Entry::new(it.signed, state, numbered)));
+            let entries = Entry::all(alike.iter().map(|it| &it.signed), state, numbered);
             let rows = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES);
             let mut all = alike.iter().map(|it| Some(it.ticket)).zip(entries);
             for (row, count) in rows {

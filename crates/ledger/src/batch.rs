@@ -20,7 +20,7 @@ use tessel_protocol::{Transfer, TransferId, WalletSignature};
 
 use crate::checked::Claim;
 use crate::compact::{MIN_BYTES, read_bytes, read_number, write_number};
-use crate::{Addresses, State};
+use crate::{Addresses, PREFETCHED_TRANSFERS, State};
 
 const TAGGED: u8 = 1;
 const SENDER_SPELLED: u8 = 2;
@@ -50,10 +50,30 @@ pub enum Unreadable {
 impl Entry {
     /// Names by number those of the state's accounts that are below `numbered`.
     pub fn new(signed: SignedTransfer, state: &State, numbered: AccountNumber) -> Self {
-        let number = |address| state.find(address).map(|(number, _)| number).filter(|&it| it < numbered);
+        Self::with_id(signed, signed.transfer.id(), state, numbered)
+    }
+
+    /// The same for many, in a fraction of the time.
+    pub fn all<'a>(
+        signed: impl Iterator<Item = &'a SignedTransfer>,
+        state: &State,
+        numbered: AccountNumber,
+    ) -> Vec<Self> {
+        let signed = Vec::from_iter(signed);
+        let mut entries = Vec::with_capacity(signed.len());
+        for some in signed.chunks(PREFETCHED_TRANSFERS) {
+            state.prefetch_numbers(some.iter().flat_map(|it| [&it.transfer.from, &it.transfer.to]));
+            let ids = Transfer::ids(some.iter().map(|it| &it.transfer));
+            entries.extend(some.iter().zip(ids).map(|(&&it, id)| Self::with_id(it, id, state, numbered)));
+        }
+        entries
+    }
+
+    fn with_id(signed: SignedTransfer, id: TransferId, state: &State, numbered: AccountNumber) -> Self {
+        let number = |address| state.number_of(address).filter(|&it| it < numbered);
         let Transfer { from, to, .. } = &signed.transfer;
         let key = signed.signer.as_ref().and_then(number);
-        Self { id: signed.transfer.id(), from: number(from), to: number(to), key, signed }
+        Self { id, from: number(from), to: number(to), key, signed }
     }
 
     pub fn id(&self) -> TransferId {
@@ -88,10 +108,15 @@ impl Entry {
         self.from.is_none().then_some(from).into_iter().chain(self.to.is_none().then_some(to))
     }
 
+    /// Makes it quicker to ask whether these are [spent](Self::is_spent).
+    pub fn prefetch_senders<'a>(entries: impl Iterator<Item = &'a Self>, state: &State) {
+        state.tree.prefetch(entries.filter_map(|entry| entry.from));
+    }
+
     /// Whether no block after this final state, which has `closed` that slot, can hold it.
     pub fn is_spent(&self, state: &State, closed: Slot) -> bool {
         let transfer = &self.signed.transfer;
-        let sender = self.from.or_else(|| Some(state.find(&transfer.from)?.0));
+        let sender = self.from.or_else(|| state.number_of(&transfer.from));
         transfer.last_valid_slot <= closed || sender.is_some_and(|it| state.has_used(it, transfer.serial()))
     }
 
@@ -232,7 +257,7 @@ impl Batch {
 
     /// Keeps those of these places whose entries are not [spent](Entry::is_spent).
     pub fn keep_unspent(&self, places: &mut Vec<u16>, state: &State, closed: Slot) {
-        state.tree.prefetch(places.iter().filter_map(|&place| self.0[usize::from(place)].from));
+        Entry::prefetch_senders(places.iter().map(|&place| &self.0[usize::from(place)]), state);
         places.retain(|&place| !self.0[usize::from(place)].is_spent(state, closed));
     }
 }

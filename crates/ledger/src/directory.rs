@@ -94,7 +94,7 @@ impl Directory {
     ) -> impl Iterator<Item = AccountNumber> {
         let mut searches = Vec::from_iter(addresses.map(|address| self.search(address)));
         while searches.iter_mut().map(Search::step).filter(|&has_moved| has_moved).count() > 0 {}
-        searches.iter().filter_map(|search| search.bucket().get(search.guess())).for_each(prefetch);
+        searches.iter().for_each(|search| prefetch(search.near_guess()));
         searches.into_iter().flat_map(Search::candidates)
     }
 
@@ -127,6 +127,11 @@ impl<'a> Search<'a> {
     /// Fingerprints are spread evenly, so this is off by a cache line or so, where bisection would read five.
     fn guess(&self) -> usize {
         part_of(self.wanted, self.bits, self.bucket().len())
+    }
+
+    fn near_guess(&self) -> &'a [Entry] {
+        let (bucket, guess) = (self.bucket(), self.guess());
+        &bucket[guess.saturating_sub(8)..bucket.len().min(guess + 8)]
     }
 
     fn candidates(self) -> impl Iterator<Item = AccountNumber> {

@@ -15,14 +15,12 @@ use crate::compact::{
 use crate::compact::{Kind, Step};
 use crate::settings::{check_sender, check_tag};
 use crate::touched::{Place, Touched};
-use crate::{Batch, InvalidBlock, Records, Refusal, State, Threads, Transfers};
+use crate::{Batch, InvalidBlock, PREFETCHED_TRANSFERS, Records, Refusal, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
 /// In smaller batches each signature costs so much more that another thread is no gain.
 const SIGNATURES_PER_THREAD: usize = 256;
-/// How many transfers' accounts are fetched from memory together.
-pub(crate) const PREFETCHED_TRANSFERS: usize = 256;
 
 /// A block being executed or built.
 #[derive(Clone)]
@@ -238,7 +236,7 @@ impl Draft {
     }
 
     pub(crate) fn number_of(&self, address: &Address) -> Option<AccountNumber> {
-        self.opened.get(address).copied().or_else(|| Some(self.state.find(address)?.0))
+        self.opened.get(address).copied().or_else(|| self.state.number_of(address))
     }
 
     pub(crate) fn recipient(&self, address: Address) -> Recipient {

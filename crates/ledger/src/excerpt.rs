@@ -133,7 +133,7 @@ pub fn positions_naming(
     body: &[u8],
     later: &State,
 ) -> Result<Vec<u32>, InvalidBlock> {
-    let mut numbers = Vec::from_iter(addresses.iter().filter_map(|it| Some(later.find(it)?.0)));
+    let mut numbers = Vec::from_iter(addresses.iter().filter_map(|it| later.number_of(it)));
     numbers.sort_unstable();
     let mut positions = Vec::new();
     for (position, compact) in (0..).zip(Compact::read_all(slot, body)) {

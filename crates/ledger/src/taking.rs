@@ -11,9 +11,8 @@ use std::collections::BTreeMap;
 use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Serial, Transfer};
 
 use crate::compact::MIN_BYTES;
-use crate::draft::PREFETCHED_TRANSFERS;
 use crate::prefetch::prefetch;
-use crate::{Batch, Draft, Entry, InvalidBlock};
+use crate::{Batch, Draft, Entry, InvalidBlock, PREFETCHED_TRANSFERS};
 
 /// Few bodies take more for each transfer.
 const USUAL_BYTES: usize = 80;

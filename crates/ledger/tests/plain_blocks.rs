@@ -57,7 +57,7 @@ proptest! {
         let mut versions = vec![(State::new(first.clone(), 0).unwrap(), first)];
         for (choice, batch_size, draws) in blocks {
             let (parent, mut accounts) = versions[choice % versions.len()].clone();
-            let (mut entries, mut paid) = (Vec::new(), Vec::new());
+            let (mut signed, mut paid) = (Vec::new(), Vec::new());
             for (parties, amount, fee) in draws {
                 let [from, to] = parties.map(|draw| wallet(wallets, draw));
                 let nonce = accounts.iter().find(|it| it.address == from).map_or(0, |it| it.nonce);
@@ -65,9 +65,11 @@ proptest! {
                 let (last_valid_slot, tag) = (Slot(9), (amount % 5 == 0).then_some(amount));
                 let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
                 paid.extend(run(&mut accounts, &transfer, fees).then_some(transfer));
-                let signed = SignedTransfer::new(transfer, WalletSignature([7; 64]));
-                entries.push(Entry::new(signed, &parent, wallets - wallets / 8));
+                signed.push(SignedTransfer::new(transfer, WalletSignature([7; 64])));
             }
+            let numbered = wallets - wallets / 8;
+            let entries = Entry::all(signed.iter(), &parent, numbered);
+            prop_assert!(signed.iter().map(|&it| Entry::new(it, &parent, numbered)).eq(entries.iter().cloned()));
             let batches = Batch::check_all(entries.chunks(batch_size).map(<[_]>::to_vec).collect(), &chain);
             let draft = || Draft::new(&parent, &chain, Slot(1)).on(Threads::new(choice % 4));
             let (mut made, mut body) = (draft(), Vec::new());

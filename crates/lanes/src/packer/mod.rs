@@ -253,6 +253,7 @@ impl Packer {
         let read = Entry::read_row(&parcel.entries, view.chain.id(), view.state.as_ref());
         self.liars.extend(matches!(read, Err(Unreadable::Malformed)).then_some(from));
         let mut entries = read.ok().filter(|_| !self.liars.contains(&from))?;
+        Entry::prefetch_senders(entries.iter(), &view.state);
         entries
             .retain(|it| !self.seen.has(cx, it, parcel.is_again) && !it.is_spent(&view.state, view.closed));
         self.sources.on_packing(cx, parcel.bid.and(Some(from)), &entries);

@@ -15,7 +15,7 @@ const MAX_RIVALS: usize = 4;
 
 impl Pool {
     /// Makes it quicker to screen or admit these next.
-    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer>) {
+    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer> + Clone) {
         self.state.prefetch(transfers.map(|signed| &signed.transfer));
     }
 
@@ -106,7 +106,7 @@ impl Pool {
         // Accounts are never closed, so a fee that is enough in the final state is enough in every later
         // block. The pool therefore holds nothing that waits for its recipient's account.
         let needed = fees.with_opening();
-        if transfer.fee < needed && self.state.find(&transfer.to).is_none() {
+        if transfer.fee < needed && self.state.number_of(&transfer.to).is_none() {
             return Err(Refusal::OpeningFeeMissing { needed });
         }
         Ok(sender)

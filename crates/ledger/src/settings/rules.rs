@@ -80,9 +80,10 @@ impl State {
     /// and whether it covers the least fees are for the caller. A tag is demanded at once, though blocks give notice.
     pub fn check_settings(&self, chain: &Chain, signed: &SignedTransfer) -> Result<(), Refusal> {
         let (SignedTransfer { transfer, signer, .. }, fees) = (signed, chain.fees());
-        let record_of = |address| self.records().get(self.find(address)?.0);
+        let record_of = |address| self.records().get(self.number_of(address)?);
         if signer.is_some() || !matches!(transfer.serial(), Serial::Plain(_)) {
-            let needed = if self.find(&transfer.to).is_some() { fees.least } else { fees.with_opening() };
+            let needed =
+                if self.number_of(&transfer.to).is_some() { fees.least } else { fees.with_opening() };
             let balance = self.find(&transfer.from).map_or(0, |(_, account)| account.balance);
             let left = transfer.cost().and_then(|cost| balance.checked_sub(cost));
             // A repeat must hear that it is one, also once the money has gone.

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use tessel_ledger::Refusal;
+use tessel_ledger::{PREFETCHED_TRANSFERS, Refusal};
 use tessel_protocol::{SignedTransfer, Time, Verified};
 
 use super::{Mempool, tell_of_failures};
@@ -67,9 +67,12 @@ impl Mempool {
     fn answer(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
         let refused = transfers.iter().filter(|_| phase.refusal().is_some()).map(|it| it.transfer.id());
         let kept = refused.filter(|id| self.pool.contains(id)).collect();
-        self.pool.prefetch(transfers.iter().map(|it| &**it));
-        let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
-        let results = transfers.into_iter().map(verdict).collect();
+        let (mut results, mut rest) = (Vec::with_capacity(transfers.len()), transfers.into_iter());
+        while rest.len() > 0 {
+            self.pool.prefetch(rest.as_slice().iter().take(PREFETCHED_TRANSFERS).map(|it| &**it));
+            let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
+            results.extend(rest.by_ref().take(PREFETCHED_TRANSFERS).map(verdict));
+        }
         cx.output(Output::Admitted { ticket, results, kept });
         tell_of_failures(cx, self.pool.take_evicted());
     }
