@@ -233,7 +233,12 @@ impl Pool {
     pub fn drop_barred(&mut self, time: Time) -> Vec<(TransferId, Refusal)> {
         let Release { packed, blocks, .. } = &self.release;
         let overdue = packed.iter().take_while(|it| it.is_overdue(blocks + 1, time, &self.chain));
-        let barred = overdue.filter_map(|it| Some((it.key, self.bar(&self.entries.get(&it.key)?.signed)?)));
+        let overdue =
+            Vec::from_iter(overdue.filter_map(|it| Some((it.key, &*self.entries.get(&it.key)?.signed))));
+        let barred = overdue.chunks(crate::PREFETCHED_TRANSFERS).flat_map(|some| {
+            self.prefetch(some.iter().map(|&(_, signed)| signed));
+            some.iter().filter_map(|&(key, signed)| Some((key, self.bar(signed)?)))
+        });
         let barred = Vec::from_iter(barred);
         if barred.is_empty() { Vec::new() } else { self.fail_all(barred) }
     }
