@@ -7,6 +7,12 @@ const MIN_SILENCE_MS = 500;
 const MIN_HURRIED_MS = 400;
 /** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
 const MAX_GROWTH = 4;
+/**
+ * A client that has seen prompt receipts expects them, and asks another node sooner. Each moves its patience down by the
+ * first of these, and each late one up by the second, so that one transfer in ten at most is sent twice for that.
+ */
+const HASTE_STEP_MS = 2;
+const CALM_STEP_MS = 9 * HASTE_STEP_MS;
 /** So many calls may be turned away by a node that is behind. Then any node must do, since all may be. */
 const CHOOSY_CALLS = 2;
 
@@ -18,7 +24,7 @@ export function isChoosy(earlier: number, nodes: number): boolean {
 /**
  * How long after calling a node to call another too, with `earlier` calls before that one. A node that works
  * answers at once, and has the receipt after the gap between two blocks and the time to finalize one.
- * Only the genesis sets these, so no node can stretch them.
+ * Only the genesis bounds these, so no node can stretch them.
  *
  * `holders` have said "pending" so far. A third of the nodes may do that and no more, and it takes five to leave under
  * one transfer in a hundred with only those. So once one has had its time, the next three get a quarter of it.
@@ -36,6 +42,8 @@ export class Roster {
   /** How often in a row each node has lost its place as the home. */
   readonly #strikes: number[];
   #home = 0;
+  /** How much less than its patience the first node to take a transfer gets. */
+  hasteMs = 0;
 
   constructor(nodes: number) {
     this.#strikes = new Array<number>(nodes).fill(0);
@@ -52,6 +60,13 @@ export class Roster {
     if (node !== this.#home) return;
     this.#strikes[node]!++;
     this.#home = this.order()[1] ?? node;
+  }
+
+  /** The first node to take a transfer has brought its receipt in time, or has not. */
+  timed(chain: Chain, isPrompt: boolean): void {
+    const promptMs = Math.max(chain.beatMs + chain.genesis.slot_ms / 5, patienceMs(chain, "nothing", 0));
+    const hasteMs = this.hasteMs + (isPrompt ? HASTE_STEP_MS : -CALM_STEP_MS);
+    this.hasteMs = Math.max(Math.min(hasteMs, patienceMs(chain, "pending", 0) - promptMs), 0);
   }
 
   /** A node has brought a verified answer before another was called. */

@@ -71,6 +71,17 @@ test("after one idle node the next three are hurried, so that five have the tran
   assert.ok(await payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))))());
 });
 
+test("prompt receipts bring the second call forward, and late ones put it off again", () => {
+  const quick = { genesis: { slot_ms: 4000 }, beatMs: 200 } as typeof chain;
+  const roster = new Roster(2);
+  const after = (count: number, isPrompt: (payment: number) => boolean) => {
+    for (let payment = 0; payment < count; payment++) roster.timed(quick, isPrompt(payment));
+    return patienceMs(quick, "pending", 0) - roster.hasteMs;
+  };
+  const patience = [after(1, () => false), after(1000, () => true), after(1000, (at) => at % 5 !== 4)];
+  assert.deepEqual(patience, [1750, 1000, 1750]);
+});
+
 test("slow blocks do not keep bringing a client back to a dead node", () => {
   const [roster, homes] = [new Roster(4), [] as number[]];
   for (let slowBlock = 0; slowBlock < 20; slowBlock++) {

@@ -17,6 +17,10 @@ const MAX_GROWTH: u64 = 4;
 /// only those. So once one has had its time, the next three to say that get this part of it.
 const HURRIED_HOLDERS: RangeInclusive<u32> = 2..=4;
 const HURRIED_PART: u64 = 4;
+/// A client that has seen prompt receipts expects them, and asks another node sooner. Each moves its patience down by the
+/// first of these, and each late one up by the second, so that one transfer in ten at most is sent twice for that.
+const HASTE_STEP_MS: u64 = 2;
+const CALM_STEP_MS: u64 = 9 * HASTE_STEP_MS;
 /// So many calls may be turned away by a node that is behind. Then any node must do, since all may be.
 const CHOOSY_CALLS: usize = 2;
 
@@ -28,13 +32,15 @@ pub fn is_choosy(earlier: usize, nodes: usize) -> bool {
     earlier < CHOOSY_CALLS && earlier + 1 < nodes
 }
 
-/// How long after calling a node to call another too. Only the genesis sets it, so no node can stretch it.
+/// How long after calling a node to call another too. Only the genesis bounds it, so no node can stretch it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Patience {
     /// While the node has said nothing. One that works answers at once, and this is two round trips across the Earth.
     pub silent_ms: u64,
     /// Once it has said "pending": the gap between two blocks, and the time to finalize one.
     pub pending_ms: u64,
+    /// The least that prompt receipts bring that down to.
+    pub prompt_ms: u64,
     /// The longest pause after a node has failed.
     pub pause_ms: u64,
 }
@@ -48,7 +54,8 @@ impl Patience {
         let silent_ms = (3 * slot_ms / 20).max(MIN_SILENCE_MS);
         // However short the beats, a round around the world takes a good part of a second.
         let pending_ms = (slot_ms / blocks_per_slot.min(4) + 3 * slot_ms / 16).max(silent_ms);
-        Self { silent_ms, pending_ms, pause_ms: slot_ms / 2 }
+        let prompt_ms = (slot_ms / blocks_per_slot + slot_ms / 5).clamp(silent_ms, pending_ms);
+        Self { silent_ms, pending_ms, prompt_ms, pause_ms: slot_ms / 2 }
     }
 
     /// What is left of `pending_ms` for a node that is hurried.
@@ -64,11 +71,13 @@ pub struct Roster {
     /// How often in a row each node has lost its place as the home.
     strikes: Vec<u32>,
     home: usize,
+    /// How much less than [`Patience::pending_ms`] the first node to take a transfer gets.
+    haste_ms: u64,
 }
 
 impl Roster {
     pub fn new(nodes: usize) -> Self {
-        Self { strikes: vec![0; nodes], home: 0 }
+        Self { strikes: vec![0; nodes], home: 0, haste_ms: 0 }
     }
 
     pub fn home(&self) -> usize {
@@ -119,6 +128,8 @@ pub struct Failover {
     /// How many calls have been answered with "pending", and whether the last is one.
     holders: u32,
     is_held: bool,
+    /// When the first of those has had all its time.
+    overdue: Time,
     wake: Time,
 }
 
@@ -132,6 +143,7 @@ impl Failover {
             extra_calls: 0,
             holders: 0,
             is_held: false,
+            overdue: now,
             wake: now + patience.silent_ms,
         }
     }
@@ -157,11 +169,22 @@ impl Failover {
             _ if node != self.node => {}
             Heard::Pending => {
                 self.holders += u32::from(!std::mem::replace(&mut self.is_held, true));
-                let is_hurried = HURRIED_HOLDERS.contains(&self.holders);
-                self.wake = self.called
-                    + if is_hurried { patience.hurried_ms() } else { patience.pending_ms * self.growth() };
+                let whole = self.called + patience.pending_ms * self.growth();
+                (self.wake, self.overdue) = match self.holders {
+                    1 => (whole - roster.haste_ms, whole),
+                    holders if HURRIED_HOLDERS.contains(&holders) => {
+                        (self.overdue.max(self.called + patience.hurried_ms()), self.overdue)
+                    }
+                    _ => (whole, self.overdue),
+                };
             }
-            Heard::Served => roster.strikes[node] = 0,
+            Heard::Served => {
+                roster.strikes[node] = 0;
+                if self.is_with_first_holder() {
+                    roster.haste_ms = (roster.haste_ms + HASTE_STEP_MS)
+                        .min(patience.pending_ms.saturating_sub(patience.prompt_ms));
+                }
+            }
             // If the first few choices all fail, every node may, so the client slows down.
             Heard::Failed => {
                 self.wake = now + (12 * ((1 << self.extra_calls.min(16)) - 1)).min(patience.pause_ms)
@@ -179,6 +202,9 @@ impl Failover {
         roster: &mut Roster,
     ) -> Option<usize> {
         roster.let_down(self.node);
+        if self.is_with_first_holder() {
+            roster.haste_ms = roster.haste_ms.saturating_sub(CALM_STEP_MS);
+        }
         let called = || self.earlier.iter().copied().chain([self.node]);
         let fresh = roster.best(|node| is_free(node) && called().all(|other| other != node));
         let next = fresh.or_else(|| called().find(|&node| is_free(node)))?;
@@ -187,6 +213,10 @@ impl Failover {
         (self.node, self.called, self.extra_calls) = (next, now, self.extra_calls.saturating_add(1));
         (self.wake, self.is_held) = (now + patience.silent_ms * self.growth(), false);
         Some(next)
+    }
+
+    fn is_with_first_holder(&self) -> bool {
+        self.is_held && self.holders == 1
     }
 
     fn growth(&self) -> u64 {
@@ -238,6 +268,36 @@ mod tests {
         assert_eq!(call.call_another(call.wake(), |_| true, &patience, &mut roster), Some(1));
         (0..2).for_each(|_| call.hear(Time(20), 1, Heard::Pending, &patience, &mut roster));
         assert_eq!(call.wake(), Time(1_760));
+    }
+
+    /// For each of these waits at whichever node is first, when a second was called, if one was.
+    fn second_calls(roster: &mut Roster, waits: impl Iterator<Item = u64>) -> Vec<u64> {
+        let patience = Patience::new(4_000, 20);
+        let pay = |wait| {
+            let (first, mut call) = (roster.home(), Failover::new(roster.home(), Time(0), &patience));
+            call.hear(Time(0), first, Heard::Pending, &patience, roster);
+            let second = Some(call.wake()).filter(|&wake| wake < Time(wait));
+            if let Some(node) = second.and_then(|now| call.call_another(now, |_| true, &patience, roster)) {
+                call.hear(call.called, node, Heard::Pending, &patience, roster);
+                assert!(call.wake() >= Time(1_750), "a third is called no sooner than a second ever was");
+            }
+            call.hear(Time(wait), first, Heard::Served, &patience, roster);
+            second.map(|it| it.0)
+        };
+        waits.filter_map(pay).collect()
+    }
+
+    #[test]
+    fn prompt_receipts_bring_the_second_call_forward_and_a_slow_chain_puts_it_off_again() {
+        let mut roster = Roster::new(4);
+        assert_eq!(
+            second_calls(&mut roster, [1_500].into_iter().chain([900; 1_000]).chain([1_500])),
+            [1_000]
+        );
+        let slow = second_calls(&mut roster, (0..10_000).map(|payment| 1_100 + payment * 37 % 500));
+        assert!(slow.len() < 1_100, "{} of 10,000", slow.len());
+        let stalled = second_calls(&mut roster, [9_000; 100].into_iter());
+        assert_eq!(stalled.last(), Some(&1_750));
     }
 
     #[test]

@@ -98,3 +98,42 @@ fn pack(chain: &Chain, parcels: Vec<Vec<Entry>>, first: Label, loss: f32, key: &
     let rows = Batch::repack(checked.into_iter().flatten().collect(), MOST_BATCH_BYTES);
     Outcome::Packed { are_signed, batches: (first.id.number..).zip(rows).map(cut).collect() }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Account, Height, Transfer, ValidatorId, fixture};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_is_checked_only_while_it_has_a_transfer_to_pay() {
+        let (chain, wallet) = (fixture::credulous_chain(4), Wallet::dev(0));
+        let (from, last_valid_slot) = (wallet.address(), Slot(9));
+        let state = |nonce| State::new(vec![Account { address: from, balance: 9, nonce }], 0).unwrap();
+        let entry = |nonce| {
+            let transfer = Transfer {
+                chain: chain.id(),
+                from,
+                to: from,
+                amount: 1,
+                fee: 1,
+                nonce,
+                last_valid_slot,
+                tag: None,
+            };
+            Entry::new(wallet.sign(transfer), &state(0), 1)
+        };
+        let id = BatchId { packer: ValidatorId(1), run: 0, number: 0 };
+        let first = Label { id, height: Height(0), bytes: 0, shards: 0 };
+        let Outcome::Packed { mut batches, .. } =
+            pack(&chain, vec![vec![entry(0), entry(1)]], first, 0.0, &wallet)
+        else {
+            panic!("it packs nothing")
+        };
+        let mut shards = batches.remove(0).1;
+        shards.truncate(shards[0].label.needed());
+        let checked =
+            |paid| check(&chain, std::slice::from_ref(&shards), &state(paid), Slot(0)).remove(0).1.unwrap();
+        assert_eq!([0, 1, 2].map(|paid| checked(paid).entries().len()), [2, 2, 0]);
+    }
+}

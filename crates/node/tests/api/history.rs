@@ -478,3 +478,29 @@ fn a_status_is_never_older_than_a_tip_that_was_seen_before_it() {
     stage.core().abandon_and_skip();
     assert_eq!(stage.run(stage.client.endpoint().status()).unwrap().height, Height(201));
 }
+
+#[test]
+fn a_followers_poll_waits_for_news_and_brings_no_large_body() {
+    let stage = stage();
+    for payments in [0..1, 1..100] {
+        payments.for_each(|nonce| stage.core().receive(stage.payment(0, nonce)));
+        stage.core().finalize();
+    }
+    let upstream = tessel_client::Upstream::new(&stage.url).unwrap();
+    let bodies = |request: Request| {
+        let answer = stage.run(upstream.sync(tessel_protocol::encode(&request), 1 << 20)).unwrap().unwrap();
+        let Message::Pieces(pieces) = borsh::from_slice(&answer).unwrap() else {
+            panic!("it sends no piece")
+        };
+        let has_body =
+            |piece| if let Piece::Block(block) = piece { Some(block.body.is_some()) } else { None };
+        Vec::from_iter(pieces.into_iter().filter_map(has_body))
+    };
+    let (first, last) = (tessel_protocol::Round(0), stage.handle.status().finalized.round);
+    assert_eq!(bodies(Request::Poll { after: first, bodies_after: Some(first) }), [true, false]);
+    assert_eq!(bodies(Request::Pieces { source: Source::Bodies, indices: vec![last.0] }), [true]);
+
+    let asked = std::time::Instant::now();
+    assert!(bodies(Request::Poll { after: last, bodies_after: Some(last) }).is_empty());
+    assert!(asked.elapsed() >= stage.chain.slot_duration() / 4);
+}

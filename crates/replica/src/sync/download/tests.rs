@@ -80,3 +80,17 @@ fn a_follower_asks_for_whole_chunks_and_believes_only_true_ones() {
     download.on_chunk(cx, PEER, &chunk);
     assert_eq!((count - download.lacking(), cx.peers.trusts(PEER)), (16, false));
 }
+
+#[test]
+fn progress_is_the_part_of_the_pages_that_have_come() {
+    let cx = &mut Bench::new().cx;
+    let account =
+        |number: u32| Account { address: Address(Hash::of("test", &number).0), balance: 1, nonce: 0 };
+    let state = State::new((0..4 * Chunk::ACCOUNTS).map(account).collect(), 0).unwrap();
+    let header = Header { state: state.summary(), ..fixture::header(&cx.chain, None, 1) };
+    let mut download = Download::begin(cx, header.into(), true, false);
+    assert_eq!(download.percent_done(), 0);
+    let after =
+        |index| (download.on_chunk(cx, PEER, &state.chunk(index).unwrap()), download.percent_done()).1;
+    assert_eq!([2, 0, 0, 1, 3].map(after), [25, 50, 50, 75, 100]);
+}
