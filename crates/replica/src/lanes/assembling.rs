@@ -96,6 +96,14 @@ impl Assembling {
         }
     }
 
+    /// A node that is behind has yet to make the old epoch's last final blocks. What a worker is making of them will be dropped.
+    pub fn enter_epoch(&mut self, cx: &Context) {
+        self.rounds.retain(|&round, _| round <= cx.chain.origin().round);
+        if let Some(outlined) = self.running.take().and_then(|(round, _)| self.rounds.get_mut(&round)) {
+            outlined.progress = Progress::Waiting;
+        }
+    }
+
     /// Returns how long the worker took.
     pub fn on_made(&mut self, cx: &Context, made: Option<Finished>) -> Option<u64> {
         let (round, since) = self.running.take()?;
