@@ -404,6 +404,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [448](448-wake-ups-and-page-faults.md) | What keeps the kernel busy? | Wake-ups, page faults and new threads, which are now fewer | Yes |
 | [460](460-liars-against-lanes.md) | What can a lying third do to lanes? | No false vote, but packers can lose transfers and spoil honest leaders' blocks | Yes |
 | [462](462-a-second-reading-of-the-speed-work.md) | Do the quicker signatures, roots and spans give the answers of 71f73975? | Yes, side by side. Two faults of damaged spans were mended | Yes |
+| [480](480-a-block-from-batches.md) | How cheap can a block of batches be? | Half of what it was: 1.2 µs a transfer in a benchmark, and 1.8 in real nodes | Yes |
+| [481](481-slabs-for-the-tree.md) | Where should the tree's nodes live? | In huge pages, with their counts apart | Yes |
 | [487](487-fewer-wake-ups.md) | Why does receiving cost so much? | Wake-ups, and a signature for each batch. Shards now wait, and are checked together | Two fifths less |
 | [488](488-datagrams-for-tunnels.md) | How do datagrams pass a tunnel, beside an older release? | In narrow fragments, for peers that say that they read them | Yes |
 | [489](489-a-share-of-the-lanes.md) | What may one peer cost the lanes? | A third of what all have left | Yes |

@@ -206,6 +206,8 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [Starting with a hundred million accounts, and joining them](186-a-hundred-million-accounts.md) (186)
 - [What a transfer costs a node](187-waiting-for-memory.md) (187)
 - [A block after its signatures](445-a-block-after-its-signatures.md) (445)
+- [A block from its batches](480-a-block-from-batches.md) (480)
+- [Slabs for the tree, and a hundred million accounts](481-slabs-for-the-tree.md) (481)
 - [Wallets' signatures, with lazy scalars](446-signatures-with-lazy-scalars.md) (446)
 - [One hash for a vote and its certificate](447-one-hash-for-a-vote-and-its-certificate.md) (447)
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
