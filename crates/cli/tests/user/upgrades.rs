@@ -55,7 +55,7 @@ fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     let upgrades = |node: &str| shell.status(node).1["upgrades"].take();
     until(|| upgrades(&url)["changes"].as_array().is_some_and(|changes| changes.len() == 2));
     let said = String::from_utf8(shell.output(status.split(' '), []).stdout).unwrap();
-    assert!(said.contains("(blocks-per-slot 4 to 20, slot-bytes 2000000 to 8000000)"), "{said}");
+    assert!(said.contains("(blocks-per-slot 4 to 20, slot-bytes 2000000 to 32000000)"), "{said}");
     assert!(
         said.contains("approved by 1, but not this one; 2 are needed") && said.contains("epoch      0,"),
         "{said}"
