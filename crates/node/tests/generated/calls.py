@@ -75,6 +75,7 @@ def main(url: str, paid: Any, payable: Any, overdraft: Any) -> None:
     payer = paid["transfer"]["from"]
     for name in ("account", "account_proof", "account_transfers", "account_transfers_csv"):
         call(name, 200, payer)
+    assert call("order", 404, payer, "7").code == "not_found"
     for name in ("block", "summary"):
         call(name, 200, 1)
     call("headers", 200, 1, after=0)
