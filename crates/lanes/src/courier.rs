@@ -31,9 +31,12 @@ const PACKING_MS: u64 = 60;
 const SEEING_MS: u64 = 450;
 /// A parcel leaves a queue only for a lane that is so much sooner.
 const MOVING_MS: u64 = 100;
+const MOST_MOVES: u32 = 3;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
+/// The lower serial numbers are for transfers that go again.
+const FIRST_FRESH: u32 = 1 << 31;
 
 struct Flight {
     parcel: Parcel,
@@ -42,6 +45,7 @@ struct Flight {
     began: Time,
     due: Time,
     tries: u32,
+    moves: u32,
     /// `None` until some lane takes parcels.
     packer: Option<(ValidatorId, Word)>,
 }
@@ -63,6 +67,8 @@ pub(crate) struct Courier {
     unseen: HashMap<u64, u32>,
     /// When all the batches that are held were last searched for those.
     searched: Time,
+    /// Until when the lanes count as crowded, since a parcel has had to wait for room.
+    held_up_until: Time,
     next_serial: u32,
     /// How many accounts the last final blocks had, oldest first.
     accounts: VecDeque<AccountNumber>,
@@ -86,6 +92,11 @@ impl Courier {
         self.dues.first().map(|&(due, _)| due)
     }
 
+    /// Long queues at the packers would put a wallet's nonces out of order, so transfers had better wait in the pool.
+    pub fn is_held_up(&self, cx: &Context) -> bool {
+        cx.now < self.held_up_until
+    }
+
     pub fn on_final(&mut self, cx: &Context) {
         self.accounts.drain(..self.accounts.len().saturating_sub(NUMBERING_BLOCKS - 1));
         self.accounts.push_back(cx.view.state.summary().accounts);
@@ -101,12 +112,22 @@ impl Courier {
             let rows = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES);
             let mut all = alike.iter().map(|it| Some(it.ticket)).zip(entries);
             for (row, count) in rows {
-                let (unseen, serial) = (Vec::from_iter(all.by_ref().take(count)), self.next_serial);
+                // A packer takes the lowest numbers first.
+                let serial = self.next_serial % FIRST_FRESH + if alike[0].is_again { 0 } else { FIRST_FRESH };
+                let unseen = Vec::from_iter(all.by_ref().take(count));
                 let bid = unseen.iter().map(|(ticket, _)| ticket.and_then(|it| it.bid())).min().flatten();
                 let parcel = Parcel { serial, bid, is_again: alike[0].is_again, entries: row.into() };
                 self.unseen.extend(unseen.iter().map(|(_, entry)| (entry.fingerprint(), serial)));
-                self.next_serial = serial.wrapping_add(1);
-                self.file(Flight { parcel, unseen, began: cx.now, due: cx.now, tries: 0, packer: None });
+                self.next_serial = self.next_serial.wrapping_add(1);
+                self.file(Flight {
+                    parcel,
+                    unseen,
+                    began: cx.now,
+                    due: cx.now,
+                    tries: 0,
+                    moves: 0,
+                    packer: None,
+                });
             }
         }
     }
@@ -210,15 +231,20 @@ impl Courier {
             // Its packer drops it before two periods are over.
             Some((packer, Word::Queued(since))) if cx.now < since + 2 * cx.bounds.period => {
                 let here_us = costs.iter().find(|it| it.0 == packer).map_or(u64::MAX, start_us);
-                if best.is_none_or(|best| here_us <= start_us(best) + 1_000 * MOVING_MS) {
+                // It leaves a copy behind, so it moves only to a lane that has no queue, and only so often.
+                let is_free =
+                    |best: &(_, u64)| survey.links[&best.0].free_at_us <= now_us + 1_000 * MOVING_MS;
+                let is_sooner = |best| is_free(best) && start_us(best) + 1_000 * MOVING_MS < here_us;
+                if flight.moves == MOST_MOVES || !best.is_some_and(is_sooner) {
                     flight.due = cx.now + (cx.now.since(since) / 2).max(MOVING_MS);
+                    self.held_up_until = self.held_up_until.max(flight.due + MOVING_MS);
                     self.file(flight);
                     return None;
                 }
-                left = Some(packer);
+                (left, flight.moves) = (Some(packer), flight.moves + 1);
             }
             // That packer may have shown it to the next one, and to nobody else.
-            Some((_, Word::Nothing | Word::Packed)) => flight.parcel.is_again = true,
+            Some((_, Word::Packed)) => flight.parcel.is_again = true,
             _ => {}
         }
         if flight.packer.is_some() {
@@ -230,7 +256,7 @@ impl Courier {
         if let Some((packer, link)) = best.and_then(|&(it, _)| Some((it, survey.links.get_mut(&it)?))) {
             link.free_at_us = link.free_at_us.max(now_us) + cx.bounds.time_us(flight.parcel.entries.len());
             let patience_ms = link.patience_ms() + PACKING_MS + 2 * cx.bounds.tick.as_millis() as u64;
-            flight.due = cx.now + (patience_ms << doublings(&flight));
+            flight.due = cx.now + backed_off(cx, patience_ms, flight.tries);
             cx.send(packer, Message::Parcel(flight.parcel.clone()));
         }
         flight.tries += 1;
@@ -257,11 +283,11 @@ impl Courier {
             });
             let Some(mut flight) = is_news.then(|| self.take(serial)).flatten() else { continue };
             flight.packer = Some((from, word));
+            link.answered.add(1.0, now);
             flight.due = match word {
                 Word::Packed => {
                     flight.report(cx, from);
-                    link.answered.add(1.0, now);
-                    now + ((link.patience_ms() + own_lag_ms + SEEING_MS) << doublings(&flight))
+                    now + backed_off(cx, link.patience_ms() + own_lag_ms + SEEING_MS, flight.tries)
                 }
                 _ if flight.parcel.bid.is_none() => now + 2 * cx.bounds.period,
                 _ => now + MOVING_MS,
@@ -271,8 +297,10 @@ impl Courier {
     }
 }
 
-fn doublings(flight: &Flight) -> u32 {
-    flight.tries.saturating_sub(PROMPT_TRIES).min(MOST_DOUBLINGS)
+/// Later nonces may wait for this parcel, so no wait is doubled beyond a period.
+fn backed_off(cx: &Context, ms: u64, tries: u32) -> u64 {
+    (ms << tries.saturating_sub(PROMPT_TRIES).min(MOST_DOUBLINGS))
+        .min(ms.max(cx.bounds.period.as_millis() as u64))
 }
 
 /// For each lane that takes parcels. This node's usual one counts as a little nearer than the nearest.

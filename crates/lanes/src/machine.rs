@@ -37,9 +37,8 @@ struct Seated {
     courier: Courier,
     gathering: Gathering,
     packer: Option<Packer>,
-    /// The bytes of final blocks.
-    paid: Fading<1_000>,
-    was_crowded: bool,
+    /// The bytes of final blocks, twice: quotas rise with the load at once, and do not fall in a short stall.
+    paid: (Fading<1_000>, Fading<8_000>),
 }
 
 impl Lanes {
@@ -93,6 +92,7 @@ impl Seated {
             secrets: StdRng::from_rng(secrets),
             roomy: Height(0),
             full: None,
+            is_crowded: false,
             life: secrets.random(),
             report: Report::default(),
             outputs: Vec::new(),
@@ -103,7 +103,7 @@ impl Seated {
         let mut courier = Courier::starting_at(secrets.random::<u32>() / 2);
         courier.on_final(&cx);
         let (survey, gathering, paid) = Default::default();
-        Self { cx, survey, courier, gathering, packer: None, paid, was_crowded: false }
+        Self { cx, survey, courier, gathering, packer: None, paid }
     }
 
     fn deadline(&self) -> Time {
@@ -133,7 +133,8 @@ impl Seated {
                     true => self.cx.roomy = height,
                     false => self.cx.full = Some(height),
                 }
-                self.paid.add(transfers.body_bytes() as f32, now);
+                self.paid.0.add(transfers.body_bytes() as f32, now);
+                self.paid.1.add(transfers.body_bytes() as f32, now);
                 self.gathering.on_emptied(&mut self.cx, &emptied);
                 self.packer.iter_mut().for_each(|packer| packer.on_paid(&self.cx, &transfers));
             }
@@ -164,7 +165,8 @@ impl Seated {
                 self.survey.hasten(cx);
             }
         }
-        cx.bounds = Bounds::at_load(&cx.view.chain, self.paid.per_second(cx.now) as usize);
+        let paid = self.paid.0.per_second(cx.now).max(self.paid.1.per_second(cx.now));
+        cx.bounds = Bounds::at_load(&cx.view.chain, paid as usize);
         match (cx.packers.near.contains(&cx.view.me), &self.packer) {
             (true, None) => {
                 let (key, run) = (Wallet::from_seed(&cx.secrets.random()), cx.secrets.random());
@@ -251,9 +253,11 @@ impl Seated {
 
     fn report(&mut self) {
         let Report { held, gone, packed, .. } = &self.cx.report;
-        if held.len() + gone.len() + packed.len() > 0 || self.was_crowded {
+        let is_held_up = self.courier.is_held_up(&self.cx);
+        if held.len() + gone.len() + packed.len() > 0 || self.cx.is_crowded != is_held_up {
             let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
-            let has_changed = std::mem::replace(&mut self.was_crowded, is_crowded) != is_crowded;
+            let is_crowded = is_crowded || is_held_up;
+            let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
             if held.len() + gone.len() + packed.len() > 0 || has_changed {
                 let report = Report { is_crowded, is_lagging, ..std::mem::take(&mut self.cx.report) };
                 self.cx.outputs.push(Output::Report(report));

@@ -20,6 +20,9 @@ const LAG_MS: f32 = 8_000.0;
 const MISS_MS: f32 = 150.0;
 /// The slowest hundredth of parcels wait far longer than the mean.
 const LAG_WEIGHT: u64 = 4;
+const CROWDED_PART: f32 = 8.0;
+/// No parcel waits for a longer pause.
+const MOST_PAUSE_MS: u64 = 1_000;
 /// A round trip counts for no more than twice the least, and this.
 const SPREAD_MS: u64 = 200;
 
@@ -81,7 +84,8 @@ impl Link {
     pub fn patience_ms(&self) -> u64 {
         // Its cost goes by the least, so a packer must not gain time by one late answer.
         let most = self.recent().min().map_or(0, |least| 2 * least + SPREAD_MS);
-        self.recent().max().unwrap_or(0).min(most) * 5 / 4 + LAG_WEIGHT * u64::from(self.lag_ms)
+        self.recent().max().unwrap_or(0).min(most) * 5 / 4
+            + (LAG_WEIGHT * u64::from(self.lag_ms)).min(MOST_PAUSE_MS)
     }
 
     /// How long a parcel takes to get there, with all that is held against the lane. `None` if it takes none.
@@ -132,12 +136,15 @@ impl Survey {
         LAG_WEIGHT * self.lag_ms.get(cx.now) as u64
     }
 
-    /// Faults add up to twice the cost of the worst.
+    /// Faults add up to twice the cost of the worst. In a crowd they say less.
     pub fn blame<'a>(&mut self, cx: &Context, packers: impl Iterator<Item = &'a ValidatorId>, fault: Fault) {
         for packer in packers {
             if let Some(Link { blamed_ms, .. }) = self.links.get_mut(packer) {
                 let room = 1.0 - blamed_ms.get(cx.now) / (2.0 * f32::from(Fault::Unpaid as u16));
-                blamed_ms.add(f32::from(fault as u16) * room, cx.now);
+                blamed_ms.add(
+                    f32::from(fault as u16) * room / if cx.is_crowded { CROWDED_PART } else { 1.0 },
+                    cx.now,
+                );
             }
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_ledger::{Batch, Entry, Transfers, Unreadable};
-use tessel_protocol::{Signers, Time, ValidatorId, Wallet};
+use tessel_protocol::{Serial, Signers, Time, ValidatorId, Wallet};
 
 use self::groups::Groups;
 pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
@@ -122,16 +122,46 @@ impl Packer {
         }
     }
 
-    pub fn on_parcel(&mut self, cx: &Context, from: ValidatorId, parcel: Parcel) {
-        let is_taken = self.takes_parcels(cx)
-            && !self.liars.contains(&from)
-            && parcel.entries.len() <= MOST_PARCEL_BYTES
-            && (parcel.bid.is_none() || self.sources.has_room(cx, Some(from), self.due.queue.bytes_of(from)));
+    pub fn on_parcel(&mut self, cx: &Context, from: ValidatorId, mut parcel: Parcel) {
+        if !self.takes_parcels(cx) || self.liars.contains(&from) || parcel.entries.len() > MOST_PARCEL_BYTES {
+            return;
+        }
+        let waiting = self.due.queue.bytes_of(from);
+        if parcel.bid.is_some() && !self.sources.has_room(cx, Some(from), waiting) {
+            match self.next_in_line(cx, &parcel).filter(|_| waiting < MOST_BATCH_BYTES) {
+                Some(row) => parcel.entries = row.into(),
+                None => return,
+            }
+        }
         let (name, line) =
             ((from, parcel.serial), if parcel.bid.is_some() { &mut self.due } else { &mut self.doubtful });
-        if is_taken && !line.queue.contains(&name) && line.queue.push(from, parcel, cx.now) {
+        if line.queue.push(from, parcel, cx.now) {
             self.untold.push_back((cx.now, name));
         }
+    }
+
+    /// Those of a parcel's transfers that the final state can pay in this order, and that have no rival in a lane.
+    fn next_in_line(&self, cx: &Context, parcel: &Parcel) -> Option<Vec<u8>> {
+        let (chain, state) = (&cx.view.chain, &cx.view.state);
+        let mut entries = Entry::read_row(&parcel.entries, chain.id(), state.as_ref()).ok()?;
+        let mut accounts = BTreeMap::new();
+        entries.retain(|entry| {
+            let transfer = &entry.signed().transfer;
+            let account =
+                accounts.entry(transfer.from).or_insert_with(|| Some(state.find(&transfer.from)?.1));
+            let is_plain = matches!(transfer.serial(), Serial::Plain(_));
+            let left = account.zip(transfer.cost()).and_then(|(it, cost)| it.balance.checked_sub(cost));
+            let Some((account, left)) = account.as_mut().zip(left) else { return false };
+            let runs = (!is_plain || transfer.nonce == account.nonce)
+                && transfer.fee >= chain.fees().least
+                && state.check_settings(chain, entry.signed()).is_ok()
+                && !self.seen.has_rival(cx, entry);
+            if runs {
+                (account.balance, account.nonce) = (left, account.nonce + u64::from(is_plain));
+            }
+            runs
+        });
+        Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES).pop().map(|(row, _)| row)
     }
 
     pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
@@ -220,10 +250,6 @@ impl Packer {
                 !is_crowded && (has_room || self.doubtful.quota.left(quota(cx, DOUBTFUL_PART), cx.now) > 0);
             let doubtful = || may_doubt.then(|| self.doubtful.queue.pop()).flatten();
             let Some((from, parcel)) = self.due.queue.pop().or_else(doubtful) else { break };
-            // Its earlier ones have turned out to be junk meanwhile.
-            if parcel.bid.is_some() && !self.sources.has_room(cx, Some(from), 0) {
-                continue;
-            }
             room = room.saturating_sub(parcel.entries.len());
             if parcel.bid.is_none() && !has_room {
                 self.doubtful.quota.spend(parcel.entries.len(), quota(cx, DOUBTFUL_PART), cx.now);

@@ -1,6 +1,7 @@
 //! The parcels that wait at a packer, and which is next.
 //!
 //! A bid is only its sender's word. So half of the turns go by bid, and half by equal shares among the senders.
+//! A sender's turn goes to its parcel with the lowest serial number, since its later ones may wait for that.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -89,7 +90,18 @@ impl Queue {
         let &(turn, by_turn) = self.by_turn.first()?;
         self.turn = turn;
         let name = if self.is_bids_turn { self.by_bid.first()?.2 } else { by_turn };
-        Some((name.0, self.remove(name)?))
+        let bid = self.parcels.get(&name)?.parcel.bid;
+        let (&oldest, waiting) = self.parcels.range((name.0, 0)..).next()?;
+        if oldest == name || (self.is_bids_turn && waiting.parcel.bid < bid) {
+            return Some((name.0, self.remove(name)?));
+        }
+        let later = waiting.turn;
+        let turn = std::mem::replace(&mut self.parcels.get_mut(&name)?.turn, later);
+        self.by_bid.remove(&(Reverse(bid), turn, name));
+        self.by_turn.remove(&(turn, name));
+        self.by_bid.insert((Reverse(bid), later, name));
+        self.by_turn.insert((later, name));
+        Some((name.0, self.remove(oldest)?))
     }
 
     pub fn drop_before(&mut self, time: Time) {

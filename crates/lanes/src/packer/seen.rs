@@ -72,6 +72,11 @@ impl Seen {
             .is_some_and(|it| it.height + cx.bounds.lifetime / 2 > cx.view.head && (it.is_own || !is_again))
     }
 
+    pub fn has_rival(&self, cx: &Context, entry: &Entry) -> bool {
+        let rival = self.best.get(&place(entry)).filter(|it| it.fingerprint != entry.fingerprint());
+        rival.is_some_and(|it| it.height + cx.bounds.lifetime > cx.view.head)
+    }
+
     /// The height of a batch in which this runs before a cheaper rival (C2).
     pub fn height_for(&self, cx: &Context, entry: &Entry) -> Height {
         let rival = self.best.get(&place(entry)).filter(|it| it.fee < entry.signed().transfer.fee);

@@ -124,10 +124,14 @@ fn a_node_whose_transfers_are_left_over_gets_no_more_room_and_others_keep_theirs
         next += 20;
     };
     net.offer(LIAR, &junk);
-    (0..10).for_each(|_| block(&mut net));
+    (0..20).for_each(|_| block(&mut net));
     net.offer(LIAR, &net.transfers_of(2, 1, 9_000..9_100));
     (0..2).for_each(|_| block(&mut net));
-    assert_eq!((count(&net, 2), count(&net, 0)), (junk.len(), 240));
+    assert_eq!((count(&net, 2), count(&net, 0)), (junk.len(), 440));
+
+    net.offer(LIAR, &net.transfers_of(2, 1, 0..5));
+    block(&mut net);
+    assert_eq!(count(&net, 2), junk.len() + 5, "those that are next in line always have room");
 }
 
 #[test]

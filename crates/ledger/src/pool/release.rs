@@ -8,7 +8,7 @@
 //! expired and its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
 use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, ValidatorId};
@@ -89,18 +89,19 @@ pub(super) struct Release {
     /// How many blocks have become final, and the time of the last.
     blocks: u32,
     time: Time,
-    /// How many had when the last one came that had room for more.
+    /// How many had when the last one came that had room for more, and the last that had none.
     roomy_blocks: u32,
+    full_blocks: u32,
 }
 
 impl Release {
     /// Whether an honest leader would have paid it by now, had it been in a batch. Liars can make the lanes seem
     /// crowded for nothing, but full blocks cost fees.
-    fn was_lost(&self, packed: &Packed, account: Means) -> bool {
+    fn was_missed(&self, packed: &Packed, account: Means) -> bool {
         let is_next = |nonce| packed.key.nonce == nonce || is_numbered(packed.key.nonce);
         let had_room =
             !self.is_crowded || (is_next(packed.nonce) && packed.blocks + UNAWARE_BLOCKS < self.roomy_blocks);
-        had_room && packed.could_run && is_next(account.nonce)
+        had_room && is_next(account.nonce)
     }
 
     pub fn queue(&mut self, key: Key, entry: &Entry, is_again: bool) {
@@ -161,7 +162,8 @@ impl Pool {
             (false, true) => 2 * lately(),
             (false, false) => paid,
         };
-        self.release_within(most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED), is_wary, usize::MAX)
+        let is_short = release.is_crowded || (is_wary && release.full_blocks + 2 > release.blocks);
+        self.release_within(most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED), is_short, usize::MAX)
     }
 
     /// Up to so many transfers for an upstream, whose own pool paces them.
@@ -169,14 +171,20 @@ impl Pool {
         self.release_within(usize::MAX, false, count)
     }
 
-    fn release_within(&mut self, most: usize, is_wary: bool, count: usize) -> Vec<Released> {
+    /// While room `is_short`, none goes ahead of the nonce before it.
+    fn release_within(&mut self, most: usize, is_short: bool, count: usize) -> Vec<Released> {
         let (release, mut released) = (&mut self.release, Vec::new());
         while released.len() < count {
-            let best = release.due.peek().map(|Reverse((rank, ..))| bid_of(*rank));
+            let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
+                // Those on their way may all be waiting for this one.
+                let is_awaited = is_again
+                    && self.senders.get(&{ key.sender }).is_some_and(|it| it.account.nonce == key.nonce);
+                is_awaited || release.has_room(bid_of(rank), most)
+            });
             let next = match best {
-                Some(bid) if !release.has_room(bid, most) => None,
-                Some(_) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
-                None if is_wary || !release.has_room(None, most) => None,
+                Some(false) => None,
+                Some(true) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
+                None if is_short || !release.has_room(None, most) => None,
                 None => release.doubtful.pop_front(),
             };
             let Some((key, is_again)) = next else { break };
@@ -193,7 +201,7 @@ impl Pool {
                 for key in Vec::from_iter(successors.map(|(&key, _)| key)) {
                     self.entries.get(&key).into_iter().for_each(|entry| release.wake(key, entry));
                 }
-            } else if is_wary {
+            } else if is_short {
                 release.park(key, is_again, sender.account);
                 continue;
             }
@@ -250,20 +258,25 @@ impl Pool {
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
-        release.roomy_blocks = if had_room { release.blocks } else { release.roomy_blocks };
+        *if had_room { &mut release.roomy_blocks } else { &mut release.full_blocks } = release.blocks;
         let blocks = release.blocks;
 
-        while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)) {
-            match find(packed.key) {
-                Some((entry, account)) if entry.runnable && release.was_lost(&packed, account) => {
-                    blamed.push(packed.packer);
-                    release.queue(packed.key, entry, true);
-                }
-                Some((entry, _)) if entry.runnable && !release.is_crowded => {
-                    release.queue(packed.key, entry, true)
-                }
-                Some(_) => release.expiring.push_back(packed),
-                None => {}
+        let overdue =
+            std::iter::from_fn(|| release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)));
+        let overdue = Vec::from_iter(overdue.filter_map(|packed| Some((find(packed.key)?, packed))));
+        // Later nonces are in the lanes still, unless they went with the one that they wait for.
+        let mut missed = BTreeSet::new();
+        for &((entry, account), ref packed) in &overdue {
+            if entry.runnable && release.was_missed(packed, account) {
+                missed.insert(packed.packer);
+                blamed.extend(packed.could_run.then_some(packed.packer));
+            }
+        }
+        for ((entry, account), packed) in overdue {
+            let goes_along = !release.is_crowded && missed.contains(&packed.packer);
+            match entry.runnable && (goes_along || release.was_missed(&packed, account)) {
+                true => release.queue(packed.key, entry, true),
+                false => release.expiring.push_back(packed),
             }
         }
         while let Some(Packed { key, nonce, .. }) =
