@@ -394,6 +394,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Built in part, with corrections |
 | [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | A failover takes 7 to 11 s |
+| [464](464-taking-over-at-once.md) | Must a remote signer's node wait nine rounds? | Not if the signer is sure, even with a store that is behind | About 2 s less in each failover |
 | [465](465-a-signer-that-trusts-no-node.md) | Must a remote signer trust its nodes? | No: it draws a challenge. But an old image beside a hostile node cannot be told from a power cut | Three gaps closed, and two proved open |
 | [466](466-a-failover-in-under-a-second.md) | How does a standby vote within 2 s? | A takeover that the signer signs, and taking the seat once peers have moved | 0.6 s, where it took 9 |
 | [461](461-trying-the-fixes.md) | Do the fixes since 71f73975 hold for someone who did not write them? | Most do. Two faults of `send` were mended, and a frozen follower still allows a fork | Yes |

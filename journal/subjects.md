@@ -456,7 +456,7 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 - [The same program, however it is installed](156-installing.md) (156)
 - [Names, upstreams and stopping in ordinary deployments](455-names-upstreams-and-stopping.md) (455)
 - [A node says why it is slow](456-why-a-node-is-slow.md) (456)
-- [A remote signer and a hot standby](459-a-remote-signer-and-a-standby.md) (459), and [building it](463-building-the-remote-signer.md) (463)
+- [A remote signer and a hot standby](459-a-remote-signer-and-a-standby.md) (459), and [building it](463-building-the-remote-signer.md) (463). [Taking over at once](464-taking-over-at-once.md) (464)
 - [A signer that trusts no node](465-a-signer-that-trusts-no-node.md) (465), and [a failover in under a second](466-a-failover-in-under-a-second.md) (466)
 - [Do the fixes since 71f73975 hold for someone who did not write them?](461-trying-the-fixes.md) (461)
 

@@ -52,7 +52,7 @@ RECURSIVE InOrder(_)
 InOrder(blocks) == IF blocks = {} THEN <<>> ELSE Append(InOrder(blocks \ {Top(blocks)}), [checkpoint |-> Top(blocks), is_kept |-> TRUE])
 
 ViewOf(s, offer) ==
-    [marks |-> s.marks, mirrored |-> IF s.has_mirror THEN s.marks ELSE None, is_sure |-> TRUE, takes_risk |-> FALSE, may_have_successors |-> FALSE, voted |-> <<>>, skipped |-> 0, kept |-> 0,
+    [marks |-> s.marks, mirrored |-> IF s.has_mirror THEN s.marks ELSE None, is_sure |-> TRUE, is_remote |-> FALSE, takes_risk |-> FALSE, may_have_successors |-> FALSE, voted |-> <<>>, skipped |-> 0, kept |-> 0,
      synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
      head |-> [checkpoint |-> Top(s.kept), beat |-> 0, bytes |-> 0, is_kept |-> TRUE],
      proposed |-> IF offer = None THEN None

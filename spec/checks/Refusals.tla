@@ -48,7 +48,7 @@ Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 Given(input) == Line("handled", [input |-> input, actions |-> <<>>])
 Polled(view) ==
     Given(<<"Poll", view @@ [marks |-> NoMarks, synced_round |-> 1, head |-> [checkpoint |-> Genesis, is_kept |-> TRUE],
-                             justified |-> <<>>, proposed |-> None, kept |-> 0, skipped |-> 0, voted |-> <<>>, mirrored |-> None, is_sure |-> FALSE, takes_risk |-> FALSE,
+                             justified |-> <<>>, proposed |-> None, kept |-> 0, skipped |-> 0, voted |-> <<>>, mirrored |-> None, is_sure |-> FALSE, is_remote |-> FALSE, takes_risk |-> FALSE,
                              was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> FALSE]>>)
 Heard(from, signal) == Given(<<"Signal", [from |-> from, signal |-> signal]>>)
 KeepOf(block)       == <<"Keep", [round |-> block.round, again |-> FALSE]>>

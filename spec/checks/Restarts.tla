@@ -20,7 +20,7 @@ EXTENDS Validator
 
 CONSTANTS Peers,   \* The other honest validators. This one is 0, and the rest are Byzantine.
           Rounds,  \* The last round.
-          Disks    \* What can happen to the disk: a subset of {"empty", "old", "founded"}.
+          Disks    \* What can happen to the disk: a subset of {"empty", "old", "founded"}. With "remote" it is a signer's.
 
 VARIABLES rules,   \* Its state, as in Validator.tla.
           record,  \* The marks on its disk, or None.
@@ -93,7 +93,7 @@ Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirr
 GoOnAt(head) ==
     \E held \in {0, head} :
     \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
-                    [marks |-> record, mirrored |-> Mirrored, is_sure |-> FALSE, takes_risk |-> TRUE, was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> disk = "founded",
+                    [marks |-> record, mirrored |-> Mirrored, is_sure |-> "remote" \in Disks /\ Mirrored # None, is_remote |-> "remote" \in Disks, takes_risk |-> TRUE, was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> disk = "founded",
                      voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
                      is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>
@@ -130,6 +130,9 @@ NeverBack == ~(disk # "same" /\ signed.source.round > 0 /\ \E later \in Later : 
 (* Must fail: with its mirror, a resumer finalizes what it has justified.   *)
 NeverFinalizes ==
     ~(signed.kind = "justify" /\ rules.round = signed.target.round + 1 /\ IsAllowed(FinalizeVote(signed.target)) /\ rules.floor.proposal = rules.round)
+
+(* Must fail: a remote signer's node signs with no answer at all.           *)
+NeverTakesOver == ~(MaySign(rules) /\ DOMAIN rules.answers = {})
 
 (* Must fail: one with no record rejoins with its lock below its head.      *)
 NeverLocksLower == ~(disk = "empty" /\ MaySign(rules) /\ rules.floor.source < 2 * rules.head)

@@ -45,6 +45,10 @@ impl Signatory {
         }
     }
 
+    pub fn is_remote(&self) -> bool {
+        matches!(self.place, Place::Remote(_))
+    }
+
     /// Whether this node acts for the key. With a remote signer, that ends with the session that it has taken up.
     pub fn is_on_duty(&self) -> bool {
         match &self.place {

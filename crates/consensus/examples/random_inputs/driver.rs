@@ -68,6 +68,7 @@ impl Driver {
             marks: Some(Marks::default()),
             mirrored: None,
             is_sure: false,
+            is_remote: false,
             takes_risk: false,
             is_late_founder: false,
             was_image: false,
@@ -262,6 +263,7 @@ impl Driver {
         self.view.was_image =
             self.view.marks.is_none() && !self.view.is_late_founder && self.lines.len().is_multiple_of(2);
         self.view.may_have_successors = self.lines.len().is_multiple_of(11);
+        self.view.is_remote = self.lines.len().is_multiple_of(5);
         let sitting_out = Marks::floor(Round(0), self.rules.round() + self.pick(&[0, 1, 8]));
         self.view.mirrored = self.pick(&[None, self.view.marks, self.view.marks, Some(sitting_out)]);
         (self.view.is_sure, self.view.takes_risk) = (self.chance(50), self.chance(10));

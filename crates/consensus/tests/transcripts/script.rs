@@ -64,6 +64,7 @@ impl Stage {
             ["it", "is", how @ ("sure" | "unsure")] => self.node.is_sure = how == "sure",
             ["it", "may", "have", "successors"] => self.node.may_have_successors = true,
             ["it", "has", "no", "successors"] => self.node.may_have_successors = false,
+            ["its", "signer", "is", "remote"] => self.node.is_remote = true,
             ["it", "takes", "the", "risk"] => self.node.takes_risk = true,
             ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
             ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),

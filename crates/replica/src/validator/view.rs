@@ -41,6 +41,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> V
         marks: signer.marks(),
         mirrored: signer.mirrored(),
         is_sure: signer.marks().is_some() && signer.assurance() == Assurance::Sure,
+        is_remote: signer.is_remote(),
         takes_risk: signer.assurance() == Assurance::Risked,
         is_late_founder: signer.loss() == Some(Loss::FoundedLate),
         was_image: signer.loss() == Some(Loss::Behind) || signer.record_lacks_a_witness(),
