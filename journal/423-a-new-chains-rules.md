@@ -9,6 +9,7 @@
 | **The genesis names 7, or 4 with no epochs, and a founder's home starts with an approval** | Taken. `init` writes it only before the chain's start, `signer begin` only for a chain that never ran, and `devnet` when it founds one |
 
 The deadline is slot 0, so a quorum is enough, as it is to start the chain. Among one and among four validators the very first block closed epoch 0. `devnet` says that it is live only after that.
+On such a devnet, the program of 71f73975 paid, listed a statement, and verified the receipts of a plain transfer and of a spending key's order.
 
 The black box's story `orders` founds four real validators so, under 500 plain transfers a second. Four workers each pay the same 3,000 orders, and a thief sends about 400 a second with the old key.
 The key was replaced in 0.24 s. The thief was paid 2,260 times before that place in the chain and never after it, and 110 of its transfers that nodes had accepted came to nothing. All validators were then killed, and every repeat still got the first receipt.

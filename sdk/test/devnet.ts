@@ -35,9 +35,10 @@ export async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<vo
 
 // The examples note the chains that they have checked, and that must not outlive the tests.
 process.env.XDG_CACHE_HOME = dir;
+const founding = process.env.TESSEL_FIRST_EPOCH ? ["--newest-rules"] : [];
 export const devnet = spawn(
   tessel,
-  ["devnet", "--validators", "4", "--wallets", "55", "--slot-ms", "1000", "--dir", dir],
+  ["devnet", "--validators", "4", "--wallets", "55", "--slot-ms", "1000", "--dir", dir, ...founding],
   { stdio: ["ignore", "ignore", "inherit"] },
 );
 after(async () => {

@@ -1,14 +1,24 @@
 // A node's pages in Chromium, against a running chain. CHROMIUM names the program, if it is not on the path.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { existsSync, readFileSync, readdirSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
 
-import { type Receipt, Wallet, checkpointOf, parseJson, transferId, verifyReceipt } from "../src/index.js";
-import { chain, devnet, nodes, signal } from "./devnet.js";
+import {
+  type Receipt,
+  Wallet,
+  checkpointOf,
+  nonceOfOrder,
+  parseJson,
+  transferId,
+  verifyReceipt,
+} from "../src/index.js";
+import "./first-epoch.js";
+import { chain, devnet, dir, nodes, signal, tessel } from "./devnet.js";
 import { readVectors } from "./pinned.js";
 import { client } from "./queues.js";
 
@@ -517,6 +527,25 @@ test("B1321: a node that is down or busy is reported in words for people", async
   const json = { code: "busy", message: "the node is busy; ask again for what was unanswered", retry: true };
   await page.route(/v1\/status/, (route) => route.fulfill({ status: 503, json }));
   await shows(page, "#notice", "This node is busy. Wait a moment");
+});
+
+test("an account's settings, its changes and its orders are shown as what they are", async (t) => {
+  const [wallet, key] = [Wallet.dev(7), Wallet.dev(8).address];
+  const node = ["--node", nodes[0]!, "--genesis", join(dir, "genesis.json"), "--json"];
+  const set = ["account", "set", "--from", "dev:7", "--orders", "--require-tag", "--spending-key", key];
+  const change = JSON.parse(execFileSync(tessel, [...set, ...node], { encoding: "utf8" }));
+  const data = wallet.sign({ ...payment, amount: "5", fee: "31", nonce: nonceOfOrder(7n) });
+  const page = await open(t, "");
+  await page.request.post(`${nodes[0]}/v1/transfers`, { data });
+  const settings = `takes numbered orders.*needs one.*Spending key${key}`;
+  for (const [path, words] of [
+    [`account/${wallet.address}`, `${settings}Orders paid1.*order 7.*change 0`],
+    [`transfer/${change.id}`, `${settings}.*Change0`],
+    [`transfer/${transferId(data.transfer)}`, "Order7"],
+  ]) {
+    await page.goto(`${nodes[0]}/${path}`);
+    await shows(page, "#details", RegExp(words!));
+  }
 });
 
 test("when the chain stands, the front page says who is silent", async (t) => {

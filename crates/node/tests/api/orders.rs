@@ -103,9 +103,11 @@ fn an_order_is_found_by_its_number_and_is_never_called_unpaid_once_its_block_is_
     pay(&stage, first);
     stage.run(async {
         assert_eq!(paid_in(&stage, &look_up(&stage, "7").await.1), first.transfer);
-        for (number, status) in [("8", 404), ("9223372036854775808", 400), ("-1", 400), ("seven", 400)] {
+        for (number, status) in [("8", 404), ("9223372036854775808", 400), ("-1", 400), ("07", 400)] {
             assert_eq!(look_up(&stage, number).await.0, status, "{number}");
         }
+        let wage = format!("/v1/accounts/{}/orders/0", tessel_protocol::Address::MINT);
+        assert_eq!(raw(&stage, &wage, None).await.0, 410, "only its block tells of a wage");
         pay(&stage, last);
         stage.core().prune();
         stage.core().finalize();

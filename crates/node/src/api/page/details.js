@@ -176,7 +176,7 @@ async function transfersCard(address, status) {
   for (const { finality } of page.blocks) calendars.push(await settingOf(finality.header, status));
   const rows = page.blocks.flatMap(({ finality: { header }, entries }, place) => entries.map(({ transfer, index }) => {
     const isOwn = transfer.from === address;
-    const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
+    const sign = transfer.from === transfer.to || isChange(transfer) ? "" : isOwn ? "−" : "+";
     return [
       link(`block/${header.height}?from=${index}`, count(header.height)),
       link(`block/${header.height}?transfer=${index}`, when(header.beat, calendars[place])[0]),

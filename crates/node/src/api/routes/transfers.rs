@@ -164,9 +164,14 @@ pub async fn order(
     Extension(caller): Called,
     Path((Entered(address), number)): Path<(Entered, String)>,
 ) -> Result<Response, Rejection> {
-    let nonce = number.parse().ok().and_then(|number| Serial::Order(number).nonce());
-    let nonce =
-        nonce.ok_or_else(|| Rejection::Malformed("an order's number is from 0 to 2^63 - 1".into()))?;
+    let nonce = number
+        .parse()
+        .ok()
+        .filter(|it: &u64| it.to_string() == number)
+        .and_then(|number| Serial::Order(number).nonce());
+    let nonce = nonce.ok_or_else(|| {
+        Rejection::Malformed("an order's number is from 0 to 2^63 - 1, in plain digits".into())
+    })?;
     api.check_branch()?;
     let find = move |api: &Api, tip: &_| match is_used(tip, &address, nonce) {
         true => api.search(tip, |history| history.find_by_nonce(tip, address, nonce)),
