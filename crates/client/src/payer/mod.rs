@@ -5,6 +5,7 @@
 
 mod fees;
 mod lines;
+mod repeats;
 mod rounds;
 
 use std::hash::{BuildHasher, RandomState};
@@ -95,6 +96,7 @@ struct Shared {
     room: Semaphore,
     lines: lines::Lines,
     market: fees::Market,
+    repeats: repeats::Repeats,
     look_ups: Semaphore,
 }
 
@@ -103,8 +105,8 @@ impl Payer {
     pub fn new(nodes: Nodes, key: Wallet) -> Self {
         let window = (nodes.chain().parameters().slot_bytes as usize / ORDER_BYTES).clamp(1, MOST_AT_ONCE);
         let (account, room, lines) = (key.address(), Semaphore::new(window), lines::Lines::to(&nodes));
-        let (market, look_ups) = (fees::Market::default(), Semaphore::new(LOOK_UPS_AT_ONCE));
-        let shared = Arc::new(Shared { nodes, key, window, room, lines, market, look_ups });
+        let ((market, repeats), look_ups) = (Default::default(), Semaphore::new(LOOK_UPS_AT_ONCE));
+        let shared = Arc::new(Shared { nodes, key, window, room, lines, market, repeats, look_ups });
         Self { account, max_fee: None, fee: None, shared }
     }
 

@@ -1,11 +1,12 @@
 //! Getting the receipt of whichever transfer takes one nonce.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::stream::{self, Stream};
-use tessel_protocol::{FailureReason, Serial, SignedTransfer, Slot, Transfer};
+use tessel_protocol::{FailureReason, Receipt, Serial, SignedTransfer, Slot, Transfer};
 use tokio::time::{sleep, timeout_at};
 
 use super::fees::{Extra, Offer};
@@ -29,14 +30,27 @@ const MISTAKES: [&str; 5] = ["malformed", "bad_signature", "wrong_chain", "overf
 impl Payer {
     /// The draft's fee is left to this, and its last valid slot is added to the usual one.
     pub(super) async fn settle(&self, draft: Transfer, deadline: Instant) -> Result<Paid, PayError> {
-        let Shared { nodes, key, room, lines, market, window, .. } = &*self.shared;
+        let Shared { nodes, key, room, lines, market, repeats, window, .. } = &*self.shared;
         let _room = timeout_at(deadline.into(), room.acquire()).await.map_err(|_| not_final())?;
         let slot = nodes.chain().slot_duration();
         let (pause, round) = (slot / 10, SHORTEST_ROUND.max(ROUND_SLOTS * slot));
         let mut news = market.known(nodes, self.account, deadline).boxed().await;
         let (mut offer, mut refusals, mut was_short) = (Offer::new(&news), 0, false);
         let (mut last, was_pending) = (None::<SignedTransfer>, AtomicBool::new(false));
+        let paid = |receipt: Receipt, last: Option<SignedTransfer>| {
+            let is_own = was_pending.load(Relaxed) && last.is_some_and(|it| it.transfer == receipt.transfer);
+            Paid { receipt, is_repeat: !is_own }
+        };
         loop {
+            let admitted = timeout_at(deadline.into(), repeats.admit(&draft)).await;
+            let leave = match admitted.map_err(|_| not_final())? {
+                Ok(leave) => Mutex::new(Some(leave)),
+                Err(receipt) => return Ok(paid(*receipt, last)),
+            };
+            let on_pending = || {
+                was_pending.store(true, Relaxed);
+                leave.lock().unwrap_or_else(PoisonError::into_inner).take().inspect(|_| repeats.note_new());
+            };
             let fee = offer.fee(&nodes.home().verifier().latest(), self.fee, self.max_fee)?;
             let signed = last.filter(|it| it.transfer.fee == fee).unwrap_or_else(|| {
                 let present = news.present(nodes.chain()).0;
@@ -52,13 +66,17 @@ impl Payer {
                     lines.call(place.expect("the race is among these nodes"), &signed, is_busy, is_choosy),
                     &signed,
                     &adds,
-                    &was_pending,
+                    &on_pending,
                 )
             };
-            let (code, trouble) = match nodes.race(deadline.min(Instant::now() + round), turn).await {
+            let answer = nodes.race(deadline.min(Instant::now() + round), turn).await;
+            drop(leave);
+            let (code, trouble) = match answer {
                 Ok(Outcome::Finalized { receipt }) => {
-                    let is_repeat = receipt.transfer != signed.transfer || !was_pending.load(Relaxed);
-                    return Ok(Paid { receipt: *receipt, is_repeat });
+                    if !was_pending.load(Relaxed) {
+                        repeats.note_old(&receipt, nodes).boxed().await;
+                    }
+                    return Ok(paid(*receipt, last));
                 }
                 Ok(Outcome::Refused(problem)) => (problem.code.clone(), PayError::Refused(problem)),
                 Ok(Outcome::Expired) => ("expired".into(), not_final()),
@@ -104,7 +122,7 @@ impl Payer {
         call: Call<'a>,
         signed: &'a SignedTransfer,
         adds: &'a (impl Fn(&str) -> Option<Extra> + Sync),
-        was_pending: &'a AtomicBool,
+        on_pending: &'a (impl Fn() + Sync),
     ) -> impl Stream<Item = Word<Outcome>> + Send {
         stream::unfold((call, false), move |(mut call, is_used)| async move {
             let answer = match is_used {
@@ -126,7 +144,9 @@ impl Payer {
                 // The round ends once each node has failed, since the next one dials them anew.
                 Ok(_) | Err(_) => Worth::Refusal,
             };
-            was_pending.fetch_or(worth == Worth::Pending, Relaxed);
+            if worth == Worth::Pending {
+                on_pending();
+            }
             Some(((worth, answer), (call, is_used)))
         })
     }
