@@ -33,6 +33,8 @@ pub struct State {
     pub hides_bodies: bool,
     /// What it says to the next requests on that route. After an empty one it only hangs up.
     pub body_failures: Vec<&'static str>,
+    /// The codes with which the next transfers are refused, as by a node that lags.
+    pub refusals: Vec<&'static str>,
     /// Whether it is to refuse `prefix`, as the nodes of bf61214a do.
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
@@ -129,6 +131,12 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     };
     if transfers == Transfers::Lost {
         return Ok(());
+    }
+    if path == "/v1/transfers"
+        && let Some(code) = state.lock().unwrap().refusals.pop()
+    {
+        let problem = serde_json::json!(Problem::new(code, "it lags", false));
+        return write!(client, "HTTP/1.1 409 Conflict\r\nconnection: close\r\n\r\n{problem}");
     }
     if path == "/v1/failures" && state.lock().unwrap().is_pruned {
         let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));

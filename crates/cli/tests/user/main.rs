@@ -16,6 +16,7 @@ mod journals;
 mod offline;
 mod once;
 mod operator;
+mod orders;
 mod payroll;
 mod proxy;
 mod questions;

@@ -1,0 +1,244 @@
+//! Numbered orders, settings and tagged addresses. No command here has a journal unless it says so.
+
+use serde_json::{Value, json};
+
+use crate::gateway::{Scene, Transfers};
+use crate::shell::Shell;
+
+impl Scene {
+    fn taking_orders() -> Self {
+        let scene = Self::with_wallets(4);
+        scene.shell.ok(&scene.at("account set --from dev:0 --orders"));
+        scene
+    }
+
+    fn at(&self, command: &str) -> String {
+        format!("{command} --node {}", self.node)
+    }
+
+    /// The order and the amount of each line of dev:0's statement that has an order.
+    fn orders(&self) -> Vec<(u64, u64)> {
+        let lines = self.shell.ok(&self.at("history dev:0 --csv"));
+        let cells = lines.lines().skip(1).map(|line| Vec::from_iter(line.split(',')));
+        let mut all =
+            Vec::from_iter(cells.filter_map(|it| Some((it[11].parse().ok()?, it[5].parse().unwrap()))));
+        all.sort();
+        all
+    }
+
+    #[track_caller]
+    fn failure(&self, command: &str) -> Value {
+        serde_json::from_str(&self.shell.exits(1, &format!("{} --json", self.at(command)))).unwrap()
+    }
+}
+
+#[test]
+fn an_order_is_paid_once_from_any_home_and_other_terms_are_refused() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(4);
+    let send = "send --from dev:0 --to dev:1 --amount 5 --order 7";
+    shell.fails(&scene.at(send), "tessel account set --orders");
+    shell.ok(&scene.at("account set --from dev:0 --orders"));
+    let first = shell.json(&scene.at(send));
+    for options in ["", "--fee 9"] {
+        let again = Shell::new().json(&scene.at(&format!("{send} {options}")));
+        assert_eq!(
+            (&again["id"], &again["earlier"], &first["earlier"]),
+            (&first["id"], &true.into(), &false.into())
+        );
+    }
+    for other in ["--to dev:1 --amount 6", "--to dev:2 --amount 5", "--to dev:1 --amount 5 --tag 1"] {
+        let refusal = scene.failure(&format!("send --from dev:0 --order 7 {other}"));
+        assert_eq!((&refusal["status"], &refusal["paid"]), (&"other_terms".into(), &first["transfer"]));
+    }
+    assert_eq!(shell.json(&scene.at("order show 7 --account dev:0"))["id"], first["id"]);
+    shell.fails(&scene.at("order show 8 --account dev:0"), "is not paid");
+    shell.exits(2, &scene.at("send --from dev:0 --to dev:1 --amount 5 --order 9223372036854775808"));
+    shell.ok(&scene.at("send --from dev:0 --to dev:77 --amount 6 --order 9223372036854775807"));
+    assert_eq!(scene.orders(), [(7, 5), (i64::MAX as u64, 6)]);
+    assert!(shell.ok(&scene.at("history dev:0")).contains(", order 7,"));
+    assert!(
+        shell.path("home/.local/state/tessel").read_dir().unwrap().all(|it| !it
+            .unwrap()
+            .file_name()
+            .to_str()
+            .unwrap()
+            .contains("tsl1"))
+    );
+}
+
+#[test]
+fn a_cancelled_order_is_never_paid_and_a_paid_one_is_not_cancelled() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let send = |order, amount| format!("send --from dev:0 --to dev:1 --amount {amount} --order {order}");
+    assert_eq!(scene.failure(&send(1, 2_000_000_000))["code"], "insufficient_funds");
+    shell.ok(&scene.at(&send(2, 5)));
+    (0..2).for_each(|_| _ = shell.ok(&scene.at("order cancel 1 --from dev:0 --receipt proof.json")));
+    assert!(shell.ok("verify proof.json --genesis net/genesis.json").contains("CANCELLED"));
+    assert_eq!(scene.failure(&send(1, 5))["status"], "cancelled");
+    assert_eq!(scene.failure("order show 1 --account dev:0")["cancelled"], true);
+    assert_eq!(scene.failure("order cancel 2 --from dev:0")["status"], "paid");
+    assert_eq!(scene.orders(), [(1, 0), (2, 5)]);
+}
+
+#[test]
+fn a_file_of_orders_is_finished_from_another_home_and_no_row_holds_up_another() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    // Each payee is new, and has three rows.
+    let rows = String::from_iter((1..=600).map(|it| format!("#{it},dev:{},{it}\n", 100 + it / 3)));
+    shell.write("all.csv", format!("order,to,amount\n{rows}"));
+    assert_eq!(shell.json(&scene.at("pay all.csv --from dev:0 --check"))["amount"], "180300");
+    let batches = format!("pay all.csv --from dev:0 --node {}/a", scene.gateway.url);
+    scene.kill_once_sent(Transfers::Unanswered, &batches, "/a/v1/transfers", || true);
+    let paid =
+        shell.json(&format!("HOME=other {}", scene.at("pay all.csv --from dev:0 --receipts receipts")));
+    assert_eq!((&paid["paid"], shell.read("receipts").lines().count()), (&600.into(), 600));
+    scene.gateway.state().transfers = Transfers::Passed;
+    assert_eq!(shell.json(&batches)["earlier"], 600);
+    assert!(
+        scene.gateway.state().heads.iter().any(|it| it.contains("/v1/blocks/")),
+        "each repeat was asked for"
+    );
+
+    shell.write("more.csv", "to;amount;order\ndev:1;2000000000;601\ndev:1;9;0005\ndev:1;602;602.0");
+    let ends = scene.failure("pay more.csv --from dev:0");
+    let unpaid = Vec::from_iter(
+        ends["unpaid"].as_array().unwrap().iter().map(|it| json!([it["order"], it["status"]])),
+    );
+    assert_eq!(json!(unpaid), json!([["601", "refused"], ["5", "other_terms"]]));
+    assert_eq!(scene.orders(), Vec::from_iter((1..=600).chain([602]).map(|it| (it, it))));
+}
+
+#[test]
+fn one_order_pays_for_a_new_account_or_a_record_that_many_need() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    shell.write(
+        "all.csv",
+        String::from_iter((0..40).map(|it| format!("{it},dev:100,1\n"))).replacen("", "order,to,amount\n", 1),
+    );
+    shell.ok(&scene.at("pay all.csv --from dev:0"));
+    let lines = shell.ok(&scene.at("history dev:100 --csv"));
+    let fees: u64 =
+        lines.lines().skip(1).map(|it| it.split(',').nth(6).unwrap().parse::<u64>().unwrap()).sum();
+    assert!(fees < 40 + 2 * (10 + 30), "{lines}");
+}
+
+#[test]
+fn a_file_whose_numbers_may_have_changed_pays_nothing() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    for (rows, words) in [
+        ("7,dev:1,5\n007,dev:2,6", "line 2 has this number too"),
+        ("w-7,dev:1,5", "call the column `id`"),
+        ("1.23457E+17,dev:1,5", "rounded"),
+        ("123456789012346000,dev:1,5\n223456789012346000,dev:1,5", "every long number ends in zeros"),
+        ("1,dev:1,5\n#2,dev:1,5", "line 3: it may be a comment"),
+    ] {
+        shell.write("bad.csv", format!("order,to,amount\n{rows}\n"));
+        shell.fails(&scene.at("pay bad.csv --from dev:0"), words);
+    }
+    // This file was paid by its ids before there were orders.
+    shell.write("both.csv", "order,id,to,amount\n1,a,dev:1,5\n");
+    shell.ok(&scene.line("pay both.csv"));
+    shell.write("long.csv", "order,to,amount\n2027011000000009,dev:1,5\n2027011000000010,dev:1,5\n");
+    shell.ok(&scene.at("pay long.csv --from dev:0"));
+    assert_eq!(scene.orders(), [(2027011000000009, 5), (2027011000000010, 5)]);
+}
+
+#[test]
+fn a_spending_key_pays_in_every_way_until_a_cold_key_replaces_it() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let [old, new] = ["old.key", "new.key"].map(|it| shell.ok(&format!("wallet new {it}")));
+    shell.ok(&scene.at(&format!("account set --from dev:0 --spending-key {old}")));
+    shell.write("rows.csv", "a,dev:1,3\n");
+    let send =
+        |key, options| scene.at(&format!("send --from {key}.key --account dev:0 --to dev:1 {options}"));
+    shell.ok(&send("old", "--amount 1 --order 1"));
+    shell.ok(&send("old", "--amount 2 --id x"));
+    shell.ok(&scene.at("pay rows.csv --from old.key --account dev:0"));
+
+    let cold = shell.ok("wallet address dev:0");
+    shell.ok(&scene.at(&format!("account set --from {cold} --spending-key {new} --out unsigned.json")));
+    let (is_signed, shown) = shell.typing(
+        "yes\n",
+        "transfer sign unsigned.json --key dev:0 --genesis net/genesis.json --out signed.json",
+    );
+    assert!(
+        is_signed
+            && shown.contains("CHANGE")
+            && shown.contains(&format!("takes orders, requires no tags, can be spent by {new}")),
+        "{shown}"
+    );
+    shell.ok(&scene.at("transfer submit signed.json"));
+    for options in ["--amount 4 --order 2", "--amount 5 --id y"] {
+        shell.fails(&send("old", options), "not_spending_key");
+        shell.ok(&send("new", options));
+    }
+    assert_eq!(shell.json(&send("new", "--amount 1 --order 1"))["earlier"], true);
+    assert_eq!(scene.paid(), [(0, 3), (1, 1), (2, 1), (3, 1), (4, 1), (5, 1)].into());
+}
+
+#[test]
+fn an_address_carries_its_tag_wherever_a_payee_is_named() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(4);
+    let tagged = shell.ok("wallet address dev:1 --tag 42");
+    shell.ok(&scene.at("account set --from dev:1 --require-tag"));
+    shell.fails(&scene.at("send --from dev:2 --to dev:1 --amount 5"), "tag_missing");
+    shell.fails(&scene.line(&format!("send --to {tagged} --tag 43 --amount 5")), "carries the tag 42");
+    shell.ok(&scene.line(&format!("send --to {} --amount 5 --receipt r.json", tagged.to_uppercase())));
+    let verify = |to: &str| format!("verify r.json --genesis net/genesis.json --to {to}");
+    shell.ok(&verify(&tagged));
+    shell.exits(1, &verify(&shell.ok("wallet address dev:1 --tag 43")));
+
+    shell.write("rows.csv", format!("a,{tagged},6\n"));
+    assert_eq!(shell.json(&scene.line("pay rows.csv --check"))["orders"][0]["tag"], "42");
+    assert!(shell.ok(&format!("request --to {tagged} --genesis net/genesis.json")).contains("tag=42"));
+    let built = shell.json(
+        &scene.at(&format!("transfer build --from dev:3 --to {tagged} --amount 1 --nonce 0 --out u.json")),
+    );
+    assert_eq!(built["transfer"]["tag"], "42");
+    assert!(
+        shell.json(&scene.at(&format!("balance {tagged}")))["settings"]["policy"]["tags_from"].is_number()
+    );
+    shell.fails(&scene.at(&format!("account set --from dev:0 --spending-key {tagged}")), "carries a tag");
+}
+
+#[test]
+fn a_balancers_node_that_lags_neither_fails_an_order_nor_undoes_a_change() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::taking_orders();
+    let through = |command: &str| format!("{command} --from dev:0 --node {}", gateway.url);
+    for (order, code) in
+        ["no_orders", "insufficient_funds", "not_spending_key", "nonce_used"].into_iter().enumerate()
+    {
+        gateway.state().refusals = vec![code; 3];
+        shell.ok(&through(&format!("send --to dev:1 --amount 5 --order {order}")));
+    }
+    assert_eq!(scene.orders().len(), 4);
+
+    shell.ok(&scene.at("balance dev:0 --proof old.json"));
+    let mut old_proof = shell.read_json("old.json");
+    old_proof.as_object_mut().unwrap().remove("handovers");
+    shell.ok(&scene.at("account set --from dev:0 --require-tag"));
+    gateway.state().old_answer =
+        Some((format!("/v1/accounts/{}/proof", shell.ok("wallet address dev:0")), old_proof.to_string()));
+    shell.ok(&through("account set --spending-key dev:3"));
+    let settings = shell.json(&scene.at("balance dev:0"))["settings"].take();
+    assert!(
+        settings["policy"]["tags_from"].is_number() && settings["policy"]["spending_key"].is_string(),
+        "{settings}"
+    );
+    assert_eq!(settings["changes"], "3");
+}
+
+#[test]
+fn orders_for_which_the_funds_run_out_say_so_and_are_paid_after_a_top_up() {
+    let scene @ Scene { shell, .. } = &Scene::on_devnet("--wallets 4 --slot-ms 1000 --opening-fee 0");
+    shell.ok(&scene.at("account set --from dev:0 --orders"));
+    shell.write("all.csv", "order,to,amount\n1,dev:1,600000000\n2,dev:1,600000000\n");
+    let ends = scene.failure("pay all.csv --from dev:0 --timeout 25");
+    assert!(
+        ends["paid"] == 1 && ends["unpaid"][0]["error"].to_string().contains("insufficient_funds"),
+        "{ends}"
+    );
+    shell.ok(&scene.at("send --from dev:2 --to dev:0 --amount 600000000"));
+    shell.ok(&scene.at("pay all.csv --from dev:0"));
+    assert_eq!(scene.orders(), [(1, 600_000_000), (2, 600_000_000)]);
+}
