@@ -13,3 +13,5 @@ Found by a model, in mending [B610](B610-files-that-were-misread.md).
 **Left, with no fix.** A file that is cut between two rows is byte for byte the whole file of a shorter payroll, which must be paid. No money goes astray: the whole file pays the rest.
 
 **Test.** `b832_…` in `crates/cli/tests/user/ambiguous.rs` cuts three files at every byte. `known_b832` shows the rest.
+
+**Since [475](475-one-rule-for-ids.md)** a file needs no last line break, so a cut within a row's last cell is paid again as it stands. Only a last row with fewer cells than the line above is refused.

@@ -70,6 +70,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed with the forwarding](changed-tests/forwarding.md)
 - [A second reading of the changes from 71f73975 to b34e771b](changed-tests/fourth-reading.md)
 - [Tests that changed with the keepers](changed-tests/history.md)
+- [Tests that changed with the rule for ids and files](changed-tests/ordinary-input.md)
 - [Tests that changed with the rule for ids that count up](changed-tests/ids-that-count-up.md)
 - [Checks of kept blocks and evidence, with changes of seat](changed-tests/keepers-and-evidence.md)
 - [Tests that changed with lanes](changed-tests/lanes.md)
@@ -410,6 +411,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [487](487-fewer-wake-ups.md) | Why does receiving cost so much? | Wake-ups, and a signature for each batch. Shards now wait, and are checked together | Two fifths less |
 | [488](488-datagrams-for-tunnels.md) | How do datagrams pass a tunnel, beside an older release? | In narrow fragments, for peers that say that they read them | Yes |
 | [489](489-a-share-of-the-lanes.md) | What may one peer cost the lanes? | A third of what all have left | Yes |
+| [475](475-one-rule-for-ids.md) | When is a new id refused for being like an old one? | Only for an equal payment, and not in a count. The list of spellings stays, since journals hold hashes | Ordinary files are paid |
+| [476](476-paying-orders.md) | How does a client pay orders, with no journal? | By rounds, with what a node says is missing added to the fee | 12,000 to 15,000 a second on three cores |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
@@ -1050,6 +1053,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Partly fixed |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Fixed |
 | [B1470](B1470-the-first-cursor-of-another-chain.md) | The first cursor of another chain blamed the nodes | Fixed |
+| [B1430](475-one-rule-for-ids.md) | Ordinary ids and files were refused | Fixed |
+| [B1431](475-one-rule-for-ids.md) | A rounded number that is the next of a count is paid again | Open |
+| [B1432](476-paying-orders.md) | A payer gave up when a record and an account were both due | Fixed |
+| [B1433](476-paying-orders.md) | Orders were only "not final" when the funds had run out | Fixed |
 | [B1475](508-one-path.md) | An order that became payable was never released | Fixed |
 | [B1476](508-one-path.md) | A follower paced itself as for crowded lanes | Fixed |
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |

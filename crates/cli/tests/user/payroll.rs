@@ -63,10 +63,11 @@ fn the_guide_works_as_it_is_written() {
             false => printed.push(shell.ok(&line)),
         }
     }
-    let [checked, paid, text, csv] = &printed[..] else { panic!("{printed:?}") };
+    let [_, checked, paid, text, csv] = &printed[..] else { panic!("{printed:?}") };
     assert!(checked.contains("Nothing was sent") && paid.starts_with("3 of 3 rows are paid"));
-    assert_eq!((text.lines().count(), csv.lines().count()), (3, 4));
-    assert!(csv.ends_with(&format!(",{},", 1_000_000_000 - 7_350 - 3)), "{csv}");
+    assert_eq!((text.lines().count(), csv.lines().count()), (4, 5));
+    // The change and the first order each pay for a record.
+    assert!(csv.contains(&format!(",{},2701001", 1_000_000_000 - 7_350 - 4 - 2 * 30)), "{csv}");
 
     let received = tokio::runtime::Runtime::new()
         .unwrap()
@@ -76,7 +77,9 @@ fn the_guide_works_as_it_is_written() {
     assert!(in_guide("rust").next().unwrap().lines().all(|line| example.contains(line)));
     let lines =
         BufReader::new(watched).lines().map(Result::unwrap).filter(|line| !line.starts_with("warning"));
-    assert_eq!(Vec::from_iter(lines.take(3).map(|line| amount(&line))), [2_500, 3_100, 25]);
+    let mut amounts = Vec::from_iter(lines.take(3).map(|line| amount(&line)));
+    amounts[..2].sort();
+    assert_eq!(amounts, [2_500, 3_100, 25]);
 
     let proved: Value =
         serde_json::from_str(&shell.ok(&format!("history dev:2 --receipts --node {node}"))).unwrap();

@@ -74,7 +74,7 @@ fn the_guide_works_as_it_is_written_and_nothing_else_gets_paid() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let node = format!("--node {} --genesis net/genesis.json", nodes[0]);
     let balance = |wallet: &str| shell.json(&format!("balance {wallet} {node}"))["balance"].take();
-    assert_eq!([balance("shop.key"), balance("b.share")], ["479", "599"]);
+    assert_eq!([balance("shop.key"), balance("b.share")], ["387", "599"]);
 
     let (request, send) = ("request --to shop.key --genesis", format!("send {node} --from dev:0"));
     shell.write("other.json", pinned_genesis());
@@ -86,6 +86,8 @@ fn the_guide_works_as_it_is_written_and_nothing_else_gets_paid() {
     shell.fails(&format!("{send} --to {next} --amount 500"), "as --request");
     shell.write("open.txt", format!("\u{feff}{}\r\n", shell.ok(&format!("{request} net/genesis.json"))));
     shell.fails(&format!("{send} --request open.txt"), "give --amount");
+    shell.fails(&format!("{send} --request open.txt --amount 21"), "tag_missing");
+    shell.ok(&format!("{WITH}=password account set {node} --from shop.key --no-require-tag"));
     shell.ok(&format!("{send} --request open.txt --amount 21"));
     shell.fails(&format!("{request} net/genesis.json --qr order-42.svg"), "cannot create");
 
@@ -93,7 +95,7 @@ fn the_guide_works_as_it_is_written_and_nothing_else_gets_paid() {
     shell.fails(&format!("pay payroll.csv {node} --from shop.key"), WITH);
     shell.ok(&format!("{WITH}=password pay payroll.csv {node} --from shop.key"));
     shell.fails(&format!("send {node} --from a.share --to dev:1 --amount 1"), "one share of a key");
-    assert_eq!(balance("shop.key"), "490");
+    assert_eq!(balance("shop.key"), "397");
 }
 
 #[test]
