@@ -217,21 +217,27 @@ fn validators_that_are_catching_up_hold_no_transfer_up() {
 /// Findings 6, 7 and 8 of the first audits, each of which stopped the chain for good.
 #[test]
 fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapshot() {
-    [("bare", "final through a descendant"), ("no-snapshot", "crash that loses a snapshot")]
-        .par_iter()
-        .for_each(|(name, branch)| {
-            simulate(&vouched(outage(name)), 1, &[branch]);
-        });
+    outages().into_par_iter().for_each(|(scenario, branch)| drop(simulate(&vouched(scenario), 1, &[branch])));
 }
 
 #[test]
 fn known_b850_after_a_lost_snapshot_a_bare_quorum_waits() {
-    expect_only_the_wait(["bare", "no-snapshot"].map(|name| (outage(name), 1)));
+    expect_only_the_wait(outages().map(|(scenario, _)| (scenario, 1)));
+}
+
+/// Each with the branch that it must reach. Where no body is pruned, so few small ones may outrun the snapshot.
+fn outages() -> [(Scenario, &'static str); 3] {
+    let pruned = outage("no-snapshot");
+    let mut unpruned = Scenario { keep_bodies: None, ..pruned.clone() };
+    unpruned.expect.snapshot_taken = Default::default();
+    let lost = "crash that loses a snapshot";
+    [(outage("bare"), "final through a descendant"), (pruned, lost), (unpruned, lost)]
+        .map(|(scenario, branch)| (aim_at_a_snapshot(scenario, 1), branch))
 }
 
 fn outage(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages").join(name);
-    aim_at_a_snapshot(Scenario::read(&folder).unwrap(), 1)
+    Scenario::read(&folder).unwrap()
 }
 
 /// Moves the power cuts to just after the three that are up have reported block 128, which has a snapshot.
