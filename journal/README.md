@@ -418,6 +418,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
 | [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
+| [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 
 ## Bugs
 
@@ -1066,3 +1067,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1445](488-datagrams-for-tunnels.md) | Full datagrams were lost in tunnels that drop fragments | Fixed |
 | [B1446](488-datagrams-for-tunnels.md) | The simulator still sends a body's shard in one datagram | Open |
 | [B1447](489-a-share-of-the-lanes.md) | One peer could flood the receiving thread with lanes' messages | Fixed |
+| [B1485](B1485-claims-in-crowded-lanes.md) | A run that one rival can void keeps others out of crowded lanes | Open |
+| [B1486](513-what-the-whole-suite-found-in-lanes.md) | A needed newcomer could not vote for 3.8 s | Fixed |
+| [B1487](513-what-the-whole-suite-found-in-lanes.md) | Greetings were answered without limit | Fixed |

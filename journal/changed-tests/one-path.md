@@ -1,6 +1,6 @@
 # Tests that changed when lanes became the only path
 
-None of this has had a second reader yet. A name that ends in `…` stands for the one test that begins so.
+[The second reading](#the-second-reading) is near the end. A name that ends in `…` stands for the one test that begins so.
 
 ## Weaker, or with no successor
 
@@ -52,3 +52,24 @@ Peers' transfers in the pool (`peers_transfers_are_forgotten…`, `a_peers_trans
 | `relays_that_return_their_shards…` | It runs under rules 7, where shards are still short, and also under the newest |
 | Every lab test that names no rules | It has the newest rules and slots of 32 MB. The meter's bounds that go by a slot's bytes grow with them, but those of history only to 16 MB |
 | Two planted bugs | One accepts a transfer that the pool has not taken, and one starves ten wallets in `Draft::take` |
+
+## The second reading
+
+It covered the table of weaker tests.
+
+| Test | Finding |
+|---|---|
+| `b679_claimed_fees…` | It could not fail, since one release had room for everything. It now also runs in crowded lanes. Claims behind a gap pass there. A run that one rival can void does not, which is [B1485](../B1485-claims-in-crowded-lanes.md) and an expected failure |
+| `a_busy_wallet_that_pays_more…` | The product is weaker here. A wallet that has never paid is first only once its earlier nonces are final. `a_new_wallet_that_pays_more…` has the old transfers, and holds it to that. To believe such a fee sooner, a pool would have to read blocks that are not final |
+| `a_busy_wallets_node_loses_nothing…`, `a_ping_does_not_wait…` | Parcels never enter the core's inbox. They wait for the lanes' machine, whose two tests in `node/src/runtime/shares.rs` give a peer room for 3,800 messages while it stands still, for 640 before, and bound the time that floods take from the thread that receives votes |
+| `known_b520…`, `known_b268…` | They showed faults of code that is gone, and promised nothing. Both bugs still have no test |
+
+## Changed after that
+
+These have had no second reader.
+
+| Test | Change |
+|---|---|
+| `the_chain_goes_on_after_blocks_that_are_final_at_once…`, and the `known_b850_…` beside it | `no-snapshot` expected the returning validator to take a snapshot. It now executes its 76 small blocks in 0.2 s instead, which is right but leaves the lost snapshot untried. So the story's peers prune their bodies, and it must take one. The story is also played without pruning, and there without that one expectation |
+| `operators_change_the_beats…` | The guide whose command it runs now says 32 MB |
+| `b1320_a_generated_client…` | It also calls the route of an order |

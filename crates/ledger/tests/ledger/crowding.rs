@@ -59,6 +59,18 @@ fn a_busy_wallet_that_pays_more_is_first_on_a_parent_that_is_not_final() {
     assert_eq!(senders(&draft.finish()), [1, 1, 1, 1, 1, 1, 1, 1, 10, 11]);
 }
 
+/// The same wallet has never paid, so its fee is believed only once the earlier nonces are final.
+#[test]
+fn a_new_wallet_that_pays_more_keeps_its_room_and_is_first_once_the_parent_is_final() {
+    let (mut before, mut node) = (Node::new(500, RICH_BALANCE), Node::with_limit(500, RICH_BALANCE, SMALL));
+    (0..5).for_each(|nonce| offer(&mut before, 1, nonce, 2).unwrap());
+    (10..250).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
+    (5..13).for_each(|nonce| offer(&mut node, 1, nonce, 2).unwrap());
+    (250..500).for_each(|wallet| _ = offer(&mut node, wallet, 0, 1));
+    node.settle(&before.step().0);
+    assert_eq!(senders(&node.build(TEN_TRANSFERS_BYTES)), [1, 1, 1, 1, 1, 1, 1, 1, 10, 11]);
+}
+
 #[test]
 fn a_fee_that_will_not_be_paid_buys_nothing() {
     let mut node = Node::with_limit(200, 1_000, SMALL);

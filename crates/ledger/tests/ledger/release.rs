@@ -140,19 +140,36 @@ fn a_wallet_that_has_changed_its_node_goes_again_whole_once_the_gap_is_paid() {
     assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(1_100..2_100));
 }
 
-/// Wallet 1 claims fees that it need never pay: behind a missing nonce, or in a run that one rival can void.
-/// Wallet 2 is busy, and wallet 3 pays once.
+/// Wallet 1 claims fees that it need never pay: behind a missing nonce, or from 1,000 in a run that one rival can void.
+/// Wallet 2 is busy, and wallet 3 pays once. Returns how many of theirs go first: at once, or among 256 in crowded lanes.
+fn beside_claims(first_nonce: u64, is_crowded: bool) -> [usize; 2] {
+    let mut node = after_paying([(1_000, 2), (30, 1)]);
+    node.pool.on_packed(node.now, &[], is_crowded);
+    submit_all(&mut node, 1, first_nonce..3_000, 1_000);
+    submit_all(&mut node, 2, 30..80, 1);
+    node.submit(3, 0).unwrap();
+    let mut sent = transfers(pack(&mut node, is_crowded));
+    if is_crowded {
+        (0..16).for_each(|_| sent.extend(transfers(pack(&mut node, true))));
+        sent.truncate(256);
+    }
+    [2, 3].map(|wallet| sent.iter().filter(|it| it.from == address(wallet)).count())
+}
+
 #[test]
 fn b679_claimed_fees_keep_nobody_out_of_the_first_release() {
-    for first_nonce in [1_001, 1_000] {
-        let mut node = after_paying([(1_000, 2), (30, 1)]);
-        submit_all(&mut node, 1, first_nonce..3_000, 1_000);
-        submit_all(&mut node, 2, 30..80, 1);
-        node.submit(3, 0).unwrap();
-        let sent = transfers(node.pool.release(node.now));
-        let counts = [2, 3].map(|wallet| sent.iter().filter(|it| it.from == address(wallet)).count());
-        assert_eq!(counts, [50, 1], "from nonce {first_nonce}");
+    for (first_nonce, is_crowded) in [(1_001, false), (1_001, true), (1_000, false)] {
+        assert_eq!(beside_claims(first_nonce, is_crowded), [50, 1], "from {first_nonce}, {is_crowded}");
     }
+}
+
+#[test]
+fn known_b1485_a_run_that_one_rival_can_void_keeps_others_out_of_crowded_lanes() {
+    assert_eq!(
+        beside_claims(1_000, true),
+        [0, 0],
+        "B1485 is mended: add this case to the test above, and take it out of docs/known-issues.md"
+    );
 }
 
 /// Another node has its first nonce, and every transfer is useless until those before it have gone.
