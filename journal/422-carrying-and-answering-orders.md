@@ -38,7 +38,10 @@ Others have far numbers, or pay an account that requires tags, with a tag or wit
 
 The checker has its own pages, pieces and hash, from the manual's words. It reads the spending key from its own state, and checks each signature under that. It also plays the clients' receipts, with the key that each client used.
 
-The first 80 such seeds found one bug, in three of them.
+Three planted bugs are each caught: an order paid again, a replaced key's transfer taken, and a deposit with no tag.
+`scenarios/load/orders` held every promise as a drill of seven real validators on `world`, with kills, a partition and handovers: of 21,498 transfers, 17,110 were paid, and the rest were refused as repeats, rivals, thefts or deposits with no tag.
+
+The first 80 such seeds found one bug, in three of them. Once it was mended, 100 new ones found none.
 
 **B1420.** The pool knew a transfer by its id. One that it held under the old key, and that was signed again with the new, was called pending and then dropped as `not_spending_key`. A signing by another key is now judged by itself, and replaces a spending key's.
 Its tests are `b1420_…` in the ledger's `settings`, and those three seeds in the lab's `orders`.

@@ -118,12 +118,14 @@ async def upgrade_with_epochs(s):
 @story(cores=2, needs=("reader",))
 async def new_rules(s):
     """Six validators of seven vote for the rules of a later release. The seventh and a follower stop, and say what to install."""
-    net, present, later = s.net, s.net.program, release("reader")
-    net.program = later
+    net, later = s.net, release("reader")
+    # The later release would found the chain with its own rules.
     await s.open(rate=300, slot_ms=2000)
-    outdated, rules = [s.all[-1], "follower"], (await s.get("v0", "/v1/upgrades"))["newest_rules"]
-    for name in outdated:
-        await restart(s, name, present)
+    outdated = [s.all[-1], "follower"]
+    for name in [name for name in net.nodes if name not in outdated]:
+        await restart(s, name, later)
+        await s.recover("an upgrade")
+    net.program, rules = later, (await s.get("v0", "/v1/upgrades"))["newest_rules"]
     s.require(await s.recover("two releases"), "the two releases do not work together")
     refusal = net.attempt("upgrade", "approve", "--home", net.nodes[outdated[0]].home, "--rules", rules).stderr
     s.expect(f"install a release that has version {rules}" in refusal, f"an outdated node approves: {refusal}")

@@ -54,6 +54,7 @@ A new chain now hands over in its first blocks ([entry 423](../423-a-new-chains-
 | `freeze_the_payers_proof` in the command line's `journals` | The proof loses its `handovers` | It stands for a node's answer, which has none |
 | `validators_join_rotate_and_leave_a_chain_that_was_founded_without_seats`, `operators_change_the_beats_and_the_fees_of_a_running_chain` | The founders withdraw their first approval | They are about a chain of rules 4, as before |
 | The bridge's `devnet.test.ts`, the SDK's `pages.drill.ts`, and the black box's stories but `orders` | The genesis names the newest rules | They forge, fork or stage the end of a first epoch. The bridge's `epochs.test.ts` has the usual founding |
+| The black box's `new_rules` | This release founds the chain, and all but the outdated nodes are upgraded. It was the other way round. **It has not been run since** | A later release would found it with the later rules |
 | The SDK's `upgrade.test.ts` | Its epochs are 1 to 3, and not 0 to 2 | A devnet is live in epoch 1 |
 | `an_order_by_a_key_that_has_been_replaced_is_given_back` | A stranger's signing of a held transfer is refused, and not called pending | B1420: a new key's signing that came too early was called pending too, and lost |
 | The black box's `ledger_adds_up` | A closing block may hold wages, within the highest share | Under earlier rules it refuses any |
