@@ -72,7 +72,9 @@ Four real validators on `world` shared four cores with their clients, at 20,000 
 | All threads, ms a second | 578, 600, 576 | 562, 551, 514 |
 | The wait, p50 / p99 ms | 543 / 818, 536 / 769, 544 / 776 | 526 / 745, 542 / 911, 543 / 873 |
 
-**So real processes miss the 1.5,** and so do small blocks without AVX-512. Among four, the wait does not show the gain, and two of the three p99s are worse. Nothing was run among 1,200.
+In two more pairs, with 95a76ab3 and on a much busier machine, the workers took 1.75 and 1.70 for 3.00 and 2.80, and the p99 was 740 and 824 ms for 946 and 966. That build has other changes too.
+
+**So real processes miss the 1.5,** and so do small blocks without AVX-512. Among four, the wait does not show the gain, and two of the first three p99s are worse. Nothing was run among 1,200.
 
 ## What failed
 

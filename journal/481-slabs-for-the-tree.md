@@ -34,15 +34,18 @@ The benchmark takes 3.3 µs a transfer inside the round, and 0.44 to free. So 10
 
 One real validator was offered 70,000 a second for 20 s, to payees drawn evenly, of which a tenth were new. **It shared its four cores with the driver,** which signs and verifies every transfer. Each build ran once.
 
-| | With the slabs | And `number_of` |
-|---|---|---|
-| Paid a second, over the run | 37,700 | 46,300 |
-| The core thread, µs a transfer | 19 | 15 |
-| The lanes' thread | 7.6 | 3.4 |
-| Memory at the start, and the most | 7.7 and 8.7 GB | 7.8 and 9.1 GB |
+| | With the slabs | And `number_of` | And overdue transfers prefetched |
+|---|---|---|---|
+| Paid a second, over the run | 37,700 | 46,300 | 34,300 |
+| The core thread, µs a transfer | 19 | 15 | 17 |
+| The lanes' thread | 7.6 | 3.4 | 3.5 |
+| Memory at the start, and the most | 7.7 and 8.7 GB | 7.8 and 9.1 GB | 7.7 and 8.8 GB |
+| Founding the chain, which no change touched | 52 s | 57 s | 81 s |
+
+During the third the whole machine had a load of over 500. So these runs show no gain in capacity, and only the lanes' thread has clearly changed.
 
 Finding an address walked the tree as well, though the pool and the courier need only a recipient's number. And long lists were prefetched whole, so their first lines had gone before they were read. `State::number_of` and windows of 256 mend both.
-A quarter of the core thread was then still in look-ups, probably those of overdue transfers that are screened again. They are now prefetched too, which has not been timed.
+A quarter of the core thread was then still in look-ups, probably those of overdue transfers that are screened again. They are now prefetched too, with no gain that the third run could show.
 
 **100,000 a second is not reached.** The core thread would have to take under 10 µs, and the rest of its profile is the pool's own trees and tables. Most of that is not a matter of the number of accounts.
 While the first states pile up, a third of the workers' time is the kernel clearing new pages, which this virtual machine is slow at.
