@@ -181,8 +181,12 @@ impl Failover {
             Heard::Served => {
                 roster.strikes[node] = 0;
                 if self.is_with_first_holder() {
-                    roster.haste_ms = (roster.haste_ms + HASTE_STEP_MS)
-                        .min(patience.pending_ms.saturating_sub(patience.prompt_ms));
+                    // A caller that had no other node to call, or chose to call none, has waited too long all the same.
+                    roster.haste_ms = match now <= self.wake {
+                        true => (roster.haste_ms + HASTE_STEP_MS)
+                            .min(patience.pending_ms.saturating_sub(patience.prompt_ms)),
+                        false => roster.haste_ms.saturating_sub(CALM_STEP_MS),
+                    };
                 }
             }
             // If the first few choices all fail, every node may, so the client slows down.
@@ -298,6 +302,15 @@ mod tests {
         assert!(slow.len() < 1_100, "{} of 10,000", slow.len());
         let stalled = second_calls(&mut roster, [9_000; 100].into_iter());
         assert_eq!(stalled.last(), Some(&1_750));
+    }
+
+    #[test]
+    fn a_late_receipt_counts_as_late_though_no_other_node_was_called() {
+        let (patience, mut roster) = (Patience::new(4_000, 20), Roster { haste_ms: 750, ..Roster::new(4) });
+        let mut call = Failover::new(0, Time(0), &patience);
+        call.hear(Time(0), 0, Heard::Pending, &patience, &mut roster);
+        call.hear(Time(1_200), 0, Heard::Served, &patience, &mut roster);
+        assert_eq!(roster.haste_ms, 750 - CALM_STEP_MS);
     }
 
     #[test]
