@@ -108,6 +108,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md)
 - [Tests that changed when lanes became the only path](changed-tests/one-path.md)
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
+- [The calls to a second node](changed-tests/second-nodes.md)
 - [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
 - [Tests that changed with the signer's proof and takeovers](changed-tests/the-remote-signer.md)
 - [Narrow datagrams](changed-tests/narrow-datagrams.md)
@@ -415,6 +416,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [476](476-paying-orders.md) | How does a client pay orders, with no journal? | By rounds, with what a node says is missing added to the fee | 12,000 to 15,000 a second on three cores |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
+| [494](494-a-node-that-is-behind-and-its-clients.md) | When does a node send a client away, and when does a client leave? | When its receipts are 0.3 s late and the client has a choice. Patience follows the client's own waits, within the bound of 51 | Yes |
+| [495](495-getting-back-under-load.md) | Why did validators that fell behind stay behind? | They checked each signature twice. Now once, and only 32 peers code a body for them | Yes |
+| [496](496-followers-that-feed-followers.md) | What does a follower cost, and how deep may a tree be? | 1.06 times the bodies' bytes. Four deep is 0.14 s behind | Yes |
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
 | [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
@@ -1053,6 +1057,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Partly fixed |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Fixed |
+| [B1450](495-getting-back-under-load.md) | A validator that was behind at a handover fetched every body that it had yet to make | Fixed |
 | [B1470](B1470-the-first-cursor-of-another-chain.md) | The first cursor of another chain blamed the nodes | Fixed |
 | [B1430](475-one-rule-for-ids.md) | Ordinary ids and files were refused | Fixed |
 | [B1431](475-one-rule-for-ids.md) | A rounded number that is the next of a count is paid again | Open |

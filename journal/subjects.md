@@ -220,6 +220,7 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 ## Catching up
 
 - [Catching up](30-catching-up.md) (30)
+- [Getting back under load](495-getting-back-under-load.md) (495), with B1450, and [followers that feed followers](496-followers-that-feed-followers.md) (496)
 - [Getting unstuck](35-getting-unstuck.md) (35)
 - [Fetching among colluders](42-fetching-among-colluders.md) (42)
 - [Pulling small pieces from many peers](53-pulling-pieces.md) (53)
@@ -388,7 +389,7 @@ Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-
 
 ## The clients and the withdrawal queue
 
-- [When a client calls a second node](51-a-second-node.md) (51)
+- [When a client calls a second node](51-a-second-node.md) (51), and [when a node is behind](494-a-node-that-is-behind-and-its-clients.md) (494)
 - [A withdrawal queue](66-a-withdrawal-queue.md) (66)
 - [A Python client](504-a-python-client.md) (504)
 - [Clients at the edges](67-clients-at-the-edges.md) (67)

@@ -1,0 +1,10 @@
+# Tests that changed with the calls to a second node
+
+[Entry 494](../494-a-node-that-is-behind-and-its-clients.md) has the reasons.
+
+| Test | Change |
+|---|---|
+| `idle_nodes_delay_one_payment_and_are_then_left_alone` | The third call comes at 2,187 ms, and not 3,500 |
+| `a_stalled_chain_is_called_node_by_node_and_less_and_less_often` | It pins the new times: five calls by 3.1 s, and the eighth at 22 s, for 28 |
+| `useless_nodes_delay_one_payment_and_are_then_left_alone` | Its stand-in nodes ignore `unless_behind`. A client may leave the real node after 437 ms, and not 600, since that is the second to say `pending` |
+| Every lab scenario but those with `"second_node": "never"` | A row's first two calls leave a node that is behind or catching up at once. So fewer rows are held by such a node |
