@@ -242,3 +242,13 @@ fn orders_for_which_the_funds_run_out_say_so_and_are_paid_after_a_top_up() {
     shell.ok(&scene.at("pay all.csv --from dev:0"));
     assert_eq!(scene.orders(), [(1, 600_000_000), (2, 600_000_000)]);
 }
+
+#[test]
+fn an_earlier_releases_node_does_not_make_an_order_seem_badly_signed() {
+    let Scene { shell, gateway, .. } = &Scene::with_wallets(2);
+    gateway.state().refusals = vec!["bad_signature"];
+    shell.fails(
+        &format!("send --from dev:0 --to dev:1 --amount 5 --order 1 --node {}", gateway.url),
+        "version 9",
+    );
+}

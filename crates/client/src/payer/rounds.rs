@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout_at};
 
 use super::fees::{Extra, Offer};
 use super::lines::Call;
-use super::{Paid, PayError, Payer, Shared, is_cancellation};
+use super::{Paid, PayError, Payer, Shared, is_cancellation, refusal};
 use crate::nodes::{Word, Worth};
 use crate::{Client, Error, Outcome, Problem};
 
@@ -25,7 +25,7 @@ const SHORTEST_ROUND: Duration = Duration::from_secs(4);
 /// stands only once it has been given in this many rounds, a tenth of a slot apart.
 const REFUSALS: u32 = 6;
 /// The refusals that nothing but a mistake of the payer's can cause.
-const MISTAKES: [&str; 5] = ["malformed", "bad_signature", "wrong_chain", "overflow", "weak_address"];
+const MISTAKES: [&str; 4] = ["malformed", "wrong_chain", "overflow", "weak_address"];
 
 impl Payer {
     /// The draft's fee is left to this, and its last valid slot is added to the usual one.
@@ -85,6 +85,11 @@ impl Payer {
                 Err(error) if error.is_passing() && !error.is_refusal() => ("silent".into(), error.into()),
                 Err(error) => ("wrong".into(), error.into()),
             };
+            // It was signed here, so the node has checked it as a plain transfer.
+            if code == "bad_signature" {
+                let why = "the node knows no orders or settings, which need release 0.4.0 and version 9 of the rules";
+                return Err(refusal("old_rules", why));
+            }
             if Instant::now() >= deadline || MISTAKES.contains(&&*code) {
                 return Err(trouble);
             }
