@@ -182,6 +182,11 @@ impl Courier {
         }
         let (mut again, mut faults) = (Vec::new(), BTreeSet::new());
         for mut flight in Vec::from_iter(due.into_iter().filter_map(|serial| self.take(serial))) {
+            // The pool may have handed some over again, and only their latest flight learns that they are seen.
+            let serial = flight.parcel.serial;
+            flight.unseen.retain(|(ticket, entry)| {
+                ticket.is_some() || self.unseen.get(&entry.fingerprint()) == Some(&serial)
+            });
             let is_spent = |(_, entry): &(_, Entry)| entry.is_spent(&cx.view.state, cx.view.closed);
             let is_doubtful = flight.parcel.bid.is_none();
             match flight.packer {

@@ -79,7 +79,8 @@ pub struct Report {
     /// All their shards have come. Each will be held or gone, and none is worth a report by itself.
     pub whole: Vec<BatchId>,
     pub held: Vec<Held>,
-    /// No block after the last final one can take anything from these.
+    /// No block after the last final one can take anything from these, or they cannot be read. One that names an account
+    /// which becomes final later is then held after all.
     pub gone: Vec<BatchId>,
     /// Transfers that were to be carried, each with the packer that took it.
     pub packed: Vec<(Ticket, ValidatorId)>,

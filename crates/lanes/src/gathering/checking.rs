@@ -88,7 +88,11 @@ impl Gathering {
             };
             match verdict {
                 Ok(batch) => self.hold(cx, id, batch),
-                Err(Unreadable::Unnumbered(number)) => place.stage = Stage::Unnumbered(number),
+                Err(Unreadable::Unnumbered(number)) => {
+                    place.stage = Stage::Unnumbered(number);
+                    // A validator that is level has every account that an honest node names, so it may complain (C4).
+                    cx.report.gone.extend((!cx.view.is_behind).then_some(id));
+                }
                 Err(Unreadable::Malformed) => {
                     place.stage = Stage::Over;
                     cx.report.gone.push(id);

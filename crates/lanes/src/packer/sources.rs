@@ -65,13 +65,20 @@ impl Sources {
 
     /// These are about to be packed.
     pub fn on_packing(&mut self, cx: &Context, origin: Origin, entries: &[Entry]) {
-        for id in entries.iter().map(|entry| short(&entry.id())) {
-            // One id can be signed by any number of keys, and is paid once.
+        for entry in entries {
+            let id = short(&entry.id());
+            self.sources.entry(origin).or_default().unpaid += 1;
+            // One id can be signed by any number of keys, and is paid once. A stranger's signing is not the one.
+            if self.packed.contains_key(&id)
+                && cx.view.state.check_settings(&cx.view.chain, entry.signed()).is_err()
+            {
+                self.waste(cx, origin);
+                continue;
+            }
             if let Some((earlier, _)) = self.packed.insert(id, (origin, cx.view.head)) {
                 self.waste(cx, earlier);
             }
             self.by_age.push_back((cx.view.head, id));
-            self.sources.entry(origin).or_default().unpaid += 1;
         }
     }
 

@@ -61,6 +61,19 @@ fn a_transfer_that_another_node_has_got_into_a_lane_is_not_spread_again() {
 }
 
 #[test]
+fn b1497_a_transfer_that_is_handed_over_again_before_it_is_seen_does_not_go_round_for_ever() {
+    let (mut net, node) = with_a_node();
+    let (transfers, mut parcels) = (net.transfers(0..5), 0);
+    (0..2).for_each(|_| net.carry(node, &transfers));
+    net.run(10_000, |letter| {
+        parcels += usize::from(matches!(letter.message, Message::Parcel(_)));
+        true
+    });
+    assert_eq!(parcels, 2);
+    assert!(transfers.iter().all(|it| net.holdings(node).contains(it)));
+}
+
+#[test]
 fn b1404_a_replacement_is_dated_before_the_transfer_that_it_outbids() {
     let (mut net, node) = with_a_node();
     (0..3).for_each(|_| net.finalize(&[]));

@@ -1,7 +1,9 @@
 //! Nodes, relays and packers that lie.
 
 use tessel_lanes::{BatchId, Bounds, Hello, Label, Message, Shard, Welcome};
-use tessel_protocol::{Height, SignedTransfer, Signers, ValidatorId, Wallet};
+use tessel_protocol::{
+    Choice, Height, Rules, Serial, SignedTransfer, Signers, Slot, Transfer, ValidatorId, Wallet,
+};
 
 use crate::net::Net;
 
@@ -27,9 +29,12 @@ fn shards(net: &Net, number: u32, transfers: &[SignedTransfer]) -> Vec<Shard> {
 }
 
 fn shards_of_run(net: &Net, run: u32, number: u32, transfers: &[SignedTransfer]) -> Vec<Shard> {
-    let row = net.rows(transfers, 14_000).remove(0);
+    shards_of_row(net, run, number, &net.rows(transfers, 14_000)[0])
+}
+
+fn shards_of_row(net: &Net, run: u32, number: u32, row: &[u8]) -> Vec<Shard> {
     let (id, shards) = (BatchId { packer: LIAR, run, number }, row.len().div_ceil(1_024) as u8 + 1);
-    Label { id, height: Height(0), bytes: row.len() as u16, shards }.cut(&row, &net.chain, &Wallet::dev(9))
+    Label { id, height: Height(0), bytes: row.len() as u16, shards }.cut(row, &net.chain, &Wallet::dev(9))
 }
 
 fn spread(net: &mut Net, number: u32, transfers: &[SignedTransfer]) {
@@ -132,6 +137,94 @@ fn a_node_whose_transfers_are_left_over_gets_no_more_room_and_others_keep_theirs
     net.offer(LIAR, &net.transfers_of(2, 1, 0..5));
     block(&mut net);
     assert_eq!(count(&net, 2), junk.len() + 5, "those that are next in line always have room");
+}
+
+/// Has the packer's lane fill with one node's junk until it is strict. Meanwhile `meddle` is shown each block's transfers,
+/// which another node has had packed. Returns the next nonce of those.
+fn make_strict(
+    net: &mut Net,
+    junk_from: ValidatorId,
+    mut meddle: impl FnMut(&mut Net, &[SignedTransfer]),
+) -> u64 {
+    net.offer(junk_from, &net.transfers_of(2, 1, 10..8_010));
+    for next in (0..400).step_by(20) {
+        let honest = net.transfers(next..next + 20);
+        net.offer(ValidatorId(2), &honest);
+        net.run(100, |_| true);
+        meddle(net, &honest);
+        net.run(100, |_| true);
+        net.finalize(&honest);
+    }
+    400
+}
+
+/// How many of these the packer takes from that node.
+fn room_for(net: &mut Net, from: ValidatorId, transfers: &[SignedTransfer]) -> usize {
+    let before = net.holdings(VICTIM).len();
+    net.offer(from, transfers);
+    net.run(100, |_| true);
+    net.holdings(VICTIM).len() - before
+}
+
+#[test]
+fn b1496_a_strangers_signing_of_a_packed_transfer_takes_no_room_from_its_node() {
+    let mut net = Net::new(4);
+    let next = make_strict(&mut net, ValidatorId(1), |net, honest| {
+        net.offer(LIAR, &Vec::from_iter(honest.iter().map(|it| Wallet::dev(9).sign_for(it.transfer))));
+    });
+    let [ahead, junk] = [net.transfers(next + 1..next + 11), net.transfers_of(3, 1, 10..20)];
+    assert_eq!([room_for(&mut net, ValidatorId(2), &ahead), room_for(&mut net, LIAR, &junk)], [10, 0]);
+}
+
+/// The liar only repeats what another lane has, and should have no room by the end.
+#[test]
+fn known_b1498_copies_of_another_lanes_transfers_are_spread_again_and_earn_room() {
+    let mut net = Net::new(4);
+    net.offer(ValidatorId(1), &net.transfers_of(2, 1, 10..8_010));
+    for next in (0..400).step_by(20) {
+        let honest = net.transfers(next..next + 20);
+        net.carry(ValidatorId(2), &honest);
+        net.run(100, |_| true);
+        net.offer_as(LIAR, &honest, true);
+        net.run(100, |_| true);
+        net.finalize(&honest);
+    }
+    assert_eq!(net.holdings(VICTIM).len(), 8_000 + 2 * 400);
+    let junk = net.transfers_of(3, 1, 10..110);
+    assert_eq!([ValidatorId(1), LIAR].map(|from| room_for(&mut net, from, &junk)), [0, 100]);
+}
+
+/// Each order would empty the account, so at most one of them is paid.
+#[test]
+fn known_b1499_a_node_with_no_room_has_any_number_of_orders_packed() {
+    let (mut net, wallet) = (Net::under(Rules::V9, 4), Wallet::dev(3));
+    let choice = Choice { takes_orders: true, ..Choice::default() };
+    let change = choice.transfer(net.chain.id(), wallet.address(), 0, 100, Slot(100)).unwrap();
+    net.finalize(&[wallet.sign(change)]);
+    make_strict(&mut net, LIAR, |_, _| {});
+    let plain = net.transfers_of(3, 100, 1..101);
+    assert_eq!(room_for(&mut net, LIAR, &plain), 0);
+
+    let order = |it: &SignedTransfer| {
+        let nonce = Serial::Order(it.transfer.nonce).nonce().unwrap();
+        wallet.sign(Transfer { nonce, amount: 700, ..it.transfer })
+    };
+    let orders = Vec::from_iter(plain.iter().map(order));
+    assert_eq!(orders.chunks(1).map(|one| room_for(&mut net, LIAR, one)).sum::<usize>(), 100);
+}
+
+/// A voter does not complain of a batch that awaits its own checks (C4).
+#[test]
+fn b1495_a_batch_that_names_an_account_which_nobody_has_does_not_count_as_awaiting_checks() {
+    let mut net = with_a_lying_packer();
+    let transfers = net.transfers(0..2);
+    let mut row = net.rows(&transfers[..1], 14_000).remove(0);
+    // The sender's number follows the flags.
+    row[1] = 100;
+    shards_of_row(&net, 7, 0, &row).into_iter().for_each(|it| net.post(LIAR, VICTIM, Message::Shard(it)));
+    spread(&mut net, 1, &transfers[1..]);
+    net.run(300, |_| true);
+    assert_eq!((net.holdings(VICTIM), net.unchecked), (transfers[1..].to_vec(), [].into()));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Validators whose messages take a step each, and whose jobs take no time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessel_lanes::{Held, Input, Lanes, MOST_MESSAGE_BYTES, Message, Output, Parcel, View, packers};
+use tessel_lanes::{BatchId, Held, Input, Lanes, MOST_MESSAGE_BYTES, Message, Output, Parcel, View, packers};
 use tessel_ledger::{Draft, Entry, Pool, State};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
@@ -24,23 +25,26 @@ pub struct Net {
     now: Time,
     mail: Vec<Letter>,
     pub held: Vec<Vec<Held>>,
+    /// What each has reported as whole, and neither as held nor as gone.
+    pub unchecked: BTreeSet<(ValidatorId, BatchId)>,
 }
 
 impl Net {
     /// They have greeted each other.
     pub fn new(validators: u16) -> Self {
-        let parameters = Parameters {
-            rules: Rules::V8,
-            blocks_per_slot: 20,
-            slot_bytes: 8_000_000,
-            ..fixture::PARAMETERS
-        };
+        Self::under(Rules::V8, validators)
+    }
+
+    pub fn under(rules: Rules, validators: u16) -> Self {
+        let parameters =
+            Parameters { rules, blocks_per_slot: 20, slot_bytes: 8_000_000, ..fixture::PARAMETERS };
         let chain = Arc::new(Chain::new(fixture::genesis_with(validators, parameters)).unwrap());
         let account = |wallet| Account { address: Wallet::dev(wallet).address(), balance: 1_000, nonce: 0 };
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();
         let lanes = (0..validators).map(|number| Lanes::new([number as u8; 32])).collect();
         let held = vec![Vec::new(); validators.into()];
-        let mut net = Self { chain, state, height: Height(0), lanes, now: Time(0), mail: Vec::new(), held };
+        let (mail, unchecked) = Default::default();
+        let mut net = Self { chain, state, height: Height(0), lanes, now: Time(0), mail, held, unchecked };
         net.show();
         net.run(3_000, |_| true);
         net
@@ -101,8 +105,12 @@ impl Net {
 
     /// Sends these to the packer.
     pub fn offer(&mut self, from: ValidatorId, transfers: &[SignedTransfer]) {
+        self.offer_as(from, transfers, false);
+    }
+
+    pub fn offer_as(&mut self, from: ValidatorId, transfers: &[SignedTransfer], is_again: bool) {
         for (serial, row) in (self.now.0 as u32 * 1_000..).zip(self.rows(transfers, 1_000)) {
-            let parcel = Parcel { serial, bid: Some(1), is_again: false, entries: row.into() };
+            let parcel = Parcel { serial, bid: Some(1), is_again, entries: row.into() };
             self.post(from, self.packer(), Message::Parcel(parcel));
         }
     }
@@ -138,7 +146,13 @@ impl Net {
                     to.into_iter().for_each(|to| self.post(me, to, message.clone()))
                 }
                 Output::Work(job) => self.handle(me, Input::Done(job.run())),
-                Output::Report(report) => self.held[me.index()].extend(report.held),
+                Output::Report(report) => {
+                    self.unchecked.extend(report.whole.iter().map(|&id| (me, id)));
+                    for id in report.held.iter().map(|held| held.id).chain(report.gone) {
+                        self.unchecked.remove(&(me, id));
+                    }
+                    self.held[me.index()].extend(report.held);
+                }
             }
         }
     }
