@@ -172,7 +172,7 @@ FORGERIES = {
         (safety.catches_up_before_answering, edit(balance, put("answer", "height", value=1))),
         (safety.remembers_what_it_reported, edit(has("phase", "running"), put("answer", "height", value=1))),
         (capacity.slots_keep_their_limits, in_every_feed(3, put("beat", value=4))),
-        (capacity.slots_keep_their_limits, in_every_feed(3, put("body", "bytes", value=7_998_001))),
+        (capacity.slots_keep_their_limits, in_every_feed(3, put("body", "bytes", value=31_998_001))),
         (capacity.never_final_before_its_beat, later(kind("call"), -21)),
         (progress.finality_resumes, later(kind("call"), 21)),
         (progress.final_within_three_slots, later(lambda _: True, 12)),
