@@ -200,16 +200,14 @@ fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
     }
 }
 
-/// With no operator they first listen for a slot, and two seeds are late by less than half of that.
+/// With no operator they first listen for a slot, and up to a quarter of the runs are late by less than half of that.
 #[test]
 fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
-    const LATE_SEEDS: [u64; 2] = [6, 7];
     let scenario = needed_just_after_a_reboot();
     let is_late = |&seed: &u64| {
         let report = simulate(&scenario, seed);
         let [ms] = report.recoveries_ms[..] else { panic!("seed {seed}: {:?}", report.recoveries_ms) };
-        let limit_ms = if LATE_SEEDS.contains(&seed) { 22_000 } else { FIVE_SLOTS_MS };
-        assert!(ms <= limit_ms, "seed {seed}: {ms} ms");
+        assert!(ms <= 22_000, "seed {seed}: {ms} ms");
         // A later stall, or a validator that stays behind, breaks the same promise.
         let known = format!("finality resumed only after {ms} ms");
         assert!(
@@ -219,7 +217,9 @@ fn known_b852_listening_for_successors_makes_a_power_cut_late_on_slow_links() {
         );
         ms > FIVE_SLOTS_MS
     };
-    assert!((0..8).into_par_iter().filter(is_late).count() > 0, "B852 seems to be mended here");
+    let late = (0..96).into_par_iter().filter(is_late).count();
+    assert!(late <= 24, "{late} of 96 are late");
+    assert!(late > 0, "B852 seems to be mended here");
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.
