@@ -82,6 +82,11 @@ impl Means {
         (transfer.nonce == self.nonce || is_numbered(transfer.nonce)) && self.covers(transfer)
     }
 
+    /// Whether more than `reach` transfers must be paid before one with this nonce.
+    pub fn is_beyond(&self, nonce: u64, reach: u64) -> bool {
+        !is_numbered(nonce) && nonce.saturating_sub(self.nonce) > reach
+    }
+
     /// Counts a transfer as paid, if it can be.
     pub fn spend(&mut self, transfer: &Transfer) -> Option<()> {
         self.can_pay(transfer).then(|| {

@@ -25,6 +25,8 @@ const PACE_MS: u64 = 500;
 /// For so long after the lanes were crowded, the pace may only double. All that waits would otherwise go at once, be
 /// packed out of order, and fill the lanes with nonces that cannot run.
 const WARY_MS: u64 = 4_000;
+/// A wallet's nonces go only as far ahead as the chain pays in this and a beat, which is what all lanes may hold (P5).
+const FLIGHT_MS: u64 = 1_000;
 /// So many blocks may have been cut before a batch reached their leaders.
 const UNAWARE_BLOCKS: u32 = 3;
 
@@ -163,16 +165,28 @@ impl Pool {
             (false, false) => paid,
         };
         let is_short = release.is_crowded || (is_wary && release.full_blocks + 2 > release.blocks);
-        self.release_within(most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED), is_short, usize::MAX)
+        self.release_within(
+            most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED),
+            self.reach(),
+            is_short,
+            usize::MAX,
+        )
+    }
+
+    /// How far a nonce may be ahead of its account's. One that is further would fill the lanes before those that it
+    /// waits for have got into them, and then expire.
+    fn reach(&self) -> u64 {
+        let ms = FLIGHT_MS + self.chain.beat_duration().as_millis() as u64;
+        SENDERS_PART as u64 * 1_000 * ms / self.spacing_us.max(1)
     }
 
     /// Up to so many transfers for an upstream, whose own pool paces them.
     pub fn release_next(&mut self, count: usize) -> Vec<Released> {
-        self.release_within(usize::MAX, false, count)
+        self.release_within(usize::MAX, u64::MAX, false, count)
     }
 
     /// While room `is_short`, none goes ahead of the nonce before it.
-    fn release_within(&mut self, most: usize, is_short: bool, count: usize) -> Vec<Released> {
+    fn release_within(&mut self, most: usize, reach: u64, is_short: bool, count: usize) -> Vec<Released> {
         let (release, mut released) = (&mut self.release, Vec::new());
         while released.len() < count {
             let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
@@ -194,6 +208,9 @@ impl Pool {
             let front = release.fronts.entry(key.sender).or_default();
             if is_numbered(key.nonce) {
                 // Nothing waits for it, and it waits for nothing.
+            } else if sender.account.is_beyond(key.nonce, reach) {
+                release.park(key, is_again, sender.account);
+                continue;
             } else if key.nonce <= sender.account.nonce.max(*front) {
                 let next = key.nonce.saturating_add(1);
                 *front = next.max(*front);
@@ -254,7 +271,7 @@ impl Pool {
     /// Call this next. The block `had_room` for more or was full, and batches last for `lifetime` blocks.
     /// Returns the packers that seem to have lost a transfer.
     pub fn review_packed(&mut self, time: Time, had_room: bool, lifetime: u32) -> Vec<ValidatorId> {
-        let release = &mut self.release;
+        let (reach, release) = (self.reach(), &mut self.release);
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
@@ -306,8 +323,14 @@ impl Pool {
                 release.parked_at.insert(number, then);
                 continue;
             }
-            for (key, is_again) in Vec::from_iter(release.parked.extract_if(Key::all_of(number), |_, _| true))
+            let is_far = |key: &Key| account.is_some_and(|it| it.is_beyond(key.nonce, reach));
+            let near = Vec::from_iter(release.parked.extract_if(Key::all_of(number), |key, _| !is_far(key)));
+            if let Some(account) =
+                account.filter(|_| release.parked.range(Key::all_of(number)).next().is_some())
             {
+                release.parked_at.insert(number, account);
+            }
+            for (key, is_again) in near {
                 match find(key) {
                     Some((entry, account)) if entry.runnable || account.nonce > then.nonce => {
                         release.queue(key, entry, is_again)

@@ -127,6 +127,21 @@ fn a_burst_that_a_packer_has_lost_goes_again_whole() {
     assert_eq!(node.drain().len(), 8_000);
 }
 
+/// This chain pays under 40,000 in a second and a beat.
+#[test]
+fn b1488_a_payroll_goes_only_as_far_ahead_as_the_chain_can_soon_pay() {
+    let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
+    submit_all(&mut node, 1, 0..45_000, 1);
+    let ahead = node.drain().len() as u64;
+    assert!((35_000..40_000).contains(&ahead), "{ahead}");
+    for paid in [0, 1_000] {
+        submit_all(&mut elsewhere, 1, paid..paid + 1_000, 1);
+        node.settle(&elsewhere.step().0);
+        node.pool.review_packed(node.now, false, LIFETIME);
+        assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(ahead + paid..ahead + paid + 1_000));
+    }
+}
+
 /// Its first nonces went to another node, which has them paid only when this one's batches have expired.
 #[test]
 fn a_wallet_that_has_changed_its_node_goes_again_whole_once_the_gap_is_paid() {
