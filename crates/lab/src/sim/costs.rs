@@ -89,8 +89,8 @@ impl Hosts {
     /// Roughly how long a job takes.
     pub(super) fn job_us(self, job: &Job) -> u64 {
         let work_us = match (self, job.describe()) {
-            (Self::Shared, Description::Outline { bytes, is_pushed }) => {
-                bytes / if is_pushed { 45 } else { 80 }
+            (Self::Shared, Description::Outline { bytes, pushed_bytes }) => {
+                (bytes - pushed_bytes) / 80 + pushed_bytes / 45
             }
             (Self::Shared, Description::Build { bytes, is_named }) => bytes / if is_named { 80 } else { 45 },
             (Self::Shared, Description::Rebuild { body, .. }) => 2_000 + body.size() / 22,

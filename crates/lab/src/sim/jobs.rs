@@ -12,7 +12,7 @@ const REMEMBERED_JOBS: usize = 64;
 /// Roughly how long a job takes on one core.
 pub fn cost_us(job: &Job) -> u64 {
     let work_us = match job.describe() {
-        Description::Outline { bytes, is_pushed } => bytes / 200 + if is_pushed { bytes / 40 } else { 0 },
+        Description::Outline { bytes, pushed_bytes } => bytes / 200 + pushed_bytes / 40,
         Description::Assemble { bytes, .. } => bytes / 25,
         Description::Lanes { transfers } => 6 * transfers,
         Description::Rebuild { body, .. } => body.size() / 100,
