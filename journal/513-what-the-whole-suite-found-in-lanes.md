@@ -21,3 +21,37 @@ Not measured: what four pushed bodies cost among 1,200 at the peak.
 
 A packer answered every greeting. In seed 66 of `a_clock_that_jumps_back…`, a liar that answers each answer drew over 278 kB of replies from each honest validator before the load began.
 A packer now answers a peer 16 times in a slot, and 8 at once. An honest one greets at most 12 times. In that run a validator's uplink fell from 1.99 to 0.08 Mbit/s.
+
+## B1488: one payroll stopped itself on small blocks
+
+**How it showed.** In `b1060_on_small_blocks…`, a wallet sends 40,000 at once to a chain that pays 570 a second. Blocks were full for three seconds and then mostly held five transfers. After 84 s, 9,112 of all 42,000 were paid.
+
+**Cause.** A node limited what it had *on its way* to the lanes, and nothing limited what it had *in* them. So the wallet's later nonces could take the room of the one that they waited for, as in [B1401](B1401-lanes-full-of-later-nonces.md).
+That was reasoned from the code and the blocks, and not traced.
+
+**Fix.** A nonce goes only if the chain could reach it within a second and a beat, which is also the window of all lanes together. With slots of 32 MB that is over 100,000 nonces, so it binds only on smaller chains.
+
+| Reach, besides the beat | Paid | The payroll's last, where 70 s is the least | Others' longest wait |
+|---|---|---|---|
+| No limit | 9,112 | Never | |
+| 0.6 s | 42,000 | 72.9 s | 1.5 s |
+| 0.8 s | 42,000 | 72.8 s | 1.7 s |
+| **1.0 s** | 42,000 | 73.0 s | 1.9 s |
+| 1.4 s | 42,000 | 72.7 s | 2.5 s |
+
+Each is one simulated run. `a_slot_holds_as_many_bytes…`, whose p99 had been 13.8 s, also keeps its bound of 10 now.
+
+## B1489: slow leaders lost twelve rounds in a row after a partition
+
+**How it showed.** `very_slow_leaders…` has seven validators 40 times slower, and a partition of 10 s at 1,000 a second. Nothing was final for 20 s after it healed.
+
+**Two causes.** The simulator charged a leader for coding every batch that it held, though it codes only its body. So most leaders seemed to need over a second, and proposed nothing.
+And a leader sizes its block by how fast it made others from checked batches. Voters from the other side lacked those batches, so they had every signature to check, which takes six times as long.
+
+| Change | Paid of 30,000 | Most rounds lost in a row |
+|---|---|---|
+| Neither | 5,549 | 8 |
+| The simulator charges for coding the body | 18,119 | 4 |
+| And after three lost rounds a block takes a 64th of a slot to execute, and not an eighth | 29,970 | 3 |
+
+The twelve rounds were at an earlier commit, where 23,246 were paid. The second change was not run by itself.

@@ -58,3 +58,5 @@ Blocks of three quarters of a slot were tried. Five runs there paid 34,500 on av
 That was built together with [B245](B245-a-thin-link-after-a-stall.md)'s smaller blocks, and left out with them. It did not make `not_lost` rarer on the partition above. Try it by itself.
 
 **Found by** the audit of overload, at 1f00fe2.
+
+**With lanes,** signatures are checked outside the rounds, and all three expected failures kept every promise. At 700 a second `not_lost` now breaks on processors 160 times slower, and `inclusion` at 320, so the two that remain use those.

@@ -1075,3 +1075,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1485](B1485-claims-in-crowded-lanes.md) | A run that one rival can void keeps others out of crowded lanes | Open |
 | [B1486](513-what-the-whole-suite-found-in-lanes.md) | A needed newcomer could not vote for 3.8 s | Fixed |
 | [B1487](513-what-the-whole-suite-found-in-lanes.md) | Greetings were answered without limit | Fixed |
+| [B1488](513-what-the-whole-suite-found-in-lanes.md) | One payroll stopped itself on small blocks | Fixed |
+| [B1489](513-what-the-whole-suite-found-in-lanes.md) | Slow leaders lost twelve rounds in a row after a partition | Fixed |

@@ -273,28 +273,23 @@ fn slow_leaders_cut_blocks_that_can_be_executed_in_time() {
     assert!(bounded > 0, "no leader was slow");
 }
 
-/// This seed once showed B59.
+/// These seeds once showed B59.
 #[test]
-fn slow_leaders_pay_all_that_was_accepted_with_seed_15() {
-    let report = run(&slow_backlog(20), 15, |_| {});
-    assert!(report.violations.is_empty(), "{:?}", report.violations);
+fn slow_leaders_pay_all_that_was_accepted_with_seeds_6_and_15() {
+    [6, 15].into_par_iter().for_each(|seed| assert_eq!(run(&slow_backlog(20), seed, |_| {}).violations, []));
 }
 
-/// The mild case: the same partition as above, after which some seeds leave transfers out.
+/// So did these, while a block's signatures were checked in its round.
 #[test]
-fn known_b59_slow_leaders_leave_out_what_was_accepted_in_a_partition_with_seed_6() {
-    let report = run(&slow_backlog(20), 6, |_| {});
-    assert!(
-        report.violations.iter().any(|it| it.promise == Promise::NotLost),
-        "this seed no longer shows B59: see whether any other does, before you call it mended"
-    );
+fn b59_leaders_that_are_80_times_slower_keep_up() {
+    [50, 100].into_par_iter().for_each(|seconds| assert_eq!(broken_in_overload(80, 700, seconds), []));
 }
 
-/// Clients send four times what is paid. What nodes accept before they notice is more than five short blocks hold.
+/// Clients send three times what is paid. What nodes accept before they notice is more than five short blocks hold.
 #[test]
 fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
     assert!(
-        broken_in_overload(80, 700, 50).contains(&Promise::NotLost),
+        broken_in_overload(160, 700, 50).contains(&Promise::NotLost),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
@@ -337,11 +332,11 @@ fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
     });
 }
 
-/// A full block takes these 20 s. So it is either lost or not made.
+/// A full block takes these many slots. So it is either lost or not made.
 #[test]
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
     assert!(
-        broken_in_overload(80, 700, 100).contains(&Promise::Inclusion),
+        broken_in_overload(320, 700, 100).contains(&Promise::Inclusion),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
