@@ -25,8 +25,11 @@ The SDK keeps its connections, so a balancer that ties each to one node can make
 | 1 | 211 ms, 547 ms | 14,910 | 8,519 a second |
 | 2 | 937 ms, **4,308 ms** | 11,897 | 8,280 |
 | 3 | 569 ms, **2,411 ms** | 12,836 | 7,993 |
+| 4 | 221 ms, 494 ms | 16,051 | 14,700, with six kills of workers |
 
-In each of the three, the wallet's statement had all 300,000 orders once, each for a fee of 1. Between runs 2 and 3 the machine's load average was 915, and a model checker was running on the same cores, so those two missed the target of 1.2 s.
+In each of the four, the wallet's statement had all 300,000 orders once, each for a fee of 1. Between runs 2 and 3 the machine's load average was 915, and a model checker was running on the same cores. Those two missed the target of 1.2 s. No run had the cores to itself.
+
+Through a balancer whose look-ups went to a follower that lagged by a second or two, ten of ten `send --order` were paid at their first run.
 
 ## What failed
 

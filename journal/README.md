@@ -413,7 +413,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [488](488-datagrams-for-tunnels.md) | How do datagrams pass a tunnel, beside an older release? | In narrow fragments, for peers that say that they read them | Yes |
 | [489](489-a-share-of-the-lanes.md) | What may one peer cost the lanes? | A third of what all have left | Yes |
 | [475](475-one-rule-for-ids.md) | When is a new id refused for being like an old one? | Only for an equal payment, and not in a count. The list of spellings stays, since journals hold hashes | Ordinary files are paid |
-| [476](476-paying-orders.md) | How does a client pay orders, with no journal? | By rounds, with what a node says is missing added to the fee | 12,000 to 15,000 a second on three cores |
+| [476](476-paying-orders.md) | How does a client pay orders, with no journal? | By rounds, with what a node says is missing added to the fee | 12,000 to 16,000 a second on three cores |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 | [494](494-a-node-that-is-behind-and-its-clients.md) | When does a node send a client away, and when does a client leave? | When its receipts are 0.3 s late and the client has a choice. Patience follows the client's own waits, within the bound of 51 | Yes |
