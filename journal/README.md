@@ -423,6 +423,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
+| [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
 
 ## Bugs
 

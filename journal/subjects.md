@@ -495,7 +495,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [A thousand mutants in one build](76-a-thousand-mutants.md) (76)
 - [A model with a clock, and behaviours that drive the code](77-a-model-with-a-clock.md) (77)
 - [Twenty bugs from someone who had not read the spec](82-twenty-bugs.md) (82)
-- [A spec of seats](380-a-spec-of-seats.md) (380)
+- [A spec of seats](380-a-spec-of-seats.md) (380), and [of lanes](518-a-spec-of-lanes.md) (518)
 
 Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md),
 [B840](B840-replay-and-the-code-disagree.md), [B841](B841-rules-with-no-spec.md), [B1068](B1068-two-stale-checks.md),
