@@ -55,3 +55,9 @@ And a leader sizes its block by how fast it made others from checked batches. Vo
 | And after three lost rounds a block takes a 64th of a slot to execute, and not an eighth | 29,970 | 3 |
 
 The twelve rounds were at an earlier commit, where 23,246 were paid. The second change was not run by itself.
+
+## B1490, open: lanes cannot do without repair
+
+Of 31 validators, ten relay nothing, and all requests for shards and bodies are dropped. Bodies that leaders spread had enough shards to spare for that. Batches do not, and nothing was final from 8 s to the end at 20 s.
+Why complaints did not keep the chain going was not traced. With requests for shards allowed, no honest block is lost. Under rules 7 and with no requests, one honest block of 30 lost to another of its round.
+Byzantine validators cannot drop the requests that honest ones send each other.

@@ -1078,3 +1078,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1487](513-what-the-whole-suite-found-in-lanes.md) | Greetings were answered without limit | Fixed |
 | [B1488](513-what-the-whole-suite-found-in-lanes.md) | One payroll stopped itself on small blocks | Fixed |
 | [B1489](513-what-the-whole-suite-found-in-lanes.md) | Slow leaders lost twelve rounds in a row after a partition | Fixed |
+| [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |

@@ -78,3 +78,5 @@ These have had no second reader.
 | The three `known_b59_…` | Their runs keep every promise, and are ordinary tests now. Two have successors on processors 160 and 320 times slower |
 | `blocks_shrink_with_lasting_slowness…` | After three lost rounds a block is smaller than it was |
 | Every simulated leader that pushes a body | It is charged for coding that body, and no longer for all the batches that it holds |
+| `a_third_that_relays_nothing…` | **Weaker.** Validators may now ask for shards, since repair is part of lanes. Its old run loses rounds, and is `known_b1490_…` |
+| `relays_that_return_their_shards…` | Voters that hold the batches ask for no shards, so its proof that the attack bites failed. A fifth run has a colluder keep batches from the voters, and there they must ask |

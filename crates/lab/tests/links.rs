@@ -123,13 +123,26 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
     assert!(drops.percent() > 10.0, "{drops}");
 }
 
-/// They are most of Europe, and so half of most leaders' relays. They answer pings, and vote. Nobody can ask for shards.
+/// They are most of Europe, and so half of most leaders' relays. They answer pings, and vote. Nobody can fetch a body.
 #[test]
 fn a_third_that_relays_nothing_costs_no_honest_leader_its_round() {
+    assert_eq!(lost_beside_a_third_that_relays_nothing(&["ask_bodies"]), 0);
+}
+
+#[test]
+fn known_b1490_that_third_costs_rounds_if_nobody_can_ask_for_shards_either() {
+    assert!(
+        lost_beside_a_third_that_relays_nothing(&["ask_shards", "ask_bodies"]) > 0,
+        "B1490 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
+/// How many honest blocks are lost.
+fn lost_beside_a_third_that_relays_nothing(unasked: &[&str]) -> usize {
     let scenario = json!({"validators": 31, "duration_s": 12, "drain_s": 8, "network": "world",
         "load": {"per_second": 6000, "wallets": 20000, "traffic": "scattered"},
-        "faults": [{"at_s": 4, "do": "mute", "validators": ["0-9"], "kinds": ["shard", "ask_shards", "ask_bodies"]},
-            {"at_s": 4, "do": "mute", "validators": ["10-30"], "kinds": ["ask_shards", "ask_bodies"]}]});
+        "faults": [{"at_s": 4, "do": "mute", "validators": ["0-9"], "kinds": ([&["shard"], unasked].concat())},
+            {"at_s": 4, "do": "mute", "validators": ["10-30"], "kinds": unasked}]});
     let scenario: Scenario = serde_json::from_value(scenario).unwrap();
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let (run, mut lost) = (sim::run(&scenario, 1, &funds, None).unwrap(), BTreeMap::new());
@@ -142,7 +155,8 @@ fn a_third_that_relays_nothing_costs_no_honest_leader_its_round() {
             _ => {}
         }
     }
-    assert!(lost.len() > 10 && !lost.values().any(|&is_lost| is_lost), "{lost:?}");
+    assert!(lost.len() > 10, "{lost:?}");
+    lost.values().filter(|&&is_lost| is_lost).count()
 }
 
 #[test]

@@ -112,18 +112,23 @@ fn colluders_who_stand_in_for_the_dead_break_no_promise() {
     assert!(outcome.colluding_deputies > 0);
 }
 
+/// Voters need a body's shards only if they lack its batches. So in the last run, under rules that spread every body, one
+/// colluder gives its batches to leaders alone.
 #[test]
 fn relays_that_return_their_shards_and_pass_none_on_cost_no_honest_leader_its_turn() {
-    let [small, large] = [3_000, 12_000].map(|per_second| {
-        [json!(7), json!(null)].map(|rules| {
-            attack(json!({"duration_s": 8, "rules": rules, "tactics": {"hubs": "honest", "hollow": true},
-                "load": {"per_second": per_second, "wallets": 10000, "traffic": "scattered"},
-                "byzantine": [{"validators": ["0-4"], "behaviour": "usurp"}]}))
-        })
-    });
-    // Only under the older rules is every body spread.
-    assert!(small.iter().chain(&large).all(|it| it.lost.is_empty()));
-    assert!(!large[0].short.is_empty());
+    let hollow = |per_second: u32, rules: Option<u32>, byzantine: Value| {
+        let outcome = attack(
+            json!({"duration_s": 8, "rules": rules, "tactics": {"hubs": "honest", "hollow": true},
+            "load": {"per_second": per_second, "wallets": 10000, "traffic": "scattered"}, "byzantine": byzantine}),
+        );
+        assert_eq!(outcome.lost, [], "{per_second} a second, {rules:?}, {byzantine}");
+        outcome.short
+    };
+    for (per_second, rules) in [(3_000, Some(7)), (3_000, None), (12_000, Some(7)), (12_000, None)] {
+        hollow(per_second, rules, json!([{"validators": ["0-4"], "behaviour": "usurp"}]));
+    }
+    let with_a_packer = json!([{"validators": ["0-3"], "behaviour": "usurp"}, {"validators": [4], "behaviour": "feed_leaders"}]);
+    assert!(!hollow(12_000, Some(7), with_a_packer).is_empty());
 }
 
 #[test]
