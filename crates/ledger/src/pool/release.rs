@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use foldhash::HashMap;
 use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, ValidatorId};
 
-use super::rank::{Means, Rank, SENDERS_PART};
+use super::rank::{Means, Rank, SENDERS_PART, Sender};
 use super::{Entry, Key, Pool, is_numbered};
 use crate::Refusal;
 
@@ -27,6 +27,8 @@ const PACE_MS: u64 = 500;
 const WARY_MS: u64 = 4_000;
 /// A wallet's nonces go only as far ahead as the chain pays in this and a beat, which is what all lanes may hold (P5).
 const FLIGHT_MS: u64 = 1_000;
+/// How many nonces beyond its credit a wallet in trouble may have in the lanes.
+const LEAST_AHEAD: u64 = 32;
 /// So many blocks may have been cut before a batch reached their leaders.
 const UNAWARE_BLOCKS: u32 = 3;
 
@@ -73,7 +75,7 @@ impl Packed {
 pub(super) struct Release {
     /// Each with whether it has been in a batch.
     due: BinaryHeap<Reverse<(Rank, Key, bool)>>,
-    doubtful: VecDeque<(Key, bool)>,
+    doubtful: BinaryHeap<Reverse<(Rank, Key, bool)>>,
     /// How many are on their way, by [`class`].
     carried: BTreeMap<Option<u64>, usize>,
     /// Each sender's first nonce that is neither paid nor on its way, unless that is its account's.
@@ -112,7 +114,7 @@ impl Release {
         }
         match entry.is_due() {
             true => self.due.push(Reverse((entry.rank, key, is_again))),
-            false => self.doubtful.push_back((key, is_again)),
+            false => self.doubtful.push(Reverse((entry.rank, key, is_again))),
         }
     }
 
@@ -136,6 +138,11 @@ impl Release {
 fn class(bid: Option<u64>) -> Option<u64> {
     let dropped = bid?.checked_ilog2().unwrap_or(0).saturating_sub(3);
     Some(bid? >> dropped << dropped)
+}
+
+/// Once some of a wallet's transfers have expired or had to wait, those that are so far ahead would only expire too.
+fn is_beyond_credit(key: Key, sender: &Sender) -> bool {
+    key.nonce > sender.earned_until.saturating_add(LEAST_AHEAD)
 }
 
 fn bid_of(rank: Rank) -> Option<u64> {
@@ -199,7 +206,7 @@ impl Pool {
                 Some(false) => None,
                 Some(true) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
                 None if is_short || !release.has_room(None, most) => None,
-                None => release.doubtful.pop_front(),
+                None => release.doubtful.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
             };
             let Some((key, is_again)) = next else { break };
             let Some((entry, sender)) = self.entries.get(&key).zip(self.senders.get(&{ key.sender })) else {
@@ -218,7 +225,11 @@ impl Pool {
                 for key in Vec::from_iter(successors.map(|(&key, _)| key)) {
                     self.entries.get(&key).into_iter().for_each(|entry| release.wake(key, entry));
                 }
-            } else if is_short {
+            } else if is_short
+                || (!entry.runnable
+                    && is_beyond_credit(key, sender)
+                    && (is_again || release.parked_at.contains_key(&{ key.sender })))
+            {
                 release.park(key, is_again, sender.account);
                 continue;
             }
@@ -308,7 +319,7 @@ impl Pool {
             }
         }
         // Those that the lanes have had no room for. They may be due by the time that their account has changed.
-        for (key, is_again) in std::mem::take(&mut release.doubtful) {
+        for Reverse((_, key, is_again)) in std::mem::take(&mut release.doubtful) {
             match find(key) {
                 Some((entry, account)) if release.is_crowded && !entry.is_due() => {
                     release.park(key, is_again, account)
@@ -332,7 +343,10 @@ impl Pool {
             }
             for (key, is_again) in near {
                 match find(key) {
-                    Some((entry, account)) if entry.runnable || account.nonce > then.nonce => {
+                    Some((entry, account))
+                        if entry.runnable
+                            || (account.nonce > then.nonce && !is_beyond_credit(key, &senders[&number])) =>
+                    {
                         release.queue(key, entry, is_again)
                     }
                     Some((_, account)) => release.park(key, is_again, account),
