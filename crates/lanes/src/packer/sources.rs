@@ -18,8 +18,9 @@ use crate::survey::Fading;
 
 /// The lane is strict while what expired in about the last ten seconds is more than this part of a second's quota.
 const WASTED_PART: f32 = 2.0;
-/// A node may then have so many times what was lately paid for it unpaid, and so many more unless it has wasted those.
-const PAID_FACTOR: f32 = 2.0;
+/// A node may then risk so many transfers for each that was paid for it in the last minutes, and so many more. That is far
+/// more than a stall makes an honest node lose. A tight bound would refuse some nonces, and so have the later ones expire.
+const PAID_FACTOR: f32 = 3.0;
 const LEAST_UNPAID: f32 = 24.0;
 const ENTRY_BYTES: usize = 78;
 
@@ -29,7 +30,7 @@ pub(super) type Origin = Option<ValidatorId>;
 #[derive(Default)]
 struct Source {
     unpaid: usize,
-    paid: Fading<2_000>,
+    paid: Fading<60_000>,
     wasted: Fading<60_000>,
 }
 
@@ -58,7 +59,7 @@ impl Sources {
             return !is_strict(cx, self.wasted.get(cx.now))
                 || ((waiting_bytes / ENTRY_BYTES) as f32) < LEAST_UNPAID;
         };
-        let room = PAID_FACTOR * paid.get(cx.now) + (LEAST_UNPAID - wasted.get(cx.now)).max(0.0);
+        let room = LEAST_UNPAID + PAID_FACTOR * paid.get(cx.now) - wasted.get(cx.now);
         !is_strict(cx, origin.map_or(wasted.get(cx.now), |_| self.wasted.get(cx.now)))
             || ((unpaid + waiting_bytes / ENTRY_BYTES) as f32) < room
     }
