@@ -80,3 +80,5 @@ These have had no second reader.
 | Every simulated leader that pushes a body | It is charged for coding that body, and no longer for all the batches that it holds |
 | `a_third_that_relays_nothing…` | **Weaker.** Validators may now ask for shards, since repair is part of lanes. Its old run loses rounds, and is `known_b1490_…` |
 | `relays_that_return_their_shards…` | Voters that hold the batches ask for no shards, so its proof that the attack bites failed. A fifth run has a colluder keep batches from the voters, and there they must ask |
+| `known_b54_…` | Its eight seeds are in time now. It searches the same rows from the same first seed until a run is late |
+| `known_b850_a_power_cut_waits_for_a_validator_whose_link…` | Seed 15355 is in time again, so `strict_those_seeds…` plays it with nobody vouching, as it first did. B850 has other tests |

@@ -87,15 +87,14 @@ fn b1054_a_leader_whose_deputy_never_began_has_its_turn_after_links_have_turned_
     assert_eq!(count_late_under(4, 16, &[3_850_115, 3_100_144].map(|seed| (Chaos, Crash, Fixed, seed))), 0);
 }
 
-/// One run in some hundreds of these rows is late, so a change of timing may draw these anew.
+/// One run in some hundreds of these rows is late, and any change of timing draws those anew. So it searches.
 #[test]
 fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
-    let seeds = [3_860_004, 3_860_054, 3_860_114, 3_860_137, 3_860_139, 3_860_145, 3_860_207, 3_860_212];
     let rows = |seed| [(Chaos, Crash, Fixed, seed), (Chaos, Faulty::None, ThirdSlow, seed)];
-    let late = count_late_under(4, 16, seeds.map(rows).as_flattened());
+    let runs = Vec::from_iter((3_860_000..3_861_000).flat_map(rows));
     assert!(
-        late > 0,
-        "look for new seeds with `tessel-lab recovery`. If 16,000 runs have none, B54 {MENDED}"
+        runs.chunks(32).any(|runs| count_late_under(4, 16, runs) > 0),
+        "look further with `tessel-lab recovery`. If 16,000 runs have none, B54 {MENDED}"
     );
 }
 
