@@ -424,6 +424,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
+| [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 
 ## Bugs
 
@@ -1078,4 +1079,9 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1487](513-what-the-whole-suite-found-in-lanes.md) | Greetings were answered without limit | Fixed |
 | [B1488](513-what-the-whole-suite-found-in-lanes.md) | One payroll stopped itself on small blocks | Fixed |
 | [B1489](513-what-the-whole-suite-found-in-lanes.md) | Slow leaders lost twelve rounds in a row after a partition | Fixed |
+| [B1495](520-a-second-reading-of-the-lanes.md) | One packer could silence every complaint | Fixed |
+| [B1496](520-a-second-reading-of-the-lanes.md) | A stranger's signing took an honest node's room in a lane | Fixed |
+| [B1497](520-a-second-reading-of-the-lanes.md) | A transfer that was handed over twice went round until it was spent | Fixed |
+| [B1498](520-a-second-reading-of-the-lanes.md) | One validator can have every transfer spread in every lane | Open |
+| [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |

@@ -58,3 +58,10 @@ A new chain now hands over in its first blocks ([entry 423](../423-a-new-chains-
 | The SDK's `upgrade.test.ts` | Its epochs are 1 to 3, and not 0 to 2 | A devnet is live in epoch 1 |
 | `an_order_by_a_key_that_has_been_replaced_is_given_back` | A stranger's signing of a held transfer is refused, and not called pending | B1420: a new key's signing that came too early was called pending too, and lost |
 | The black box's `ledger_adds_up` | A closing block may hold wages, within the highest share | Under earlier rules it refuses any |
+
+## Second reader of the last table
+
+By reading the diffs. The command line's tests and the SDK's `upgrade.test.ts` are as strict as before, and the test of a replaced key is stricter. The bridge's change, and the table of version 9, were not read.
+
+Two became weaker. Under rules 9, `ledger_adds_up` takes any wage up to an even part of 90% of all that was ever burned. It does not check the chain's own share, the payee, or that a seat is paid once, so P309 rests on other tests.
+And all the black box's stories but one now begin with a genesis that is not the default.

@@ -6,3 +6,8 @@
 - `a_message_is_weighed_by_the_frames_that_it_is_cut_into` checks both widths, and two more lengths.
 - The lanes' test network shows each machine a step's messages before it hands them over, as [a node does](../487-fewer-wake-ups.md).
 - The siege's row `credit` sends the same probes through a helper, which the new row `lanes` shares.
+
+## Second reader
+
+By reading the diffs. No bound changed, but the old tests now cover the width that only release 0.3.0 gets. The outbox's tests of pace and room, and `unfinished_messages_displace_only_their_senders_own`, have no narrow twin.
+A body's shard is now two datagrams with none to spare, and the simulator's tests of loss do not see that (B1446).

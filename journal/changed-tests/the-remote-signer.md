@@ -10,3 +10,11 @@ Entries [465](../465-a-signer-that-trusts-no-node.md) and [466](../466-a-failove
 | `a_standby_takes_over_only_from…` | Other counts of pulses. An unheard node is now replaced even if the chain stands | Pulses are four times as frequent, and the chain may stand for want of that seat |
 | `a_seat_goes_on_voting…` | Has two more faults and a load, and judges signatures where it read traces | Stricter |
 | `b1300_…` | Its last `--accept-risk`, beside a dead follower, must first be refused, and then passes with `--without` | [B1460](../B1460-a-risk-beside-a-frozen-follower.md) |
+
+## Second reader
+
+By reading the diffs. The tests of a lost disk, of `b1300_` and of the faults under load are stricter. The last has no bound on a failover's time, and had none before.
+The standby's test reverses one assertion with its rule, and a new test bounds the swapping that this allows.
+
+Two became a little weaker. `no_nodes_word…` ignores a rebooted signer's answers, so it no longer asserts that `Cross` is refused there, or granted before the reboot. It still asserts that the signer stays unsure.
+And it asserts that `NoteHeld` is refused only where there is no record, which is not where the other test lost it.
