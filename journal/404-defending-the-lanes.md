@@ -40,7 +40,17 @@ A packer that shows a batch only to the nodes that sent its parcels defeats this
 ## Junk
 
 I first meant packers to screen transfers by the state. But one rival that empties a wallet voids any number of them, for one fee. So a packer goes by what blocks have paid, counted by id.
-While little is left over it trusts everyone, so a payroll still starts at full speed. After that a node gets twice what was lately paid for it.
+While little is left over it trusts everyone, so a payroll still starts at full speed. After that a node at first got twice what was paid for it in the last seconds.
+
+**That defence twice turned on honest nodes, and was worse than the attack.** An honest node's transfers are left over too, behind one nonce that was lost. A bound that then refuses some of its nonces makes the later ones useless, which keeps the lane strict.
+
+| Where | What happened | The mend |
+|---|---|---|
+| [Among 1,200](405-lean-lanes-among-1200.md#the-collapse), after one lost round | Under a third of 30,000 a second was paid | Waste is counted only when a batch expires. What is next in line always has room. A node that was itself held up blames no packer, a queue is served oldest first, and a parcel moves three times at most |
+| [Among 7](520-a-second-reading-of-the-lanes.md), after a partition of 14 s, with each wallet's nonces scattered over the nodes | 21,208 of 60,000 were paid, and 131,314 of 180,000 | A node may risk three transfers for each that was paid for it in about the last minute. Doubtful nonces go nearest first, and far ones only once |
+
+Both of the last runs now pay all, but the first has a p99 of 36 s, where 71f73975 needs 16. The attacks below were measured before these mends. A liar that pays fees can now buy three times as much junk.
+Two patches on one spot say that the design is wrong. A packer should hold back a nonce whose predecessor is in no lane, and judge a node only by the rest.
 
 Receivers do not throttle a wasteful lane. The cheap measure, whether a nonce is used, counts 10,000 rivals of one payment as paid, and the exact one would cost a look-up for each transfer at each validator.
 Instead, among many, a quota follows what the chain pays. With slots of 32 MB and 10,000 a second, that cuts a lying lane's junk from 26,000 transfers a second to 4,100.

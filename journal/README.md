@@ -143,6 +143,7 @@ and [the last verdict on each promise](runs/promises.md).
 [45-sabotage-901.json](runs/reports/45-sabotage-901.json), [46-ten-thousand.json](runs/reports/46-ten-thousand.json), [47-region.json](runs/reports/47-region.json), [48-baseline.json](runs/reports/48-baseline.json), [49-both-loads.json](runs/reports/49-both-loads.json), [50-sabotage-905.json](runs/reports/50-sabotage-905.json), [51-both-loads.json](runs/reports/51-both-loads.json), [52-sabotage-907.json](runs/reports/52-sabotage-907.json),
 [53-300-sabotage-before.json](runs/reports/53-300-sabotage-before.json), [54-300-region-before.json](runs/reports/54-300-region-before.json), [55-300-sabotage-slow-hosts.json](runs/reports/55-300-sabotage-slow-hosts.json), [56-300-region-slow-hosts.json](runs/reports/56-300-region-slow-hosts.json), [57-300-loads.json](runs/reports/57-300-loads.json), [58-300-loads-before.json](runs/reports/58-300-loads-before.json), [59-300-sabotage.json](runs/reports/59-300-sabotage.json), [60-300-sabotage-before.json](runs/reports/60-300-sabotage-before.json), [61-region.json](runs/reports/61-region.json), [62-sabotage-905.json](runs/reports/62-sabotage-905.json), [63-twenty-thousand.json](runs/reports/63-twenty-thousand.json), [64-300-starved.json](runs/reports/64-300-starved.json), [65-300-starved-before.json](runs/reports/65-300-starved-before.json), [66-300-starved-sabotage.json](runs/reports/66-300-starved-sabotage.json), [67-300-starved-sabotage-before.json](runs/reports/67-300-starved-sabotage-before.json).
 [68-lanes-first.md](runs/reports/68-lanes-first.md), [69-lanes-second.md](runs/reports/69-lanes-second.md), [70-lanes-among-100.md](runs/reports/70-lanes-among-100.md),
+[71-lean-lanes-first.md](runs/reports/71-lean-lanes-first.md), [72-lean-lanes-second.md](runs/reports/72-lean-lanes-second.md), [73-slow-validators-decline.md](runs/reports/73-slow-validators-decline.md), [74-lanes-lose-a-region.md](runs/reports/74-lanes-lose-a-region.md),
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
 </details>
@@ -376,6 +377,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [401](401-lanes.md) | How do transfers leave the rounds? | In 16 lanes of signed batches, relayed by region. A leader cites them, and the header still names a body | Yes |
 | [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | 14,000 to 18,500 a second on slow hosts, where the skeleton pays 30,000. A block costs five times the skeleton's | Yes |
 | [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 |
+| [405](405-lean-lanes-among-1200.md) | Do lean lanes pay 30,000 a second among 1,200? | Yes, with a p99 of 3.7 s, where the skeleton needs 1.4. Slow leaders and the slowest hosts stand in the way | Yes |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
@@ -1055,7 +1057,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
 | [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Fixed |
 | [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |
-| [B1410](402-lanes-among-1200.md) | On slow hosts, 1,200 validators with lanes pay under 20,000 a second | Open |
+| [B1410](405-lean-lanes-among-1200.md) | Among 1,200, the slowest hosts cannot follow the peak | Partly fixed |
 | [B1402](460-liars-against-lanes.md) | Liars can make the lanes seem crowded, which turned blame off | Fixed |
 | [B1403](460-liars-against-lanes.md) | A packer can have every honest leader's block fetched whole | Partly fixed |
 | [B1404](B1404-a-cancellation-in-a-stall.md) | With lanes, a cancellation in a stall always loses | Fixed |
