@@ -82,3 +82,4 @@ These have had no second reader.
 | `relays_that_return_their_shards…` | Voters that hold the batches ask for no shards, so its proof that the attack bites failed. A fifth run has a colluder keep batches from the voters, and there they must ask |
 | `known_b54_…` | Its eight seeds are in time now. It searches the same rows from the same first seed until a run is late |
 | `known_b850_a_power_cut_waits_for_a_validator_whose_link…` | Seed 15355 is in time again, so `strict_those_seeds…` plays it with nobody vouching, as it first did. B850 has other tests |
+| `random_scenarios_keep_every_promise…` | Its 500 seeds keep every promise, but none reaches a fork by surround votes. It then goes on to later seeds that have twins, until one does. Four of the first five sets of 16 have one |
