@@ -18,3 +18,5 @@ The standby's test reverses one assertion with its rule, and a new test bounds t
 
 Two became a little weaker. `no_nodes_word…` ignores a rebooted signer's answers, so it no longer asserts that `Cross` is refused there, or granted before the reboot. It still asserts that the signer stays unsure.
 And it asserts that `NoteHeld` is refused only where there is no record, which is not where the other test lost it.
+
+It now asserts again that a rebooted signer with a record refuses `Cross` and `NoteHeld`.

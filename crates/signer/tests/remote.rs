@@ -224,7 +224,8 @@ fn no_nodes_word_begins_a_record_or_makes_it_sure() {
         Request::StandBy(met),
     ] {
         assert!(wiped.ask(Some(5), request).is_err() && wiped.marks().is_none(), "{request:?}");
-        _ = rebooted.ask(Some(5), request);
+        let is_refused = rebooted.ask(Some(5), request).is_err();
+        assert!(is_refused || !matches!(request, Request::Cross(_) | Request::NoteHeld(_)), "{request:?}");
         assert_eq!(rebooted.service.signer().assurance(), Assurance::Unsure, "{request:?}");
     }
 }
