@@ -59,4 +59,4 @@ That was built together with [B245](B245-a-thin-link-after-a-stall.md)'s smaller
 
 **Found by** the audit of overload, at 1f00fe2.
 
-**With lanes,** signatures are checked outside the rounds, and all three expected failures kept every promise. At 700 a second `not_lost` now breaks on processors 160 times slower, and `inclusion` at 320, so the two that remain use those.
+**With lanes,** signatures are checked outside the rounds, and all three expected failures kept every promise. `not_lost` now breaks at 2,000 a second on processors 80 times slower, and `inclusion` at 1,500 on processors 320 times slower, so the two that remain use those.

@@ -75,7 +75,7 @@ These have had no second reader.
 | `b1320_a_generated_client…` | It also calls the route of an order |
 | The black box's forgery of a body that overfills a slot | It goes by 32 MB, and not 8 |
 | `known_b852_…` | Seeds 6 and 7 of eight could be late by up to 2 s. Newer rules draw other leaders, and now 0, 1 and 4 are. It now plays 96 seeds, of which a quarter may be late by as much. Release 0.3.0 has 14 late, and this one 18 |
-| The three `known_b59_…` | Their runs keep every promise, and are ordinary tests now. Two have successors on processors 160 and 320 times slower |
+| The three `known_b59_…` | Their runs keep every promise, and are ordinary tests now. Two have successors with more load or slower processors |
 | `blocks_shrink_with_lasting_slowness…` | After three lost rounds a block is smaller than it was |
 | Every simulated leader that pushes a body | It is charged for coding that body, and no longer for all the batches that it holds |
 | `a_third_that_relays_nothing…` | **Weaker.** Validators may now ask for shards, since repair is part of lanes. Its old run loses rounds, and is `known_b1490_…` |

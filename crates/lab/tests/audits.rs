@@ -289,7 +289,7 @@ fn b59_leaders_that_are_80_times_slower_keep_up() {
 #[test]
 fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
     assert!(
-        broken_in_overload(160, 700, 50).contains(&Promise::NotLost),
+        broken_in_overload(80, 2_000, 100).contains(&Promise::NotLost),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
@@ -336,7 +336,7 @@ fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
 #[test]
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
     assert!(
-        broken_in_overload(320, 700, 100).contains(&Promise::Inclusion),
+        broken_in_overload(320, 1_500, 100).contains(&Promise::Inclusion),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
