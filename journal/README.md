@@ -82,6 +82,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed with the checks of an operator's word](changed-tests/operators-words.md)
 - [Tests that changed when bodies came in parts](changed-tests/parts.md)
 - [Tests that changed with the journal of payments](changed-tests/paying-once.md)
+- [Two planted bugs that showed only by chance](changed-tests/planted-by-chance.md)
 - [Tests that changed with the API's readers](changed-tests/readers.md)
 - [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md)
 - [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md)
