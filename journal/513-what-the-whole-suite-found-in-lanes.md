@@ -61,3 +61,8 @@ The twelve rounds were at an earlier commit, where 23,246 were paid. The second 
 Of 31 validators, ten relay nothing, and all requests for shards and bodies are dropped. Bodies that leaders spread had enough shards to spare for that. Batches do not, and nothing was final from 8 s to the end at 20 s.
 Why complaints did not keep the chain going was not traced. With requests for shards allowed, no honest block is lost. Under rules 7 and with no requests, one honest block of 30 lost to another of its round.
 Byzantine validators cannot drop the requests that honest ones send each other.
+
+## What the suite costs
+
+On a crowded machine, where processor time is also inflated, the dearest steps took these seconds of processor: `spec` 6,250, `build` 2,470, `traces` 1,410, `install` 1,290, `lab/audits` 1,160, `lab/witnesses` 1,020, `lab/epochs` 870 and `lab/links` 790.
+That run was stopped before `lab/sim` and `lab/catching_up` had ended. Nothing was done to make the simulator cheaper, and no whole run has been timed on idle cores.
