@@ -73,6 +73,7 @@ These have had no second reader.
 | `the_chain_goes_on_after_blocks_that_are_final_at_once…`, and the `known_b850_…` beside it | `no-snapshot` expected the returning validator to take a snapshot. It now executes its 76 small blocks in 0.2 s instead, which is right but leaves the lost snapshot untried. So the story's peers prune their bodies, and it must take one. The story is also played without pruning, and there without that one expectation |
 | `operators_change_the_beats…` | The guide whose command it runs now says 32 MB |
 | `b1320_a_generated_client…` | It also calls the route of an order |
+| `schemathesis_finds_no_error…` | It found that the description allowed order numbers from 2^63 on, which the route refuses. For a while it accepted a 400 there. The description now has the true bound, and that exemption is gone |
 | The black box's forgery of a body that overfills a slot | It goes by 32 MB, and not 8 |
 | `known_b852_…` | Seeds 6 and 7 of eight could be late by up to 2 s. Newer rules draw other leaders, and now 0, 1 and 4 are. It now plays 96 seeds, of which a quarter may be late by as much. Release 0.3.0 has 14 late, and this one 18 |
 | The three `known_b59_…` | Their runs keep every promise, and are ordinary tests now. Two have successors with more load or slower processors |

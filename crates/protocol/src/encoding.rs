@@ -212,14 +212,21 @@ pub mod decimal {
 
     impl utoipa::PartialSchema for Decimal {
         fn schema() -> super::RefOr<super::Schema> {
-            // A number of full length must first differ from the largest by a lower digit.
-            let most = u64::MAX.to_string();
-            let lower =
-                most.bytes().enumerate().skip(1).filter(|&(_, digit)| digit > b'0').map(|(i, digit)| {
-                    format!("|{}[0-{}][0-9]{{{}}}", &most[..i], char::from(digit - 1), most.len() - i - 1)
-                });
-            super::text_schema(&format!("^(0|[1-9][0-9]{{0,18}}{}|{most})$", lower.collect::<String>()))
+            schema_up_to(u64::MAX)
         }
+    }
+
+    /// The OpenAPI schema of the numbers from 0 to `most`, which is at least 10.
+    pub fn schema_up_to(most: u64) -> super::RefOr<super::Schema> {
+        let most = most.to_string();
+        // A number of full length must first differ from the largest by a lower digit, and cannot start with 0.
+        let lower = most.bytes().enumerate().filter_map(|(i, digit)| {
+            let (least, digit) = (u8::from(i == 0), digit - b'0');
+            let rest = most.len() - i - 1;
+            (digit > least).then(|| format!("|{}[{least}-{}][0-9]{{{rest}}}", &most[..i], digit - 1))
+        });
+        let shorter = format!("0|[1-9][0-9]{{0,{}}}", most.len() - 2);
+        super::text_schema(&format!("^({shorter}{}|{most})$", lower.collect::<String>()))
     }
 
     impl utoipa::ToSchema for Decimal {}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
 use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, Sender, TransferStatus};
-use tessel_protocol::{Address, Height, Serial, SignedTransfer, TransferId, decimal::Decimal};
+use tessel_protocol::{Address, Height, Serial, SignedTransfer, TransferId, decimal};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
@@ -157,7 +157,7 @@ pub async fn transfer(
 /// A 404 says that the order is unpaid as of this node's last final block. If it is paid and this node has pruned that
 /// block, the code is `history_unavailable`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/orders/{number}", tag = "accounts",
-    params(("address" = Address, Path), ("number" = Decimal, Path, description = "Below 2^63.")),
+    params(("address" = Address, Path), ("number" = inline(OrderNumber), Path, description = "Below 2^63.")),
     responses((status = OK, body = TransferStatus, description = "Finalized, with the receipt.")))]
 pub async fn order(
     State(api): Shared,
@@ -180,6 +180,17 @@ pub async fn order(
     let proof = api.prove(Kind::Receipts, &caller, find).await?;
     respond(&caller, proof.transfer.id(), Answer::Final(proof.into()), None)
 }
+
+/// Stands for an order's number in the OpenAPI description.
+struct OrderNumber;
+
+impl utoipa::PartialSchema for OrderNumber {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        decimal::schema_up_to(u64::MAX >> 1)
+    }
+}
+
+impl utoipa::ToSchema for OrderNumber {}
 
 async fn by_prefix(api: &Arc<Api>, caller: &Arc<Caller>, start: TransferId) -> Result<Response, Rejection> {
     let search = move |api: &Api, tip: &_| {
