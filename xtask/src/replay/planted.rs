@@ -21,7 +21,8 @@ use crate::checker::Checker;
 use crate::shell;
 
 /// All that building and testing the crates reads.
-const SOURCE: [&str; 7] = ["Cargo.toml", "Cargo.lock", "crates", "xtask", "docs", "scenarios", "spec"];
+const SOURCE: [&str; 8] =
+    ["Cargo.toml", "Cargo.lock", "crates", "python", "xtask", "docs", "scenarios", "spec"];
 /// The variable that names the bug to switch on.
 const SWITCH: &str = "TESSEL_PLANTED";
 
@@ -241,5 +242,15 @@ mod tests {
     #[test]
     fn every_bug_still_fits_the_source() {
         super::plant(&super::Bug::all().unwrap()).unwrap();
+    }
+
+    #[test]
+    fn the_copy_has_every_member_of_the_workspace() {
+        let manifest = std::fs::read_to_string(crate::shell::root().join("Cargo.toml")).unwrap();
+        let manifest: toml::Table = toml::from_str(&manifest).unwrap();
+        for member in manifest["workspace"]["members"].as_array().unwrap() {
+            let folder = member.as_str().unwrap().split('/').next().unwrap();
+            assert!(super::SOURCE.contains(&folder), "{member} is not copied");
+        }
     }
 }
