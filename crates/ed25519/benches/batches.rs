@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
-use tessel_ed25519::{Claim, by_library, in_lanes};
+use tessel_ed25519::{Claim, Instructions, by_library, in_lanes};
 
 const SIGNATURES: u32 = 24_000;
 
@@ -35,7 +35,9 @@ fn main() {
     println!("alone: {}", show([(); 3].map(|()| time(1, &|batch| Some(batch[0].verify())))));
     let library = |size| time(size, &|batch| (!has("lanes")).then(|| by_library(batch)));
     for size in [2, 8, 32, 100, 200, 300, 500, 1_000, 1_500, 4_000] {
-        let runs = [(); 3].map(|()| (library(size), time(size, &in_lanes)));
-        println!("{size:5}: library {}, lanes {}", show(runs.map(|it| it.0)), show(runs.map(|it| it.1)));
+        let with = |instructions| time(size, &|batch| in_lanes(instructions, batch));
+        let runs = [(); 3].map(|()| [library(size), with(Instructions::Avx2), with(Instructions::Ifma)]);
+        let [library, avx2, ifma] = [0, 1, 2].map(|way| show(runs.map(|it| it[way])));
+        println!("{size:5}: library {library}, AVX2 {avx2}, IFMA {ifma}");
     }
 }

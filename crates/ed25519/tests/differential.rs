@@ -7,7 +7,7 @@ use std::array::from_fn;
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use sha2::{Digest, Sha512};
-use tessel_ed25519::{Claim, by_library, in_lanes, verify_all};
+use tessel_ed25519::{Claim, Instructions, by_library, in_lanes, verify_all};
 
 #[derive(Clone)]
 struct Signed {
@@ -81,8 +81,10 @@ fn good_batch(count: usize, rng: &mut StdRng) -> Vec<Signed> {
 #[track_caller]
 fn assert_verdict(batch: &[Signed], wanted: bool, case: u64) {
     let claims: Vec<_> = batch.iter().map(Signed::claim).collect();
-    let verdicts = [verify_all(&claims), in_lanes(&claims).unwrap_or(wanted)];
-    assert_eq!(verdicts, [wanted; 2], "case {case}");
+    assert_eq!(verify_all(&claims), wanted, "case {case}");
+    for instructions in [Instructions::Ifma, Instructions::Avx2] {
+        assert_ne!(in_lanes(instructions, &claims), Some(!wanted), "case {case} with {instructions:?}");
+    }
 }
 
 #[test]

@@ -44,3 +44,30 @@ fn add_product(sum: &mut [u64], times: u64, number: &[u8]) {
         (*word, carry) = times.carrying_mul_add(other, *word, carry);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::lanes::testing::digits;
+
+    #[test]
+    fn a_factor_is_the_librarys_sum_even_of_many_of_the_largest_products() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        for count in (0..300).chain([70_000]) {
+            let (mut factor, mut wanted) = (Factor::default(), Scalar::ZERO);
+            for _ in 0..count {
+                let (weight, long, short) = match count % 4 {
+                    0 => (u128::MAX, [0xff; 64], [0xff; 32]),
+                    _ => (u128::from_le_bytes(digits(rng)), digits(rng), digits(rng)),
+                };
+                factor.add(weight, &long);
+                factor.add(weight, &short);
+                wanted += Scalar::from(weight)
+                    * (Scalar::from_bytes_mod_order_wide(&long) + Scalar::from_bytes_mod_order(short));
+            }
+            assert_eq!(factor.reduced(), wanted, "{count} products");
+        }
+    }
+}

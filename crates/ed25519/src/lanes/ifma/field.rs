@@ -5,23 +5,17 @@
 
 use std::arch::x86_64::*;
 
-use super::LANES;
+use crate::lanes::{Element, LANES, Mask};
 
 /// The same limb of eight numbers.
 pub type Limb = __m512i;
-/// One bit for each lane, the lowest for lane 0.
-pub type Mask = u8;
 
 const LOW_BITS: u64 = (1 << 51) - 1;
 const P: [u64; 5] = [LOW_BITS - 18, LOW_BITS, LOW_BITS, LOW_BITS, LOW_BITS];
 
-/// One number, with limbs below 2^52.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Element(pub [u64; 5]);
-
 /// Limbs are below 2^52.
 #[derive(Clone, Copy)]
-pub struct Tight([Limb; 5]);
+pub struct Tight(pub [Limb; 5]);
 
 /// Limbs are below 267 * 2^52, as those of a product are.
 #[derive(Clone, Copy)]
@@ -48,13 +42,6 @@ pub fn splat(word: u64) -> Limb {
 pub fn from_words(words: [u64; LANES]) -> Limb {
     let [a, b, c, d, e, f, g, h] = words.map(|word| word as i64);
     _mm512_setr_epi64(a, b, c, d, e, f, g, h)
-}
-
-#[cfg(test)]
-#[target_feature(enable = "avx512f,avx512ifma")]
-#[inline]
-pub fn word(limb: Limb, lane: usize) -> u64 {
-    _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_permutexvar_epi64(splat(lane as u64), limb))) as u64
 }
 
 /// Exchanges the rows of 8 by 8 words with their columns.
@@ -122,38 +109,18 @@ fn fold(columns: [Limb; 10]) -> Loose {
     }))
 }
 
-impl Element {
-    pub const ZERO: Self = Self([0; 5]);
-    pub const ONE: Self = Self([1, 0, 0, 0, 0]);
-
-    /// The low 255 bits, little-endian. They may spell p or more.
-    pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let [a, b, c, d] = [0, 1, 2, 3].map(|i| u64::from_le_bytes(bytes.as_chunks().0[i]));
-        Self(
-            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12].map(|limb| limb & LOW_BITS),
-        )
-    }
-
-    /// This number in every lane.
+impl Tight {
+    /// One number in every lane.
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
-    pub fn splat(&self) -> Tight {
-        Tight(limbs!(|i| splat(self.0[i])))
+    pub fn splat(number: Element) -> Self {
+        Self(limbs!(|i| splat(number.0[i])))
     }
-}
 
-impl Tight {
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
     pub fn from_lanes(lanes: &[Element; LANES]) -> Self {
         Self(limbs!(|i| from_words(lanes.map(|lane| lane.0[i]))))
-    }
-
-    #[cfg(test)]
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    pub fn lane(&self, lane: usize) -> Element {
-        Element(limbs!(|i| word(self.0[i], lane)))
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -189,7 +156,7 @@ impl Tight {
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
     pub fn replaced(self, mask: Mask, other: Self) -> Self {
-        Self(limbs!(|i| _mm512_mask_blend_epi64(mask, self.0[i], other.0[i])))
+        Self(self.loose().replaced(mask, other.loose()).0)
     }
 
     /// The multiplier splits each product of limbs at bit 52. So the high half counts twice in the next column.
@@ -257,6 +224,18 @@ fn double(columns: &mut [Limb; 10]) {
 impl Loose {
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
+    pub fn replaced(self, mask: Mask, other: Self) -> Self {
+        Self(limbs!(|i| _mm512_mask_blend_epi64(mask, self.0[i], other.0[i])))
+    }
+
+    /// One lane's number in every lane.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn spread(self, lane: usize) -> Self {
+        Self(limbs!(|i| _mm512_permutexvar_epi64(splat(lane as u64), self.0[i])))
+    }
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[inline]
     pub fn tight(self) -> Tight {
         carry(self.0)
     }
@@ -292,4 +271,13 @@ impl Loose {
     fn negated(&self, i: usize) -> Limb {
         _mm512_sub_epi64(splat(P[i] << 10), self.0[i])
     }
+}
+
+/// The form of a number, for the tests that both kinds of arithmetic share.
+#[cfg(test)]
+pub mod form {
+    pub type Word = u64;
+    pub const BITS: [u32; 5] = [51; 5];
+    pub const MOST_TIGHT: [u64; 5] = [(1 << 52) - 1; 5];
+    pub const MOST_LOOSE: [u64; 5] = [(267 << 52) - 1; 5];
 }

@@ -3,11 +3,10 @@
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
-use sha2::{Digest, Sha512};
 
-use super::LANES;
 use super::field::{splat, transpose};
 use crate::Claim;
+use crate::lanes::{LANES, challenge};
 
 /// A transfer's id. The library hashes messages of other lengths.
 const MESSAGE_BYTES: usize = 32;
@@ -55,14 +54,8 @@ pub fn of(claims: &[Claim]) -> [[u8; 64]; LANES] {
     let mut state = compress(block);
     swap_bytes(&mut state);
     let mut hashes: [[u8; 64]; LANES] = cast(transpose(state));
-    for (hash, Claim { key, message, signature }) in hashes.iter_mut().zip(claims) {
-        if message.len() != MESSAGE_BYTES {
-            *hash = Sha512::new_with_prefix(&signature[..32])
-                .chain_update(key)
-                .chain_update(message)
-                .finalize()
-                .0;
-        }
+    for (hash, claim) in hashes.iter_mut().zip(claims).filter(|(_, it)| it.message.len() != MESSAGE_BYTES) {
+        *hash = challenge(claim);
     }
     hashes
 }
@@ -109,5 +102,32 @@ fn compress(mut w: [__m512i; 16]) -> [__m512i; 8] {
 fn swap_bytes(vectors: &mut [__m512i]) {
     for words in vectors {
         *words = cast(cast::<_, [u64; LANES]>(*words).map(u64::swap_bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+
+    use super::*;
+    use crate::lanes::testing::{digits, if_supported};
+
+    #[test]
+    #[allow(unsafe_code, reason = "the processor has the features")]
+    fn each_lane_hashes_its_claim_as_the_library_does() {
+        if_supported(super::super::is_supported(), |rng| {
+            for count in (0..=LANES).cycle().take(900) {
+                let draw = |_| (digits::<128>(rng), *[32, 32, 32, 0, 31, 33, 64].choose(rng).unwrap());
+                let drawn = Vec::from_iter((0..count).map(draw));
+                let claims = Vec::from_iter(drawn.iter().map(|(bytes, length)| Claim {
+                    key: bytes.last_chunk().unwrap(),
+                    message: &bytes[40..][..*length],
+                    signature: bytes.first_chunk().unwrap(),
+                }));
+                for (claim, got) in claims.iter().zip(unsafe { of(&claims) }) {
+                    assert_eq!(got, challenge(claim));
+                }
+            }
+        });
     }
 }
