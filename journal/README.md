@@ -83,6 +83,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed when bodies came in parts](changed-tests/parts.md)
 - [Tests that changed with the journal of payments](changed-tests/paying-once.md)
 - [Two planted bugs that showed only by chance](changed-tests/planted-by-chance.md)
+- [Tests of real processes that failed by chance](changed-tests/by-chance.md)
 - [Tests that changed with the API's readers](changed-tests/readers.md)
 - [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md)
 - [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md)
@@ -428,6 +429,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
+| [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
 
 ## Bugs
 

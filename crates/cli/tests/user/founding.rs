@@ -8,7 +8,7 @@ use tessel_protocol::{
     Address, Certificate, Evidence, Offence, Rules, SigningKey, Statement, ValidatorId, Wallet, fixture,
 };
 
-use crate::shell::Shell;
+use crate::shell::{Background, Shell};
 
 /// Validators `v0`, `v1`, ... make their own keys, and one of them assembles `net/`.
 pub fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
@@ -34,6 +34,15 @@ pub fn found_with(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64, opt
             shell.ok(&format!("signer begin --home v{number}"));
         }
     }
+}
+
+/// A new chain hands over at once, at a height that is chance, and a signing record starts afresh with each epoch.
+/// This returns once two blocks of the epoch are final.
+pub fn wait_for_blocks_of(epoch: u64, shell: &Shell, node: &mut Background, url: &str) {
+    let reached = |what: &str| shell.status(url).1[what].as_u64();
+    node.wait_until(|| reached("epoch") == Some(epoch));
+    let known = reached("known_height").unwrap();
+    node.wait_until(|| reached("height") > Some(known + 1));
 }
 
 /// As an earlier release founded it: the chain stays under the rules of its genesis.
@@ -137,15 +146,24 @@ fn late_founders_have_the_genesis_as_their_witness() {
 
 #[test]
 fn a_validator_that_the_chain_needs_moves_with_its_history() {
+    move_a_needed_validator("--newest-rules", 0);
+}
+
+#[test]
+fn so_it_does_after_a_new_chains_handover() {
+    move_a_needed_validator("", 1);
+}
+
+fn move_a_needed_validator(options: &str, epoch: u64) {
     let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
-    found(&shell, &addresses, -5);
+    found_with(&shell, &addresses, -5, &format!("--slot-ms 1000 {options}"));
     let [mut staying, leaving] = ["v0", "v1"].map(|home| {
         shell.ok(&format!("signer init --home {home} --accept-risk"));
         shell.start(&format!("node --home {home}"))
     });
     let [here, there] = [0, 1].map(|number| format!("http://{}", addresses[number]));
     let status = |url: &str| shell.status(url).1;
-    staying.wait_until(|| shell.answers(&here) && status(&here)["height"].as_u64() > Some(1));
+    wait_for_blocks_of(epoch, &shell, &mut staying, &here);
     leaving.stop(Signal::SIGKILL);
     let marks = shell.json("signer export --home v1 history.json")["marks"].take();
     assert!(marks["source"].as_u64() > Some(0));
