@@ -66,15 +66,17 @@ impl Lanes {
     /// Shows it the inputs that it is about to handle. That saves time, and changes no output.
     pub fn foresee<'a>(&mut self, inputs: impl IntoIterator<Item = &'a Input>) {
         let shards = inputs.into_iter().filter_map(|input| match input {
-            Input::Message {
-                from,
-                message: Message::Shard(it) | Message::Deal(it) | Message::Repair(it),
-            } => Some((*from, it)),
+            Input::Message { from, message } => Some((*from, message.shard()?)),
             _ => None,
         });
         if let Some(seated) = &mut self.seated {
             seated.gathering.foresee(&seated.cx, shards);
         }
+    }
+
+    /// P4: says what the transport has found. A host that never does has no jumbo paths.
+    pub fn set_jumbo_paths(&mut self, has_them: bool) {
+        self.seated.iter_mut().for_each(|seated| seated.survey.has_jumbo_paths = has_them);
     }
 
     /// When to send [`Input::Tick`], by the host's clock, if nothing else comes first.

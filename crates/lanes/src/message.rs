@@ -1,8 +1,9 @@
-//! All that lanes say to each other. Each message fits one datagram of a tunnel, and means the same in every epoch.
+//! All that lanes say to each other. Each message but a jumbo shard fits one datagram of a tunnel. Each means the same in every epoch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_network::{Priority, transport::Purpose};
+use tessel_network::Priority;
+use tessel_network::transport::{MAX_JUMBO_MESSAGE_BYTES, Purpose};
 use tessel_protocol::{Address, Signers, ValidatorId, bounded_list};
 
 use crate::packers::MOST_LANES;
@@ -50,6 +51,8 @@ pub struct Hello {
     pub lag_ms: u16,
     /// Of this lane's shards, how many in 256 have lately not come in time.
     pub loss: u8,
+    /// Most of those to whom it relays can be sent a jumbo shard in one datagram.
+    pub has_jumbo_paths: bool,
 }
 
 /// A packer's answer to that. It is also sent unasked when the receiver's group has changed.
@@ -79,6 +82,22 @@ pub struct Parcel {
 }
 
 impl Message {
+    pub fn shard(&self) -> Option<&Shard> {
+        if let Self::Deal(shard) | Self::Shard(shard) | Self::Repair(shard) = self {
+            Some(shard)
+        } else {
+            None
+        }
+    }
+
+    /// The longest that it may be when encoded.
+    pub fn most_bytes(&self) -> usize {
+        match self.shard() {
+            Some(shard) if shard.label.is_jumbo => MAX_JUMBO_MESSAGE_BYTES,
+            _ => MOST_MESSAGE_BYTES,
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Hello(_) | Self::Welcome(_) | Self::Taken { .. } | Self::Want { .. } => Priority::Urgent,

@@ -5,16 +5,19 @@
 //! nothing, since it can sign two batches anyway.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_network::erasure::Code;
 use tessel_protocol::{Address, Chain, Hash, Height, TransferId, ValidatorId, Wallet, WalletSignature};
-use tessel_protocol::{bounded_list, encode, merkle};
+use tessel_protocol::{encode, merkle};
 
-/// With its seal, UDP and IPv6, the longest message takes 1,280 bytes, which every tunnel passes whole.
+/// With its seal, UDP and IPv6, the longest message but a jumbo shard takes 1,280 bytes, which every tunnel passes whole.
 pub const MOST_MESSAGE_BYTES: usize = 1_197;
 const PIECE_BYTES: usize = 1_024;
+/// Longer pieces would save few datagrams more, and take a relay too long to pass on.
+const JUMBO_PIECE_BYTES: usize = MOST_BATCH_BYTES / 4;
 const DEPTH: usize = 5;
 pub(crate) const MOST_SHARDS: usize = 1 << DEPTH;
 /// That leaves enough to spare for a third of the relays being down.
@@ -39,6 +42,8 @@ pub struct Label {
     pub height: Height,
     pub bytes: u16,
     pub shards: u8,
+    /// Its pieces are for paths that take jumbo packets. On others each takes several datagrams.
+    pub is_jumbo: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,19 +53,27 @@ pub struct Shard {
     pub index: u8,
     /// How many were dealt to the receiver's group. Nobody signs it, and it serves only to measure losses.
     pub dealt: u8,
-    #[borsh(deserialize_with = "bounded_list::<DEPTH, _>")]
+    #[borsh(serialize_with = "write_path", deserialize_with = "read_path")]
     path: Vec<Node>,
     pub piece: Bytes,
 }
 
-/// How many shards restore a batch of this length.
-pub(crate) fn needed(bytes: usize) -> usize {
-    bytes.div_ceil(PIECE_BYTES)
+/// Its length takes one byte, since a shard has none to spare.
+fn write_path(path: &[Node], writer: &mut impl io::Write) -> io::Result<()> {
+    (path.len() as u8).serialize(writer)?;
+    writer.write_all(path.as_flattened())
+}
+
+fn read_path(reader: &mut impl io::Read) -> io::Result<Vec<Node>> {
+    let depth = Some(u8::deserialize_reader(reader)?.into()).filter(|&depth| depth <= DEPTH);
+    let mut path = vec![Node::default(); depth.ok_or(io::ErrorKind::InvalidData)?];
+    reader.read_exact(path.as_flattened_mut()).map(|()| path)
 }
 
 impl Label {
+    /// How many shards restore the batch.
     pub(crate) fn needed(&self) -> usize {
-        needed(self.bytes.into())
+        usize::from(self.bytes).div_ceil(if self.is_jumbo { JUMBO_PIECE_BYTES } else { PIECE_BYTES })
     }
 
     /// `None` unless there can be such a batch.
@@ -113,6 +126,11 @@ pub(crate) struct Root(Node);
 impl Shard {
     pub(crate) fn among(self, dealt: u8) -> Self {
         Self { dealt, ..self }
+    }
+
+    /// How many ordinary shards it stands for, in every bound that counts them.
+    pub fn weight(&self) -> usize {
+        self.piece.len().div_ceil(PIECE_BYTES).max(1)
     }
 
     /// `None` if it is malformed.

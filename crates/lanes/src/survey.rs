@@ -116,6 +116,7 @@ impl Link {
 pub(crate) struct Survey {
     pub links: BTreeMap<ValidatorId, Link>,
     pub next: Time,
+    pub has_jumbo_paths: bool,
     greeted: Option<Time>,
     rounds: u32,
     lag_ms: Fading<{ (LAG_MS * std::f32::consts::LN_2) as u32 }>,
@@ -168,7 +169,13 @@ impl Survey {
             link.greetings.drain(..link.greetings.len().saturating_sub(SAMPLES - 1));
             let token = cx.secrets.random();
             link.greetings.push_back((token, cx.now));
-            let hello = Hello { token, round_trips: round_trips.clone(), lag_ms, loss: loss(packer) };
+            let hello = Hello {
+                token,
+                round_trips: round_trips.clone(),
+                lag_ms,
+                loss: loss(packer),
+                has_jumbo_paths: self.has_jumbo_paths,
+            };
             cx.send(packer, Message::Hello(hello));
         }
         // Validators that started together should not stay in step.

@@ -6,7 +6,7 @@ use tessel_ledger::{Batch, Entry, State, Unreadable};
 use tessel_protocol::{Chain, Slot, Wallet};
 
 use crate::packer::spare_shards;
-use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard, needed};
+use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard};
 
 pub struct Job {
     pub(crate) chain: Arc<Chain>,
@@ -86,13 +86,8 @@ fn pack(chain: &Chain, parcels: Vec<Vec<Entry>>, first: Label, loss: f32, key: &
     let checked = Batch::check_all(parcels, chain);
     let are_signed = checked.iter().map(Option::is_some).collect();
     let cut = |(number, (row, batch)): (u32, (Vec<u8>, Batch))| {
-        let shards = needed(row.len()) + spare_shards(needed(row.len()), loss);
-        let label = Label {
-            id: BatchId { number, ..first.id },
-            bytes: row.len() as u16,
-            shards: shards as u8,
-            ..first
-        };
+        let mut label = Label { id: BatchId { number, ..first.id }, bytes: row.len() as u16, ..first };
+        label.shards = (label.needed() + spare_shards(label.needed(), loss)) as u8;
         (batch, label.cut(&row, chain, key))
     };
     let rows = Batch::repack(checked.into_iter().flatten().collect(), MOST_BATCH_BYTES);
@@ -124,7 +119,7 @@ mod tests {
             Entry::new(wallet.sign(transfer), &state(0), 1)
         };
         let id = BatchId { packer: ValidatorId(1), run: 0, number: 0 };
-        let first = Label { id, height: Height(0), bytes: 0, shards: 0 };
+        let first = Label { id, height: Height(0), bytes: 0, shards: 0, is_jumbo: false };
         let Outcome::Packed { mut batches, .. } =
             pack(&chain, vec![vec![entry(0), entry(1)]], first, 0.0, &wallet)
         else {

@@ -11,7 +11,7 @@ use common::{chain, noise, secret};
 use nix::sys::socket::{setsockopt, sockopt};
 use tessel_network::Priority;
 use tessel_network::transport::{Datagram, Delivery, Listener, Purpose, Setup, Transport, UdpWire, Wire};
-use tessel_network::transport::{Seals, cut};
+use tessel_network::transport::{MAX_JUMBO_MESSAGE_BYTES, Seals, cut};
 use tessel_protocol::{Chain, Genesis, ValidatorEntry, ValidatorId, fixture};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -190,6 +190,44 @@ fn every_message_passes_a_path_of_1280_bytes_that_drops_fragments() {
     }
     for (priority, bytes) in [(Priority::Urgent, 1_300), (Priority::Block, 1_417), (Priority::Bulk, 5_640)] {
         pass(0, 1, priority, bytes);
+    }
+}
+
+/// Validator 0 sends the longest shard to validator 1, after the notices of a first meeting and a probe.
+/// Returns how many datagrams that took.
+#[cfg(target_os = "linux")]
+fn datagrams_of_a_jumbo_shard() -> u64 {
+    let ends = network(3);
+    let pass = |from: usize, priority, bytes| {
+        let to = ValidatorId(1 - from as u16);
+        ends[from].transport.send(vec![to], priority, Purpose::Own, noise(bytes, 0).into());
+        assert_eq!(ends[to.index()].deliveries.recv_timeout(PATIENCE).unwrap().message, noise(bytes, 0));
+    };
+    // An echo is an answer, which may leave after the next message, but not after the next two round trips.
+    for priority in [Priority::Urgent, Priority::Block] {
+        pass(0, priority, 100);
+        [1, 0, 1, 0, 1].into_iter().for_each(|from| pass(from, Priority::Urgent, 100));
+    }
+    let sent = || ends[0].transport.counters().sent_datagrams.get();
+    let before = sent();
+    pass(0, Priority::Block, MAX_JUMBO_MESSAGE_BYTES);
+    sent() - before
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_shard_is_one_datagram_on_a_path_of_9000_bytes() {
+    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 9000", "a_shard_is_one") {
+        assert_eq!(datagrams_of_a_jumbo_shard(), 1);
+    }
+}
+
+/// The kernel would fragment a probe, and so pass it.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_shard_is_cut_up_for_a_path_of_1500_bytes() {
+    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1500", "a_shard_is_cut") {
+        assert_eq!(datagrams_of_a_jumbo_shard(), 5);
     }
 }
 

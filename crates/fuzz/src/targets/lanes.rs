@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tessel_lanes::{BatchId, Hello, Input, Label, Lanes, MOST_MESSAGE_BYTES, Message, Output, Parcel};
+use tessel_lanes::{BatchId, Hello, Input, Label, Lanes, Message, Output, Parcel};
 use tessel_lanes::{View, Welcome};
 use tessel_ledger::{Batch, Draft, Entry};
 use tessel_protocol::{Height, MAX_BODY_BYTES, Slot, Time, ValidatorId, Wallet, encode};
@@ -51,8 +51,8 @@ pub fn lanes(input: &[u8]) -> bool {
                 match output {
                     Output::Work(job) => inputs.push_back(Input::Done(job.run())),
                     Output::Report(report) => has_held |= !report.held.is_empty(),
-                    Output::Send { message: Message::Repair(shard), .. } => {
-                        assert!(encode(&Message::Repair(shard)).len() < MOST_MESSAGE_BYTES);
+                    Output::Send { message: message @ Message::Repair(_), .. } => {
+                        assert!(encode(&message).len() < message.most_bytes());
                     }
                     Output::Send { .. } => {}
                 }
@@ -80,9 +80,15 @@ pub fn lane_seeds() -> Vec<Vec<u8>> {
     let (key, group) = (Wallet::dev(0), SAMPLE.chain.members().set_of(SAMPLE.chain.validators()));
     let welcome =
         Welcome { hello: Some(1), run: 1, key: key.address(), group, backlog_ms: Some(0), lag_ms: 0 };
-    let hello = Message::Hello(Hello { token: 1, round_trips: vec![(ME, 9)], lag_ms: 0, loss: 3 });
+    let hello = Message::Hello(Hello {
+        token: 1,
+        round_trips: vec![(ME, 9)],
+        lag_ms: 0,
+        loss: 3,
+        has_jumbo_paths: true,
+    });
     let (id, row) = (BatchId { packer: ValidatorId(1), run: 1, number: 0 }, rows(14_000).remove(0));
-    let label = Label { id, height: Height(0), bytes: row.len() as u16, shards: 5 };
+    let label = Label { id, height: Height(0), bytes: row.len() as u16, shards: 5, is_jumbo: false };
     let shards = label.cut(&row, &SAMPLE.chain, &key).into_iter().skip(1);
     let kinds = [Message::Deal, Message::Shard, Message::Repair].into_iter().cycle();
     let spread =

@@ -61,7 +61,11 @@ impl Gathering {
             && let Some(group) = lane.group.as_ref().filter(|_| cx.packers.near.contains(&from))
             && lane.closed_until <= cx.now
             && shard.root().is_some()
-            && lane.relayed.try_spend(group.count() * (shard.piece.len() + FRAMING_BYTES), pace, cx.now)
+            && lane.relayed.try_spend(
+                group.count() * (shard.piece.len() + shard.weight() * FRAMING_BYTES),
+                pace,
+                cx.now,
+            )
         {
             let chain = cx.view.chain.clone();
             let audience = group.iter().filter(|&peer| peer != from && chain.members().contains(peer));

@@ -68,6 +68,8 @@ impl Group {
 pub(super) struct Groups {
     heard: BTreeMap<ValidatorId, Heard>,
     pub all: Vec<Group>,
+    /// Over two thirds say that their paths take jumbo packets. Liars can deny the lane that saving, but not force it.
+    pub is_jumbo: bool,
 }
 
 /// A validator's round trip to each packer in turn, where it knows one.
@@ -111,6 +113,8 @@ impl Groups {
         let (me, members) = (cx.view.me, cx.view.chain.members().clone());
         let is_recent = |heard: &Heard| cx.now <= heard.at + SERVED_PERIODS * cx.bounds.period;
         self.heard.retain(|&peer, heard| peer != me && members.contains(peer) && is_recent(heard));
+        let with_jumbo = self.heard.values().filter(|heard| heard.hello.has_jumbo_paths).count();
+        self.is_jumbo = cx.bounds.is_relayed && 3 * with_jumbo > 2 * members.numbers().len();
         let groups = match cx.bounds.is_relayed {
             true => self.regions(cx),
             false => cx.view.chain.validators().filter(|&peer| peer != me).map(|peer| vec![peer]).collect(),

@@ -34,7 +34,11 @@ fn shards_of_run(net: &Net, run: u32, number: u32, transfers: &[SignedTransfer])
 
 fn shards_of_row(net: &Net, run: u32, number: u32, row: &[u8]) -> Vec<Shard> {
     let (id, shards) = (BatchId { packer: LIAR, run, number }, row.len().div_ceil(1_024) as u8 + 1);
-    Label { id, height: Height(0), bytes: row.len() as u16, shards }.cut(row, &net.chain, &Wallet::dev(9))
+    Label { id, height: Height(0), bytes: row.len() as u16, shards, is_jumbo: false }.cut(
+        row,
+        &net.chain,
+        &Wallet::dev(9),
+    )
 }
 
 fn spread(net: &mut Net, number: u32, transfers: &[SignedTransfer]) {
@@ -255,7 +259,13 @@ fn a_packer_that_floods_has_only_three_windows_kept() {
 #[test]
 fn greetings_without_end_get_few_answers_and_cost_others_none() {
     let mut net = Net::new(4);
-    let hello = Message::Hello(Hello { token: 7, round_trips: Vec::new(), lag_ms: 0, loss: 0 });
+    let hello = Message::Hello(Hello {
+        token: 7,
+        round_trips: Vec::new(),
+        lag_ms: 0,
+        loss: 0,
+        has_jumbo_paths: false,
+    });
     let mut answers = [0; 4];
     for _ in 0..8 {
         (0..500).for_each(|_| net.post(LIAR, VICTIM, hello.clone()));

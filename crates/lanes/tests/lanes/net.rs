@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessel_lanes::{BatchId, Held, Input, Lanes, MOST_MESSAGE_BYTES, Message, Output, Parcel, View, packers};
+use tessel_lanes::{BatchId, Held, Input, Lanes, Message, Output, Parcel, View, packers};
 use tessel_ledger::{Draft, Entry, Pool, State};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
@@ -81,6 +81,12 @@ impl Net {
         self.handle(me, Input::Carry(pool.release(self.now)));
     }
 
+    /// So many validators find that their paths take jumbo packets, and greet the packers again.
+    pub fn find_jumbo_paths(&mut self, validators: usize) {
+        self.lanes.iter_mut().take(validators).for_each(|lanes| lanes.set_jumbo_paths(true));
+        self.run(3_000, |_| true);
+    }
+
     pub fn packer(&self) -> ValidatorId {
         *packers(&self.chain, Slot(0)).first().unwrap()
     }
@@ -116,7 +122,7 @@ impl Net {
     }
 
     pub fn post(&mut self, from: ValidatorId, to: ValidatorId, message: Message) {
-        assert!(encode(&message).len() < MOST_MESSAGE_BYTES, "{message:?}");
+        assert!(encode(&message).len() < message.most_bytes(), "{message:?}");
         self.mail.push(Letter { from, to, message });
     }
 

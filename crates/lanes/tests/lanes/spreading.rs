@@ -71,6 +71,22 @@ fn what_a_third_of_the_relays_keep_to_themselves_is_repaired() {
 }
 
 #[test]
+fn shards_are_jumbo_only_where_two_thirds_ask_and_are_repaired_like_others() {
+    for (validators, asking, is_jumbo) in [(30, 30, true), (30, 20, false), (7, 7, false)] {
+        let mut net = Net::new(validators);
+        net.find_jumbo_paths(asking);
+        let (transfers, mut longest) = (net.transfers(0..300), 0);
+        net.offer(net.packer(), &transfers);
+        net.run(2_000, |letter| {
+            longest = longest.max(letter.message.shard().map_or(0, |shard| shard.piece.len()));
+            !matches!(&letter.message, Message::Shard(shard) if letter.to.0 == 3 && shard.index % 2 == 0)
+        });
+        net.expect_all_to_hold(&transfers);
+        assert!(if is_jumbo { 3_000..=3_584 } else { 900..=1_024 }.contains(&longest), "{longest}");
+    }
+}
+
+#[test]
 fn a_batch_that_is_lost_whole_is_missed_when_the_next_comes() {
     let mut net = Net::new(4);
     let transfers = net.transfers(0..3);

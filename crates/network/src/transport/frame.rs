@@ -7,13 +7,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_protocol::encode;
 
-use super::{MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, PACKET_OVERHEAD_BYTES, Priority};
+use super::{
+    MAX_JUMBO_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, PACKET_OVERHEAD_BYTES, Priority,
+};
 
 const WHOLE: u8 = 0x00;
 const FRAGMENT: u8 = 0x10;
 const NOTICE: u8 = 0x20;
 const NOTE: u8 = 0x30;
 const NARROW_FRAGMENT: u8 = 0x40;
+/// A probe's token, padded to the greatest length. It goes only to peers that read narrow fragments.
+const JUMBO_PROBE: u8 = 0x50;
 /// Set in a notice whose sender reads narrow fragments. Release 0.3.0 takes it for a priority, which it ignores.
 const READS_NARROW: u8 = 0x01;
 const LABEL_AND_INDEX_BYTES: usize = 7;
@@ -44,7 +48,7 @@ impl Width {
     /// The frames that carry a message. There are none if it is too long.
     pub fn cut(self, priority: Priority, message: &[u8]) -> Vec<Bytes> {
         if message.len() <= self.whole_bytes() {
-            return vec![[&[WHOLE | priority as u8], message].concat().into()];
+            return vec![whole_frame(priority, message)];
         }
         let Some(label) = Label::new(self, rand::random(), message.len()) else { return Vec::new() };
         let (size, mut data) = (label.piece_bytes(), message.to_vec());
@@ -148,7 +152,10 @@ impl<'a> Frame<'a> {
             NOTICE => {
                 Some(Self::Notice(borsh::from_slice(content).ok()?, narrow_if(first & READS_NARROW != 0)))
             }
-            NOTE => Some(Self::Note(content)),
+            NOTE if content.len() <= MAX_SHORT_MESSAGE_BYTES => Some(Self::Note(content)),
+            JUMBO_PROBE => {
+                Some(Self::Notice(Notice::Probe(u64::deserialize(&mut content).ok()?), Width::Narrow))
+            }
             _ => None,
         }
     }
@@ -182,6 +189,16 @@ pub(super) fn is_notice(frame: &[u8]) -> bool {
 /// Whether every version of the wire has this kind of frame.
 pub(super) fn is_of_every_version(frame: &[u8]) -> bool {
     is_notice(frame) || frame.first() == Some(&NOTE)
+}
+
+pub(super) fn whole_frame(priority: Priority, message: &[u8]) -> Bytes {
+    [&[WHOLE | priority as u8], message].concat().into()
+}
+
+pub(super) fn jumbo_probe(token: u64) -> Bytes {
+    let mut frame = encode(&(JUMBO_PROBE, token));
+    frame.resize(1 + MAX_JUMBO_MESSAGE_BYTES, 0);
+    frame.into()
 }
 
 pub(super) fn note_frame(note: &[u8]) -> Bytes {

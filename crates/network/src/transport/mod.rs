@@ -15,6 +15,7 @@ mod budget;
 mod counters;
 mod frame;
 mod intake;
+mod jumbo;
 mod listener;
 mod outbox;
 mod paths;
@@ -43,8 +44,11 @@ pub use seal::{Opened, Seals};
 pub use socket::UdpWire;
 pub use threads::{Sender, Setup, Transport};
 
-/// The longest that is read, which fits a 1,500-byte packet under IPv6. See [`Width`] for what is sent.
+/// What fits a 1,500-byte packet under IPv6, and counts once in a peer's quota. See [`Width`] for what is sent.
 pub const MAX_DATAGRAM_BYTES: usize = 1_452;
+/// A shard of up to this length goes in one datagram, where a probe has shown that the path takes such jumbo packets.
+pub const MAX_JUMBO_MESSAGE_BYTES: usize = 3_800;
+const MAX_JUMBO_DATAGRAM_BYTES: usize = MAX_JUMBO_MESSAGE_BYTES + seal::OVERHEAD_BYTES + 1;
 /// The longest message that fits such a datagram.
 pub const MAX_SHORT_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - seal::OVERHEAD_BYTES - 1;
 /// The longest message of all.

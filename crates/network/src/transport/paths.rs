@@ -14,6 +14,7 @@ use tessel_protocol::ValidatorId;
 
 use super::Budget;
 use super::frame::Notice;
+use super::jumbo::{self, Trial};
 
 /// Shared out evenly, as the credit of an address at the start. A first answer then needs no round trip.
 const FIRST_CREDIT_BYTES: usize = 32 << 20;
@@ -31,28 +32,32 @@ struct Path {
     is_proved: bool,
     /// When the node first sent there of its own accord.
     used_since: Option<Instant>,
+    jumbo: Trial,
 }
 
-pub(super) struct Paths(Vec<Option<Path>>);
+pub(super) struct Paths {
+    all: Vec<Option<Path>>,
+    jumbo_probes: Budget,
+}
 
 impl Paths {
     pub fn new(validators: usize) -> Self {
-        Self((0..validators).map(|_| None).collect())
+        Self { all: (0..validators).map(|_| None).collect(), jumbo_probes: jumbo::allowance(Instant::now()) }
     }
 
     pub fn widen(&mut self, validators: usize) {
-        self.0.resize_with(validators.max(self.0.len()), || None);
+        self.all.resize_with(validators.max(self.all.len()), || None);
     }
 
     /// The number has gone to another key, whose first address has the first credit.
     pub fn forget(&mut self, peer: ValidatorId) {
-        self.0[peer.index()] = None;
+        self.all[peer.index()] = None;
     }
 
     /// A peer that moves starts with no credit, or else it could aim one first answer after another.
     pub fn set_address(&mut self, peer: ValidatorId, address: SocketAddr, now: Instant) {
-        let first_credit = FIRST_CREDIT_BYTES / self.0.len();
-        if let Some(path) = self.0.get_mut(peer.index())
+        let first_credit = FIRST_CREDIT_BYTES / self.all.len();
+        if let Some(path) = self.all.get_mut(peer.index())
             && path.as_ref().is_none_or(|path| path.address != address)
         {
             let credit = if path.is_none() { first_credit } else { 0 };
@@ -61,6 +66,7 @@ impl Paths {
                 credit,
                 is_proved: false,
                 used_since: None,
+                jumbo: Trial::new(now),
                 token: rand::random(),
                 probes: Budget::new(Duration::ZERO, now),
             });
@@ -68,7 +74,7 @@ impl Paths {
     }
 
     pub fn address(&self, peer: ValidatorId) -> Option<SocketAddr> {
-        Some(self.0.get(peer.index())?.as_ref()?.address)
+        Some(self.all.get(peer.index())?.as_ref()?.address)
     }
 
     /// Pays for a frame of an answer, and says whether there was enough left to.
@@ -86,12 +92,28 @@ impl Paths {
 
     /// A probe to send with a frame, if half the credit is gone and none has just been sent.
     pub fn probe(&mut self, peer: ValidatorId, now: Instant) -> Option<Notice> {
-        let (half, path) = (RENEWED_CREDIT_BYTES / self.0.len() / 2, self.path(peer)?);
+        let (half, path) = (RENEWED_CREDIT_BYTES / self.all.len() / 2, self.path(peer)?);
         (path.credit < half && path.probes.try_spend(PROBE_GAP, now)).then_some(Notice::Probe(path.token))
     }
 
+    /// The token of a jumbo probe to send with a shard, if one is due.
+    pub fn jumbo_probe(&mut self, peer: ValidatorId, now: Instant) -> Option<u64> {
+        self.all.get_mut(peer.index())?.as_mut()?.jumbo.begin(&mut self.jumbo_probes, now)
+    }
+
+    pub fn takes_jumbo(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.all.get(peer.index()).and_then(Option::as_ref).is_some_and(|path| path.jumbo.is_wide(now))
+    }
+
+    /// Whether most of the paths that shards have lately taken do.
+    pub fn most_take_jumbo(&self, now: Instant) -> bool {
+        let fresh = self.all.iter().flatten().filter(|path| path.jumbo.is_fresh(now));
+        fresh.map(|path| if path.jumbo.is_wide(now) { 1 } else { -1 }).sum::<i32>() > 0
+    }
+
     pub fn on_echo(&mut self, peer: ValidatorId, token: u64) {
-        let credit = RENEWED_CREDIT_BYTES / self.0.len();
+        self.path(peer).into_iter().for_each(|path| path.jumbo.on_echo(token));
+        let credit = RENEWED_CREDIT_BYTES / self.all.len();
         if let Some(path) = self.path(peer).filter(|path| path.token == token) {
             (path.credit, path.token, path.is_proved) = (credit, rand::random(), true);
         }
@@ -105,7 +127,7 @@ impl Paths {
     }
 
     fn path(&mut self, peer: ValidatorId) -> Option<&mut Path> {
-        self.0.get_mut(peer.index())?.as_mut()
+        self.all.get_mut(peer.index())?.as_mut()
     }
 }
 

@@ -8,12 +8,12 @@ use std::{io, os::fd::AsFd, sync::Arc};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 
-use super::{Datagram, Wire, system};
+use super::{Datagram, MAX_DATAGRAM_BYTES, Wire, system};
 
 pub(super) const BATCH_DATAGRAMS: usize = 64;
 /// A full block's shards.
 pub(super) const BUFFER_BYTES: usize = 8 << 20;
-/// So many datagrams fit the 64 kB that the kernel cuts up in one go.
+/// So many ordinary datagrams fit the 64 kB that the kernel cuts up in one go.
 const TRAIN_DATAGRAMS: usize = 44;
 /// In this time a link of 10 Mbit/s, which is the least pace, empties half a buffer of the default size twice over.
 const PATIENCE_MS: u16 = 200;
@@ -149,7 +149,9 @@ fn trains(batch: &mut [Datagram], longest: impl Fn(SocketAddr) -> usize) -> Vec<
         some.sort_by_cached_key(|datagram| peers.iter().position(|&peer| peer == datagram.to));
     }
     let alike = batch.chunk_by(|a, b| (a.address, a.bytes.len()) == (b.address, b.bytes.len()));
-    alike.flat_map(|alike| alike.chunks(longest(alike[0].address))).collect()
+    let most =
+        |first: &Datagram| longest(first.address) / first.bytes.len().div_ceil(MAX_DATAGRAM_BYTES).max(1);
+    alike.flat_map(|alike| alike.chunks(most(&alike[0]).max(1))).collect()
 }
 
 fn is_full(sent: &io::Result<usize>) -> bool {

@@ -14,7 +14,8 @@ pub(super) struct Filled {
 #[cfg(target_os = "linux")]
 mod linux {
     use std::io::{self, IoSlice, IoSliceMut};
-    use std::{net::UdpSocket, os::fd::AsRawFd};
+    use std::net::{SocketAddr, UdpSocket};
+    use std::os::fd::AsRawFd;
 
     use nix::libc::{BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_JA, BPF_JGE, BPF_JMP, BPF_K};
     use nix::libc::{BPF_LD, BPF_LEN, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_TAX, BPF_W, BPF_X};
@@ -28,6 +29,14 @@ mod linux {
     /// A kernel before 4.18 would not refuse a train, but send it as one long datagram, which no peer can read.
     pub fn has_trains(socket: &UdpSocket) -> bool {
         getsockopt(socket, sockopt::UdpGsoSegment).is_ok()
+    }
+
+    /// The longest packet that leaves for this address without being fragmented, as far as this host knows.
+    pub fn route_bytes(to: SocketAddr) -> Option<usize> {
+        let socket =
+            socket2::Socket::new(socket2::Domain::for_address(to), socket2::Type::DGRAM, None).ok()?;
+        socket.connect(&to.into()).ok()?;
+        getsockopt(&socket, sockopt::IpMtu).ok()?.try_into().ok()
     }
 
     /// Root may pass the system's cap. An old kernel joins no datagrams, and so refuses the second.
@@ -109,6 +118,10 @@ mod portable {
 
     pub fn has_trains(_: &UdpSocket) -> bool {
         false
+    }
+
+    pub fn route_bytes(_: std::net::SocketAddr) -> Option<usize> {
+        None
     }
 
     pub fn prepare_to_receive(_: &UdpSocket, _: usize) {}

@@ -11,10 +11,12 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::frame::{Width, is_notice, note_frame};
+use super::frame::{Width, is_notice, jumbo_probe, note_frame, whole_frame};
 use super::paths::Paths;
 use super::{Counters, Datagram, Delivery, Intake, Listener, Priority, Purpose, Rate, Seals};
-use super::{Departure, Outbox, Parcel, Wire, socket};
+use super::{
+    Departure, MAX_JUMBO_MESSAGE_BYTES, Outbox, PACKET_OVERHEAD_BYTES, Parcel, Wire, socket, system,
+};
 use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
@@ -42,11 +44,13 @@ pub struct Setup<'a> {
 struct Outgoing {
     bytes: Bytes,
     can_wait: bool,
+    /// It is of a kind that goes in [jumbo packets](super::jumbo) where it can.
+    is_shard: bool,
 }
 
 impl From<Bytes> for Outgoing {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, can_wait: false }
+        Self { bytes, can_wait: false, is_shard: false }
     }
 }
 
@@ -235,6 +239,11 @@ impl Sender {
         self.0.send(to, priority, purpose, message, can_wait);
     }
 
+    /// Whether most of this node's shards go where a message of [`MAX_JUMBO_MESSAGE_BYTES`] is one datagram.
+    pub fn has_jumbo_paths(&self) -> bool {
+        self.0.paths.lock().most_take_jumbo(Instant::now())
+    }
+
     /// Says whether this node reads such messages as soon as others, from its next read on.
     pub fn set_eager(&self, is_eager: bool) {
         self.0.is_eager.store(is_eager, Relaxed);
@@ -250,27 +259,37 @@ impl Shared {
         message: Bytes,
         can_wait: bool,
     ) {
-        let is_long = message.len() > Width::Narrow.whole_bytes();
-        let (wide, narrow) = match is_long {
-            true => to.into_iter().partition(|&peer| self.seals.width(peer) == Width::Wide),
-            false => (Vec::new(), to),
+        let is_shard = priority == Priority::Block && matches!(purpose, Purpose::Own | Purpose::Relay { .. });
+        let now = Instant::now();
+        let queue = |to: Vec<ValidatorId>, cut: &dyn Fn() -> Vec<Bytes>| {
+            if !to.is_empty() {
+                let frames =
+                    Vec::from_iter(cut().into_iter().map(|bytes| Outgoing { bytes, can_wait, is_shard }));
+                let queued =
+                    !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, now);
+                self.counters.unsent_messages.add((!queued).into());
+            }
         };
-        for (width, to) in
-            [(Width::Narrow, narrow), (Width::Wide, wide)].into_iter().filter(|(_, to)| !to.is_empty())
-        {
-            let frames = Vec::from_iter(
-                width.cut(priority, &message).into_iter().map(|bytes| Outgoing { bytes, can_wait }),
-            );
-            let queued =
-                !frames.is_empty() && self.outbox.lock().push(to, priority, purpose, frames, Instant::now());
-            self.counters.unsent_messages.add((!queued).into());
-        }
+        let (whole, rest) = match message.len() {
+            bytes if bytes <= Width::Narrow.whole_bytes() => (to, Vec::new()),
+            bytes if bytes <= MAX_JUMBO_MESSAGE_BYTES && is_shard => {
+                let paths = self.paths.lock();
+                to.into_iter().partition(|&peer| {
+                    paths.takes_jumbo(peer, now) && self.seals.width(peer) == Width::Narrow
+                })
+            }
+            _ => (Vec::new(), to),
+        };
+        let (wide, narrow) = rest.into_iter().partition(|&peer| self.seals.width(peer) == Width::Wide);
+        queue(whole, &|| vec![whole_frame(priority, &message)]);
+        queue(narrow, &|| Width::Narrow.cut(priority, &message));
+        queue(wide, &|| Width::Wide.cut(priority, &message));
         self.queued.notify_one();
     }
 
     fn send_all(&self, mut wire: Box<dyn Wire>) {
         while !self.stopping.load(Relaxed) {
-            let seal = |(to, address, Outgoing { bytes, can_wait })| {
+            let seal = |(to, address, Outgoing { bytes, can_wait, .. })| {
                 let is_unproved = self.paths.lock().address(to) != Some(address);
                 let bytes = match bytes.is_empty() {
                     true => self.seals.call(),
@@ -306,6 +325,13 @@ impl Shared {
                 if !paths.tolerates(to, now) {
                     continue;
                 }
+            }
+            if frame.is_shard
+                && let Some(token) = paths.jumbo_probe(to, now)
+                && self.seals.width(to) == Width::Narrow
+                && system::route_bytes(address) > Some(MAX_JUMBO_MESSAGE_BYTES + PACKET_OVERHEAD_BYTES)
+            {
+                frames.push((to, address, Outgoing { bytes: jumbo_probe(token), ..frame }));
             }
             frames.push((to, address, frame));
         }

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tessel_lanes::{Input, MOST_MESSAGE_BYTES, Output};
+use tessel_lanes::{Input, Output, Shard};
 use tessel_network::transport::{Delivery, Sender};
 use tessel_protocol::{Time, ValidatorId, encode};
 use tessel_replica::Message;
@@ -90,14 +90,11 @@ impl Lanes {
 
     /// Handles what is for the lanes among these, and says how many found no room.
     pub fn receive(self: &Arc<Self>, deliveries: &[Delivery]) -> usize {
-        let open = |Delivery { from, message, .. }: &Delivery| {
-            Some(Input::Message {
-                from: *from,
-                message: borsh::from_slice(Message::for_lanes(message)?).ok()?,
-            })
+        let open = |Delivery { from, message: bytes, .. }: &Delivery| {
+            let message: tessel_lanes::Message = borsh::from_slice(Message::for_lanes(bytes)?).ok()?;
+            (bytes.len() <= message.most_bytes()).then_some(Input::Message { from: *from, message })
         };
-        let fits = |delivery: &&Delivery| delivery.message.len() <= MOST_MESSAGE_BYTES;
-        let unread = self.queue(deliveries.iter().filter(fits).filter_map(open).collect());
+        let unread = self.queue(deliveries.iter().filter_map(open).collect());
         self.drive();
         unread
     }
@@ -105,8 +102,9 @@ impl Lanes {
     /// Leaves out the messages that are beyond their senders' shares, and says how many those were.
     fn queue(&self, mut inputs: Vec<Input>) -> usize {
         let (mut shares, now) = (self.shares.lock(), Instant::now());
-        let unread =
-            inputs.extract_if(.., |it| sender(it).is_some_and(|from| !shares.admit(from, now))).count();
+        let unread = inputs
+            .extract_if(.., |it| sender(it).is_some_and(|(from, weight)| !shares.admit(from, weight, now)))
+            .count();
         drop(shares);
         self.waiting.lock().inputs.extend(inputs);
         unread
@@ -163,9 +161,14 @@ impl Lanes {
         let even_part = (since - began) / inputs.len().max(1) as u32;
         for input in inputs {
             let from = sender(&input);
+            if let (Input::View(_), Some(transport)) = (&input, self.transport.get()) {
+                machine.set_jumbo_paths(transport.has_jumbo_paths());
+            }
             machine.handle(now, input, &mut outputs);
             let before = std::mem::replace(&mut since, Instant::now());
-            from.into_iter().for_each(|from| self.shares.lock().charge(from, since - before + even_part));
+            from.into_iter().for_each(|(from, weight)| {
+                self.shares.lock().charge(from, weight, since - before + even_part)
+            });
         }
         outputs
     }
@@ -195,6 +198,8 @@ impl Lanes {
     }
 }
 
-fn sender(input: &Input) -> Option<ValidatorId> {
-    if let Input::Message { from, .. } = input { Some(*from) } else { None }
+/// A message's sender, and how many messages it counts for.
+fn sender(input: &Input) -> Option<(ValidatorId, u64)> {
+    let Input::Message { from, message } = input else { return None };
+    Some((*from, message.shard().map_or(1, Shard::weight) as u64))
 }

@@ -40,19 +40,19 @@ impl Shares {
         Self { peers: Vec::new(), all: Cost::default(), faded: now }
     }
 
-    /// Says whether a message may wait for the machine. If so, it must be [charged](Self::charge) for later.
-    pub fn admit(&mut self, from: ValidatorId, now: Instant) -> bool {
+    /// Says whether a message that counts for `weight` may wait for the machine. If so, it must be [charged](Self::charge) for later.
+    pub fn admit(&mut self, from: ValidatorId, weight: u64, now: Instant) -> bool {
         self.fade(now);
         self.peers.resize(self.peers.len().max(from.index() + 1), Cost::default());
         let peer = &mut self.peers[from.index()];
         let has_room = PART_OF_REST * peer.ns() < BUDGET_NS.saturating_sub(self.all.ns());
-        [peer, &mut self.all].into_iter().for_each(|cost| cost.waiting += u64::from(has_room));
+        [peer, &mut self.all].into_iter().for_each(|cost| cost.waiting += weight * u64::from(has_room));
         has_room
     }
 
-    pub fn charge(&mut self, from: ValidatorId, took: Duration) {
+    pub fn charge(&mut self, from: ValidatorId, weight: u64, took: Duration) {
         for cost in [&mut self.peers[from.index()], &mut self.all] {
-            cost.waiting -= 1;
+            cost.waiting -= weight;
             cost.spent_ns += took.min(DEAREST).as_nanos() as u64;
         }
     }
@@ -81,13 +81,13 @@ mod tests {
             let (mut shares, mut flooded) = (Shares::new(began), Duration::ZERO);
             for now in (0..2_000).map(|step| began + Duration::from_millis(5 * step)) {
                 for flooder in (0..flooders).cycle().take(500).map(ValidatorId) {
-                    if shares.admit(flooder, now) {
-                        shares.charge(flooder, dear);
+                    if shares.admit(flooder, 1, now) {
+                        shares.charge(flooder, 1, dear);
                         flooded += dear;
                     }
                 }
-                assert!(shares.admit(HONEST, now));
-                shares.charge(HONEST, Duration::from_micros(2));
+                assert!(shares.admit(HONEST, 1, now));
+                shares.charge(HONEST, 1, Duration::from_micros(2));
             }
             assert!((1_000..most_ms).contains(&flooded.as_millis()), "{flooders} took {flooded:?}");
         }
@@ -101,10 +101,10 @@ mod tests {
             let offered = (0..flooders).cycle().take(100_000).map(ValidatorId);
             let waiting = offered.filter(|&flooder| {
                 now += Duration::from_millis(1);
-                shares.admit(flooder, now)
+                shares.admit(flooder, 1, now)
             });
             assert!((most - 200..=most).contains(&waiting.count()));
-            assert!(shares.admit(HONEST, now));
+            assert!(shares.admit(HONEST, 1, now));
         }
     }
 }
