@@ -101,8 +101,8 @@ impl<'a> Dispatcher<'a> {
 
     fn begin(&mut self, item: Prepared, now: Time) {
         let Clients { directory, progress, .. } = self.clients;
-        let call = Call::new(item.number, item.row.node, now, directory);
-        self.send(item.row.node, &item, call.is_choosy(directory));
+        let call = Call::new(item.number, &item.row, now, directory);
+        self.send(call.node(), &item, call.is_choosy(directory));
         progress.sent.fetch_add(1, Relaxed);
         progress.gauges.add("from_due_ms", "sent", now.since(self.due(&item)));
         self.wakes.extend(call.wake().map(|wake| Reverse((wake, item.number))));

@@ -127,8 +127,8 @@ impl Simulation<'_> {
 
     pub(super) fn send_next_row(&mut self) {
         let row = self.clients.calls.len() as u32;
-        let node = self.clients.rows[row as usize].node;
-        let call = Call::new(row, node, self.now(), &self.clients.directory);
+        let call = Call::new(row, &self.clients.rows[row as usize], self.now(), &self.clients.directory);
+        let node = call.node();
         self.clients.calls.push((call, None));
         self.call(row, node);
         self.plan_next_row();
