@@ -23,8 +23,9 @@ pub(crate) struct Context {
     /// The heights of the last final blocks that had room for more, and that had none.
     pub roomy: Height,
     pub full: Option<Height>,
-    /// As it was last reported.
+    /// As they were last reported.
     pub is_crowded: bool,
+    pub is_slow: bool,
     pub report: Report,
     pub outputs: Vec<Output>,
     /// What this validator says to itself, as the packer of its own clients' transfers.

@@ -32,6 +32,8 @@ pub enum Input {
     Want {
         batches: Vec<BatchId>,
         leader: ValidatorId,
+        /// Its parent is executed. Otherwise earlier blocks need the checkers more.
+        is_next: bool,
     },
     Done(Done),
 }
@@ -52,6 +54,8 @@ pub struct View {
     pub is_leading: bool,
     /// Its head is well behind the chain's, so it neither packs nor relays.
     pub is_behind: bool,
+    /// How long after it knew of it this node reported its last final block.
+    pub late_ms: u64,
 }
 
 pub enum Output {
@@ -88,4 +92,6 @@ pub struct Report {
     pub is_crowded: bool,
     /// Batches come faster than this validator checks them.
     pub is_lagging: bool,
+    /// This validator has lately held things up far more than others do.
+    pub is_slow: bool,
 }

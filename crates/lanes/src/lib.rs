@@ -1,5 +1,5 @@
 //! Lanes take transfers out of the rounds: packers spread them all the time, in batches, and every validator checks each
-//! batch once as it arrives. A leader then only cites batches. `docs/protocol/lanes.md` has the rules, P1 to P7.
+//! batch once as it arrives. A leader then only cites batches. `docs/protocol/lanes.md` has the rules, P1 to P8.
 //!
 //! [`Lanes`] is one validator's part in that, as a machine that owns no socket, thread or clock. It shares only immutable
 //! data with the replica, so a node runs it apart from the thread that votes.
@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `bounds`, `packers` | What a lane may carry (P5), and who has one (P1) |
 //! | `shard`, `message`, `interface`, `work` | What passes between validators, to the host, and to its workers |
-//! | `survey` | How far and how quick each packer is |
+//! | `survey`, `lag` | How far and how quick each packer is, and how slow this validator is |
 //! | `courier` | Getting this node's clients' transfers into a lane (P2) |
 //! | `packer` | This validator's own lane, if it has one (P3, P4) |
 //! | `gathering` | Everybody's lanes: relaying, gathering, checking and repairing batches (P4, P6, P7) |
@@ -22,6 +22,7 @@ mod context;
 mod courier;
 mod gathering;
 mod interface;
+mod lag;
 mod machine;
 mod message;
 mod packer;

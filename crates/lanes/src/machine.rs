@@ -95,6 +95,7 @@ impl Seated {
             roomy: Height(0),
             full: None,
             is_crowded: false,
+            is_slow: false,
             life: secrets.random(),
             report: Report::default(),
             outputs: Vec::new(),
@@ -120,7 +121,8 @@ impl Seated {
         let due = self.deadline().max(self.cx.now);
         self.cx.now = now;
         if now > due + 1 {
-            self.survey.on_lateness(now.since(due), now);
+            self.survey.lag.on_pause(now.since(due), now);
+            self.survey.compare_lags(&self.cx);
         }
         match input {
             Input::Tick | Input::View(None) => {}
@@ -141,8 +143,8 @@ impl Seated {
                 self.packer.iter_mut().for_each(|packer| packer.on_paid(&self.cx, &transfers));
             }
             Input::Blame(packers) => self.survey.blame(&self.cx, packers.iter(), Fault::Unpaid),
-            Input::Want { batches, leader } => {
-                if !self.gathering.want(&self.cx, &batches, leader) {
+            Input::Want { batches, leader, is_next } => {
+                if !self.gathering.want(&self.cx, &batches, leader, is_next) {
                     self.survey.hasten(&self.cx);
                 }
             }
@@ -178,6 +180,8 @@ impl Seated {
             _ => {}
         }
         if before.height != cx.view.height {
+            self.survey.lag.on_final(cx, self.gathering.overdue_ms(cx));
+            self.survey.compare_lags(cx);
             self.gathering.on_final(cx);
             self.courier.on_final(cx);
             self.packer.iter_mut().for_each(|packer| packer.on_final(cx));
@@ -254,14 +258,17 @@ impl Seated {
     }
 
     fn report(&mut self) {
+        let is_slow = self.survey.lag.is_slow();
+        let has_turned = std::mem::replace(&mut self.cx.is_slow, is_slow) != is_slow;
         let Report { held, gone, packed, .. } = &self.cx.report;
         let is_held_up = self.courier.is_held_up(&self.cx);
-        if held.len() + gone.len() + packed.len() > 0 || self.cx.is_crowded != is_held_up {
+        if has_turned || held.len() + gone.len() + packed.len() > 0 || self.cx.is_crowded != is_held_up {
             let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
             let is_crowded = is_crowded || is_held_up;
             let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
-            if held.len() + gone.len() + packed.len() > 0 || has_changed {
-                let report = Report { is_crowded, is_lagging, ..std::mem::take(&mut self.cx.report) };
+            if has_turned || held.len() + gone.len() + packed.len() > 0 || has_changed {
+                let report =
+                    Report { is_crowded, is_lagging, is_slow, ..std::mem::take(&mut self.cx.report) };
                 self.cx.outputs.push(Output::Report(report));
             }
         }

@@ -6,6 +6,7 @@ use rand::RngExt;
 use tessel_protocol::{Time, ValidatorId};
 
 use crate::context::Context;
+use crate::lag::Lag;
 use crate::message::{Hello, Message, Welcome};
 
 const SAMPLES: usize = 8;
@@ -14,8 +15,6 @@ const RECENT_SAMPLES: usize = 3;
 const MOST_UNANSWERED: u32 = 3;
 /// The first greetings, and those to a packer that is not known, come so many times as often.
 const HASTE: u32 = 4;
-/// A validator's lag is its mean over about this long.
-const LAG_MS: f32 = 8_000.0;
 /// About what a parcel loses when it has no answer.
 const MISS_MS: f32 = 150.0;
 /// The slowest hundredth of parcels wait far longer than the mean.
@@ -80,6 +79,10 @@ impl Link {
         self.round_trips_ms.iter().rev().take(RECENT_SAMPLES).map(|&ms| ms.into())
     }
 
+    fn is_up(&self) -> bool {
+        !self.round_trips_ms.is_empty() && self.unanswered <= MOST_UNANSWERED
+    }
+
     /// How long an answer may take, but for the packing.
     pub fn patience_ms(&self) -> u64 {
         // Its cost goes by the least, so a packer must not gain time by one late answer.
@@ -92,7 +95,7 @@ impl Link {
     pub fn cost_ms(&self, now: Time) -> Option<u64> {
         let misses = self.missed.get(now) / (self.answered.get(now) + 2.0);
         let held_ms = (MISS_MS * misses + self.blamed_ms.get(now)) as u64;
-        let way_ms = self.recent().min().filter(|_| self.is_open && self.unanswered <= MOST_UNANSWERED)? / 2;
+        let way_ms = self.recent().min().filter(|_| self.is_open && self.is_up())? / 2;
         Some(way_ms + LAG_WEIGHT * u64::from(self.lag_ms) + held_ms)
     }
 
@@ -119,22 +122,25 @@ pub(crate) struct Survey {
     pub has_jumbo_paths: bool,
     greeted: Option<Time>,
     rounds: u32,
-    lag_ms: Fading<{ (LAG_MS * std::f32::consts::LN_2) as u32 }>,
+    pub lag: Lag,
 }
 
 impl Survey {
-    /// A timer has come so late. Whatever arrived meanwhile waited for half of that.
-    pub fn on_lateness(&mut self, late_ms: u64, now: Time) {
-        self.lag_ms.add((late_ms as f32).min(LAG_MS).powi(2) / 2.0 / LAG_MS, now);
+    /// Decides anew whether this validator is slow.
+    pub fn compare_lags(&mut self, cx: &Context) {
+        let others = self.links.iter().filter(|(packer, link)| **packer != cx.view.me && link.is_up());
+        let mut lags = Vec::from_iter(others.map(|(_, link)| link.lag_ms));
+        lags.sort_unstable();
+        self.lag.compare(lags.get(lags.len() / 2).copied(), cx.now);
     }
 
     pub fn lag_ms(&self, cx: &Context) -> u16 {
-        if cx.view.is_behind { u16::MAX } else { self.lag_ms.get(cx.now) as u16 }
+        self.lag.told_ms(cx)
     }
 
     /// What this validator's own pauses may add to a wait.
     pub fn own_pauses_ms(&self, cx: &Context) -> u64 {
-        LAG_WEIGHT * self.lag_ms.get(cx.now) as u64
+        LAG_WEIGHT * u64::from(self.lag.ms(cx.now))
     }
 
     /// Faults add up to twice the cost of the worst. In a crowd they say less.
@@ -161,6 +167,7 @@ impl Survey {
             return;
         }
         self.links.retain(|packer, _| cx.packers.near.contains(packer));
+        self.compare_lags(cx);
         let least = |(&packer, link): (_, &Link)| Some((packer, *link.round_trips_ms.iter().min()?));
         let (round_trips, lag_ms) = (Vec::from_iter(self.links.iter().filter_map(least)), self.lag_ms(cx));
         for packer in cx.packers.near.clone() {

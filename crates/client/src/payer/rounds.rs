@@ -13,7 +13,7 @@ use super::fees::{Extra, Offer};
 use super::lines::Call;
 use super::{Paid, PayError, Payer, Shared, is_cancellation, refusal};
 use crate::nodes::{Word, Worth};
-use crate::{Client, Error, Outcome, Problem};
+use crate::{BEHIND, Client, Error, Outcome, Problem};
 
 /// A transfer's last valid slot is a multiple of this, and at least this far ahead. So payers that are given one order
 /// at about one time sign the same transfer, which nodes need carry only once.
@@ -146,6 +146,7 @@ impl Payer {
                 Ok(Outcome::Finalized { .. }) => Worth::Conclusive,
                 Ok(Outcome::Pending) => Worth::Pending,
                 Ok(Outcome::Refused(_)) if adds(code).is_some() => Worth::Conclusive,
+                Ok(Outcome::Refused(_)) if code == BEHIND => Worth::NotYet,
                 // The round ends once each node has failed, since the next one dials them anew.
                 Ok(_) | Err(_) => Worth::Refusal,
             };

@@ -73,6 +73,7 @@ fn view(height: Height) -> Input {
         voters: None,
         is_leading: true,
         is_behind: false,
+        late_ms: 0,
     }))
 }
 

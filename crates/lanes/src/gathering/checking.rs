@@ -38,7 +38,7 @@ impl Checks {
         self.bytes += bytes;
     }
 
-    /// A leader has cited these, so they go before all others.
+    /// The next block cites these, so they go before all others.
     pub fn hurry(&mut self, cited: &[BatchId]) {
         self.is_awaited = true;
         let cited = foldhash::HashSet::from_iter(cited);
@@ -62,6 +62,11 @@ impl Checks {
 impl Gathering {
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.checks.oldest().is_some_and(|since| since + LAG <= cx.now)
+    }
+
+    /// How much longer than for company the oldest unchecked batch has waited.
+    pub fn overdue_ms(&self, cx: &Context) -> u64 {
+        self.checks.oldest().map_or(0, |since| cx.now.since(since + PATIENCE))
     }
 
     pub(super) fn check(&mut self, cx: &mut Context) {

@@ -97,8 +97,10 @@ fn held(place: &Place) -> u32 {
 
 impl Gathering {
     /// A leader has cited these. Says whether their lanes' keys are all known.
-    pub fn want(&mut self, cx: &Context, batches: &[BatchId], leader: ValidatorId) -> bool {
-        self.checks.hurry(batches);
+    pub fn want(&mut self, cx: &Context, batches: &[BatchId], leader: ValidatorId, is_next: bool) -> bool {
+        if is_next {
+            self.checks.hurry(batches);
+        }
         let (mut are_known, mut unheard_of) = (true, 0);
         for &id in batches.iter().filter(|id| cx.packers.near.contains(&id.packer)).take(MOST_CITED) {
             if self.lanes.get_mut(&id.packer).and_then(|lane| lane.run(id.run)).is_none() {

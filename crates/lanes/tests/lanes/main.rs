@@ -2,5 +2,6 @@
 
 mod carrying;
 mod hostile;
+mod lagging;
 mod net;
 mod spreading;

@@ -1,9 +1,9 @@
 //! Validators whose messages take a step each, and whose jobs take no time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tessel_lanes::{BatchId, Held, Input, Lanes, Message, Output, Parcel, View, packers};
+use tessel_lanes::{BatchId, Held, Input, Job, Lanes, Message, Output, Parcel, View, packers};
 use tessel_ledger::{Draft, Entry, Pool, State};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
@@ -27,6 +27,12 @@ pub struct Net {
     pub held: Vec<Vec<Held>>,
     /// What each has reported as whole, and neither as held nor as gone.
     pub unchecked: BTreeSet<(ValidatorId, BatchId)>,
+    /// Those that last reported themselves as slow.
+    pub slow: BTreeSet<ValidatorId>,
+    /// These report each final block half a second late.
+    pub late: BTreeSet<ValidatorId>,
+    /// This one's jobs wait here.
+    pub stalled: Option<(ValidatorId, VecDeque<Job>)>,
 }
 
 impl Net {
@@ -43,8 +49,20 @@ impl Net {
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();
         let lanes = (0..validators).map(|number| Lanes::new([number as u8; 32])).collect();
         let held = vec![Vec::new(); validators.into()];
-        let (mail, unchecked) = Default::default();
-        let mut net = Self { chain, state, height: Height(0), lanes, now: Time(0), mail, held, unchecked };
+        let (mail, unchecked, slow, late, stalled) = Default::default();
+        let mut net = Self {
+            chain,
+            state,
+            height: Height(0),
+            lanes,
+            now: Time(0),
+            mail,
+            held,
+            unchecked,
+            slow,
+            late,
+            stalled,
+        };
         net.show();
         net.run(3_000, |_| true);
         net
@@ -54,7 +72,9 @@ impl Net {
         for me in self.chain.clone().validators() {
             let (chain, state, height) = (self.chain.clone(), self.state.clone(), self.height);
             let (closed, head, voters, is_leading, is_behind) = (Slot(0), height, None, false, false);
-            let view = View { chain, me, state, height, closed, head, voters, is_leading, is_behind };
+            let late_ms = if self.late.contains(&me) { 500 } else { 0 };
+            let view =
+                View { chain, me, state, height, closed, head, voters, is_leading, is_behind, late_ms };
             self.handle(me, Input::View(Some(view)));
         }
     }
@@ -143,7 +163,7 @@ impl Net {
         }
     }
 
-    fn handle(&mut self, me: ValidatorId, input: Input) {
+    pub fn handle(&mut self, me: ValidatorId, input: Input) {
         let mut outputs = Vec::new();
         self.lanes[me.index()].handle(self.now, input, &mut outputs);
         for output in outputs {
@@ -151,8 +171,12 @@ impl Net {
                 Output::Send { to, message } => {
                     to.into_iter().for_each(|to| self.post(me, to, message.clone()))
                 }
-                Output::Work(job) => self.handle(me, Input::Done(job.run())),
+                Output::Work(job) => match self.stalled.as_mut().filter(|it| it.0 == me) {
+                    Some((_, jobs)) => jobs.push_back(job),
+                    None => self.handle(me, Input::Done(job.run())),
+                },
                 Output::Report(report) => {
+                    _ = if report.is_slow { self.slow.insert(me) } else { self.slow.remove(&me) };
                     self.unchecked.extend(report.whole.iter().map(|&id| (me, id)));
                     for id in report.held.iter().map(|held| held.id).chain(report.gone) {
                         self.unchecked.remove(&(me, id));

@@ -185,13 +185,16 @@ impl Lanes {
             }
             Output::Work(job) => {
                 let lanes = Arc::downgrade(self);
-                (self.spawn)(Box::new(move || {
-                    let done = job.run();
-                    if let Some(lanes) = lanes.upgrade() {
-                        lanes.waiting.lock().inputs.push_back(Input::Done(done));
-                        lanes.drive();
-                    }
-                }));
+                (self.spawn)(
+                    job.is_packing(),
+                    Box::new(move || {
+                        let done = job.run();
+                        if let Some(lanes) = lanes.upgrade() {
+                            lanes.waiting.lock().inputs.push_back(Input::Done(done));
+                            lanes.drive();
+                        }
+                    }),
+                );
             }
             Output::Report(report) => self.core.push_own(tessel_replica::Input::Lanes(report)),
         }

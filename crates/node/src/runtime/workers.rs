@@ -16,13 +16,13 @@ use crate::cpu::give_way;
 const NICE: u8 = 2;
 /// A node that is behind has no votes to put first, and its jobs would only give way to other programs.
 const BEHIND_NICE: u8 = 0;
-/// A coming leader has one round to check all that it is sent, and its block lacks the rest.
+/// Every transfer of a lane waits for its packer's checks.
 const SIGNATURES_NICE: u8 = 1;
 /// Batches are checked all the time, and a block that waits for its worker holds the round up.
 const CHECKER_NICE: u8 = 4;
 
 type Task = Box<dyn FnOnce() + Send>;
-pub(super) type Spawn = Box<dyn Fn(Task) + Send + Sync>;
+pub(super) type Spawn = Box<dyn Fn(bool, Task) + Send + Sync>;
 
 /// Dropping them abandons the jobs that have not begun.
 pub(super) struct Workers {
@@ -71,10 +71,10 @@ impl Workers {
         Threads::new(self.level.round.threads.len())
     }
 
-    /// For the jobs of the lanes' machine.
+    /// For the jobs of the lanes' machine, each with whether it packs.
     pub fn checkers(&self) -> Spawn {
-        let shared = Arc::clone(&self.checkers.shared);
-        Box::new(move |task| shared.push(task))
+        let crews = [&self.checkers, &self.transfers].map(|crew| Arc::clone(&crew.shared));
+        Box::new(move |is_packing, task| crews[usize::from(is_packing)].push(task))
     }
 
     pub fn push(&self, lane: Lane, is_behind: bool, task: impl FnOnce() + Send + 'static) {

@@ -22,8 +22,9 @@ mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tessel_protocol::{Header, Height, Slot, ValidatorId, bls};
+use tessel_protocol::{Header, Height, Slot, Time, ValidatorId, bls};
 use tessel_store::Heights;
 
 use self::census::Census;
@@ -47,6 +48,9 @@ use crate::work::{Inspected, Inspection, Origin, Task};
 
 /// With one request each, 360 kB of what it should hold are on their way to a validator.
 const MOST_JOBS: usize = 16;
+/// A node that is pressed rests for so long after each so many bytes of a body. Smaller bodies are hardly any work.
+const PRESSED_REST: Duration = Duration::from_millis(250);
+const PRESSED_BYTES: u32 = 25_000;
 /// Half of what a follower's link takes.
 const MOST_FOLLOWER_JOBS: usize = 8;
 /// No job begins while the others have bodies of this size. One write may have to take them all, and votes wait for the disk.
@@ -71,6 +75,8 @@ pub struct History {
     counted: Option<Era>,
     status: Arc<HistoryStatus>,
     has_upstreams: bool,
+    /// When the last body was begun, and how long a node that is pressed rests after it.
+    last_fetch: (Time, Duration),
 }
 
 /// One block on its way.
@@ -102,6 +108,7 @@ impl History {
             counted: None,
             status,
             has_upstreams: upstreams > 0,
+            last_fetch: Default::default(),
         }
     }
 
@@ -117,8 +124,8 @@ impl History {
         Arc::clone(&self.status)
     }
 
-    /// It has no deadline of its own, and relies on a few reviews in each slot.
-    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+    /// It has no deadline of its own, and relies on a few reviews in each slot. A node that `is_pressed` can barely follow the chain.
+    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, is_pressed: bool) -> Step {
         if self.turn.replace(cx.turn()) != Some(cx.turn()) {
             self.visit_eras(cx, blocks)?;
         }
@@ -129,7 +136,10 @@ impl History {
         self.run_errands(cx, blocks)?;
         // The link and the workers are for catching up first.
         if blocks.anchor().height() <= blocks.root().height() + cx.limits.near_blocks {
-            while self.has_room(cx, false) && self.fetch_next(cx, blocks)? {}
+            while (!is_pressed || cx.now.distance_to(self.last_fetch.0) >= self.last_fetch.1)
+                && self.has_room(cx, false)
+                && self.fetch_next(cx, blocks)?
+            {}
         }
         Ok(())
     }
@@ -176,6 +186,7 @@ impl History {
         is_errand: bool,
     ) -> Result<bool, Fault> {
         let Some(header) = blocks.store().final_header(height)? else { return Ok(false) };
+        self.last_fetch = (cx.now, PRESSED_REST * (header.body.bytes / PRESSED_BYTES));
         let fetch = Some(Fetch::start(cx, peer, &header, self.window.width()));
         self.jobs.insert(height, Job { header: header.into(), fetch, is_errand });
         Ok(true)

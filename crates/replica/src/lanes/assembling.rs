@@ -31,7 +31,10 @@ pub struct Assembling {
 
 struct Outlined {
     outline: Outline,
+    leader: ValidatorId,
     is_leaders: bool,
+    /// Its parent is executed, and the lanes have been told so.
+    is_next: bool,
     patient_until: Time,
     /// From when its parent was executed.
     checks: Option<Checks>,
@@ -81,16 +84,25 @@ impl Assembling {
             && round > blocks.root().checkpoint.round
         {
             let batches = Vec::from_iter(cx.shelf.lacks(&outline.batches));
+            let is_next = blocks.state_at(outline.parent).is_some();
             if !batches.is_empty() {
                 if is_leaders && round >= present {
                     cx.notify(Notice::Lacking(batches.clone()));
                 }
-                cx.notify(Notice::ForLanes(Input::Want { batches, leader }));
+                cx.notify(Notice::ForLanes(Input::Want { batches, leader, is_next }));
             }
             let (outline, patient_until) = (outline.clone(), cx.now + cx.chain.duration_of(PATIENCE));
             self.rounds.insert(
                 round,
-                Outlined { outline, is_leaders, patient_until, checks: None, progress: Progress::Waiting },
+                Outlined {
+                    outline,
+                    leader,
+                    is_leaders,
+                    is_next,
+                    patient_until,
+                    checks: None,
+                    progress: Progress::Waiting,
+                },
             );
             cx.notify(Notice::Changed);
         }
@@ -153,7 +165,9 @@ impl Assembling {
         let (present, root) = (blocks.round(), blocks.root().checkpoint.round);
         let is_needed = |round| blocks.of_round(round).any(|it| is_wanted(it) && blocks.is_certified(it));
         self.rounds.retain(|&round, _| round > root && (round + KEPT_ROUNDS >= present || is_needed(round)));
-        for (&round, Outlined { outline, checks, progress, .. }) in &mut self.rounds {
+        for (&round, Outlined { outline, leader, is_next: was_next, checks, progress, .. }) in
+            &mut self.rounds
+        {
             let of_round = || blocks.of_round(round).filter(|block| outline.suits(&block.header));
             let block = of_round().max_by_key(|block| blocks.is_certified(block));
             match (&*progress, block) {
@@ -170,6 +184,12 @@ impl Assembling {
                     let is_due = (present..=present + 1).contains(&round)
                         || block.is_some_and(|it| blocks.is_certified(it));
                     let is_next = blocks.state_at(outline.parent).is_some();
+                    if is_next && !std::mem::replace(was_next, true) {
+                        let (batches, leader) = (Vec::from_iter(cx.shelf.lacks(&outline.batches)), *leader);
+                        if !batches.is_empty() {
+                            cx.notify(Notice::ForLanes(Input::Want { batches, leader, is_next }));
+                        }
+                    }
                     if let Some(lacking) = is_next.then(|| cx.shelf.lacks(&outline.batches).count())
                         && checks.is_none_or(|it| lacking < it.lacking)
                     {

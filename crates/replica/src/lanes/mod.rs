@@ -9,7 +9,7 @@ mod assembling;
 
 use rand::RngExt;
 use tessel_consensus::Consensus;
-use tessel_lanes::{Input, Lanes, View};
+use tessel_lanes::{Input, Lanes, Report, View};
 use tessel_protocol::{Height, Time, ValidatorId};
 
 pub use self::assembling::Assembling;
@@ -25,6 +25,7 @@ pub struct LaneLink {
     machine: Option<Lanes>,
     is_apart: bool,
     told: Option<Told>,
+    is_slow: bool,
 }
 
 /// All of a view that can change.
@@ -40,7 +41,7 @@ struct Told {
 
 impl LaneLink {
     pub fn new(is_apart: bool) -> Self {
-        Self { machine: None, is_apart, told: None }
+        Self { machine: None, is_apart, told: None, is_slow: false }
     }
 
     pub fn is_on(&self) -> bool {
@@ -49,6 +50,15 @@ impl LaneLink {
 
     pub fn is_behind(&self) -> bool {
         self.told.is_some_and(|told| told.is_behind)
+    }
+
+    /// Whether this validator has lately held things up far more than others do.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub fn on_report(&mut self, report: &Report) {
+        self.is_slow = report.is_slow;
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -62,7 +72,14 @@ impl LaneLink {
     }
 
     /// Tells the lanes of the chain, if that has moved. A follower has no `rules`.
-    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, rules: Option<&Consensus>, is_serving: bool) {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        rules: Option<&Consensus>,
+        is_serving: bool,
+        late_ms: u64,
+    ) {
         let (head, justified) = (blocks.head(), blocks.certificates().best().justified.as_ref());
         let seat = rules.zip(cx.peers.me()).filter(|_| !blocks.is_halted());
         let told = seat.map(|(rules, me)| Told {
@@ -84,9 +101,10 @@ impl LaneLink {
                 head,
                 is_leading,
                 is_behind,
+                late_ms,
             });
             if self.told.map(|it| it.me) != told.map(|it| it.me) {
-                cx.shelf = Default::default();
+                (cx.shelf, self.is_slow) = Default::default();
             }
             self.told = told.or(self.told);
             self.tell(cx, Input::View(view));
