@@ -107,6 +107,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md)
 - [Tests that changed with upgrades](changed-tests/upgrades.md)
 - [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md)
+- [Two tests of starved hosts that rested on one seed](changed-tests/starved-by-luck.md)
 - [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md)
 - [Tests that changed when lanes became the only path](changed-tests/one-path.md)
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
@@ -428,6 +429,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
+| [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
 
@@ -1089,4 +1091,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1497](520-a-second-reading-of-the-lanes.md) | A transfer that was handed over twice went round until it was spent | Fixed |
 | [B1498](520-a-second-reading-of-the-lanes.md) | One validator can have every transfer spread in every lane | Open |
 | [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
+| [B1530](545-a-validator-that-knows-it-is-slow.md) | A lagging validator checked the newest block's batches first, and never got to the next one's | Fixed |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |

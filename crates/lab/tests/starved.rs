@@ -22,9 +22,9 @@ fn starved(fields: Value) -> Scenario {
 }
 
 /// Also returns when the load began.
-fn run(scenario: &Scenario, see: impl FnMut(Time, ValidatorId, &Output)) -> (Report, Time) {
+fn run(scenario: &Scenario, seed: u64, see: impl FnMut(Time, ValidatorId, &Output)) -> (Report, Time) {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
-    let mut simulation = Simulation::new(scenario, SEED, &funds, None).unwrap();
+    let mut simulation = Simulation::new(scenario, seed, &funds, None).unwrap();
     simulation.listen(see);
     simulation.run_until(scenario.end_ms());
     let run = simulation.finish().unwrap();
@@ -32,10 +32,10 @@ fn run(scenario: &Scenario, see: impl FnMut(Time, ValidatorId, &Output)) -> (Rep
 }
 
 /// Whether finality stopped for over five slots, and how many rounds were skipped after the last final block.
-fn stall(per_second: u32) -> (bool, u32) {
+fn stall(per_second: u32, seed: u64) -> (bool, u32) {
     let scenario = starved(json!({"slowdown": 320, "load": {"per_second": per_second, "wallets": 3000}}));
     let (mut reported, mut skipped) = (0, 0);
-    let (report, _) = run(&scenario, |_, _, output| match output {
+    let (report, _) = run(&scenario, seed, |_, _, output| match output {
         Output::Event(Event::Reported { checkpoint, .. }) => reported = reported.max(checkpoint.round.0),
         Output::Event(Event::AcceptedSkip { round, .. }) => skipped = skipped.max(round.0),
         _ => {}
@@ -43,21 +43,22 @@ fn stall(per_second: u32) -> (bool, u32) {
     (report.violations.iter().any(|it| it.promise == Promise::Recovery), skipped.saturating_sub(reported))
 }
 
-/// Their leaders were skipped until finality stopped, while each had to take in every transfer of its block.
+/// Live leaders are skipped until finality stops, on about half of all seeds. Before lanes it was on all.
 #[test]
-fn b828_starved_hosts_keep_finalizing_under_a_load_that_one_core_could_not_take_in() {
-    assert_eq!(stall(5), (false, 0));
-    assert!(matches!(stall(100), (false, ..5)));
+fn known_b828_starved_hosts_keep_finalizing_under_a_light_load_and_only_by_luck_under_a_heavy_one() {
+    (1..=4).for_each(|seed| assert_eq!(stall(5, seed), (false, 0), "{seed}"));
+    let sound = (1..=12).filter(|&seed| matches!(stall(100, seed), (false, ..5))).count();
+    assert!((1..12).contains(&sound), "{sound} of 12");
 }
 
 /// The longest that a validator which has restarted takes to tell a client `catching_up`.
-fn longest_hold_ms(slowdown: u16, per_second: u32) -> u64 {
+fn longest_hold_ms(slowdown: u16, per_second: u32, seed: u64) -> Option<u64> {
     const RESTART_S: u32 = 60;
     let faults = json!([{"at_s": 4, "do": "kill", "validators": [0]}, {"at_s": RESTART_S, "do": "restart", "validators": [0]}]);
     let scenario = starved(json!({"slowdown": slowdown, "duration_s": RESTART_S + 20, "faults": faults,
         "load": {"per_second": per_second, "wallets": 3000}}));
     let mut refused = BTreeMap::new();
-    let (_, start) = run(&scenario, |at, by, output| {
+    let (_, start) = run(&scenario, seed, |at, by, output| {
         if let Output::Admitted { ticket, results, .. } = output
             && (by, &results[..]) == (ValidatorId(0), &[Err(Refusal::CatchingUp)][..])
         {
@@ -65,20 +66,18 @@ fn longest_hold_ms(slowdown: u16, per_second: u32) -> u64 {
         }
     });
     let rows = (0..)
-        .zip(scenario.rows(SEED))
+        .zip(scenario.rows(seed))
         .filter(|(_, row)| row.node == ValidatorId(0) && row.at_ms > RESTART_S * 1000);
-    rows.filter_map(|(number, row)| Some(refused.get(&number)?.since(start + u64::from(row.at_ms))))
-        .max()
-        .expect("none was held")
+    rows.filter_map(|(number, row)| Some(refused.get(&number)?.since(start + u64::from(row.at_ms)))).max()
 }
 
 /// The black box allows a slot and two seconds.
 #[test]
 fn known_b1030_a_node_that_catches_up_on_a_full_core_holds_a_transfer_for_well_over_a_slot() {
-    let [with_room, full] = [(32, 500), (800, 20)].map(|(slowdown, load)| longest_hold_ms(slowdown, load));
+    let with_room = longest_hold_ms(32, 500, SEED).expect("none was held");
     assert!((4_000..4_500).contains(&with_room), "{with_room} ms");
     assert!(
-        full > 6_000,
+        (1..=8).any(|seed| longest_hold_ms(800, 20, seed) > Some(6_000)),
         "B1030 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
@@ -89,7 +88,7 @@ fn paid_and_forwarded(traffic: &str) -> (usize, usize) {
     let scenario = starved(json!({"validators": 4, "duration_s": 30, "drain_s": 1, "slowdown": 4,
         "transfer_ns": 100_000, "load": load}));
     let mut forwarded = 0;
-    let (report, _) = run(&scenario, |_, _, output| {
+    let (report, _) = run(&scenario, SEED, |_, _, output| {
         if let Output::Send { message, .. } = output
             && let Message::Lane(tessel_lanes::Message::Parcel(parcel)) = &**message
         {
@@ -116,7 +115,7 @@ fn b1130_in_an_overload_no_refusal_for_want_of_funds_is_wrong() {
     let scenario =
         starved(json!({"slowdown": 64, "transfer_ns": 1, "load": {"per_second": 2500, "wallets": 3000}}));
     let mut refusals = 0;
-    let (report, _) = run(&scenario, |_, _, output| {
+    let (report, _) = run(&scenario, SEED, |_, _, output| {
         if let Output::Admitted { results, .. } = output {
             refusals += results.iter().filter(|&&it| it == Err(Refusal::InsufficientFunds)).count();
         }
