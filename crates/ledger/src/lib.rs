@@ -18,6 +18,7 @@ mod draft;
 mod escrow;
 mod excerpt;
 mod loading;
+mod payers;
 mod pool;
 mod prefetch;
 mod refusal;

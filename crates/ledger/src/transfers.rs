@@ -7,6 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 use tessel_protocol::{AccountNumber, ChainId, Hash, Serial, Slot, Transfer, TransferId, merkle};
 
 use crate::compact::{Compact, Nonces, split_stamp, write_number};
+use crate::payers::Payers;
 use crate::{Addresses, InvalidBlock};
 
 pub struct Transfers {
@@ -19,8 +20,9 @@ pub struct Transfers {
     /// Each transfer's, in the same order. A wage's is the number of no account.
     pub(crate) senders: Arc<[AccountNumber]>,
     tree: merkle::Tree,
-    /// Positions, by the first bytes of their ids. Made on first use, since a vote does not wait for it.
+    /// Positions, by the first bytes of their ids. These two are made on first use, since no vote waits for them.
     by_id: OnceLock<Vec<u64>>,
+    payers: OnceLock<Arc<Payers>>,
 }
 
 impl Transfers {
@@ -34,7 +36,8 @@ impl Transfers {
     ) -> Self {
         list.shrink_to_fit();
         let tree = merkle::Tree::new(merkle::leaves(&Vec::from_iter(ids.iter().map(|id| id.0))));
-        Self { slot, stamp, bytes, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
+        let (by_id, payers) = Default::default();
+        Self { slot, stamp, bytes, list, ids, senders: senders.into(), tree, by_id, payers }
     }
 
     /// The slot of the block, without which its body cannot be read.
@@ -71,15 +74,27 @@ impl Transfers {
         &self.ids
     }
 
-    pub fn position(&self, id: &TransferId) -> Option<u32> {
-        let entry = |id: &TransferId, position: u32| {
-            u64::from(u32::from_le_bytes(id.0.as_chunks().0[0])) << 32 | u64::from(position)
-        };
-        let by_id = self.by_id.get_or_init(|| {
+    /// Does now what a [`Pool`](crate::Pool) would have to do for each transfer when the block is final.
+    pub fn prepare(&self) {
+        self.by_id();
+        self.payers();
+    }
+
+    pub(crate) fn payers(&self) -> &Arc<Payers> {
+        let fees = || self.list.iter().map(|transfer| transfer.fee);
+        self.payers.get_or_init(|| Payers::new(self.senders.iter().copied().zip(fees())).into())
+    }
+
+    fn by_id(&self) -> &[u64] {
+        self.by_id.get_or_init(|| {
             let mut entries = Vec::from_iter(self.ids.iter().zip(0..).map(|(id, place)| entry(id, place)));
             entries.sort_unstable();
             entries
-        });
+        })
+    }
+
+    pub fn position(&self, id: &TransferId) -> Option<u32> {
+        let by_id = self.by_id();
         let alike = &by_id[by_id.partition_point(|&it| it < entry(id, 0))..];
         let mut positions = alike.iter().take_while(|&&it| it <= entry(id, u32::MAX)).map(|&it| it as u32);
         positions.find(|&position| self.ids[position as usize] == *id)
@@ -128,6 +143,10 @@ impl Transfers {
             .then(|| Self::new(slot, split_stamp(body).0, body.len(), list, ids, numbers))
             .ok_or(InvalidBlock::Malformed)
     }
+}
+
+fn entry(id: &TransferId, position: u32) -> u64 {
+    u64::from(u32::from_le_bytes(id.0.as_chunks().0[0])) << 32 | u64::from(position)
 }
 
 impl fmt::Debug for Transfers {

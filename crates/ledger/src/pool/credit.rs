@@ -5,26 +5,18 @@
 //! has lately paid for. A transfer within that is *earned*. Credit is read from final blocks, so a
 //! node knows a busy wallet that it has never met, and all wallets together have no more than blocks can hold.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use tessel_protocol::{AccountNumber, Transfer};
 
 use super::{Key, Pool};
-use crate::Transfers;
+use crate::payers::Payers;
 
 /// What a sender has lately paid in final blocks.
-#[derive(Clone, Copy)]
-pub(super) struct Credit {
-    transfers: u32,
-    pub least_fee: u64,
-}
+pub(super) type Credit = crate::payers::Paid;
 
 impl Credit {
-    const NONE: Self = Self { transfers: 0, least_fee: u64::MAX };
-
-    fn and(self, other: Self) -> Self {
-        Self { transfers: self.transfers + other.transfers, least_fee: self.least_fee.min(other.least_fee) }
-    }
-
     /// Twice, so that a wallet which starts, or speeds up, is believed in step with what it pays.
     pub fn nonces(self) -> u64 {
         2 * u64::from(self.transfers)
@@ -39,26 +31,44 @@ impl Credit {
 /// The senders of the latest slot's final blocks, and of the one before.
 #[derive(Default)]
 pub(super) struct Credits {
-    latest: HashMap<AccountNumber, Credit>,
-    previous: HashMap<AccountNumber, Credit>,
+    latest: OfSlot,
+    previous: OfSlot,
+}
+
+#[derive(Default)]
+struct OfSlot {
+    merged: HashMap<AccountNumber, Credit>,
+    apart: Vec<Arc<Payers>>,
 }
 
 impl Credits {
     pub fn next_slot(&mut self) {
         std::mem::swap(&mut self.previous, &mut self.latest);
-        self.latest.clear();
+        self.latest.merged.clear();
+        self.latest.apart.clear();
     }
 
-    pub fn paid(&mut self, transfers: &Transfers) {
-        for (&sender, &Transfer { fee, .. }) in transfers.senders.iter().zip(transfers.list()) {
-            let credit = self.latest.entry(sender).or_insert(Credit::NONE);
-            *credit = credit.and(Credit { transfers: 1, least_fee: fee });
+    /// A pool with few `senders` looks for each in every block, which is less work than to merge the blocks.
+    pub fn paid(&mut self, payers: &Arc<Payers>, senders: usize) {
+        if payers.by_sender.is_empty() {
+            return;
+        }
+        self.latest.apart.push(Arc::clone(payers));
+        if senders * (self.latest.apart.len() + self.previous.apart.len()) > payers.by_sender.len() {
+            for OfSlot { merged, apart } in [&mut self.latest, &mut self.previous] {
+                for (&sender, &paid) in apart.iter().flat_map(|payers| &payers.by_sender) {
+                    merged.entry(sender).and_modify(|credit| *credit = credit.and(paid)).or_insert(paid);
+                }
+                apart.clear();
+            }
         }
     }
 
     pub fn of(&self, sender: AccountNumber) -> Credit {
-        let slots = [&self.latest, &self.previous].into_iter().filter_map(|paid| paid.get(&sender).copied());
-        slots.fold(Credit::NONE, Credit::and)
+        let tables = [&self.latest, &self.previous]
+            .into_iter()
+            .flat_map(|slot| slot.apart.iter().map(|payers| &payers.by_sender).chain([&slot.merged]));
+        tables.filter_map(|paid| paid.get(&sender).copied()).fold(Credit::NONE, Credit::and)
     }
 }
 

@@ -13,7 +13,8 @@ use crate::Transfers;
 pub(super) struct Market {
     /// A slot whose bodies take this much is crowded. It is under three quarters, so that one lost beat of four hides nothing.
     crowded_bytes: usize,
-    fees: Vec<u64>,
+    /// Fees, each with how often it was paid. Each block's are sorted.
+    fees: Vec<(u64, usize)>,
     /// The length of that slot's bodies.
     bytes: usize,
     /// What it took to get into that slot, and the one before, if they were crowded.
@@ -39,11 +40,14 @@ impl Market {
 
     /// Outbids the cheapest tenth, so that a few which a proposer favoured do not set the price.
     pub fn paid(&mut self, transfers: &Transfers) {
-        self.fees.extend(transfers.list().iter().map(|transfer| transfer.fee));
+        self.fees.extend(&transfers.payers().fees);
         self.bytes += transfers.bytes;
-        let count = self.fees.len();
-        if self.bytes >= self.crowded_bytes && count > 0 {
-            self.latest = Some(self.fees.select_nth_unstable(count / 10).1.saturating_add(1));
+        if self.bytes >= self.crowded_bytes {
+            // This sort only merges runs.
+            self.fees.sort_by_key(|&(fee, _)| fee);
+            let (count, mut cheaper) = (self.fees.iter().map(|(_, times)| times).sum::<usize>(), 0);
+            let tenth = self.fees.iter().find(|(_, times)| (cheaper += times, cheaper > count / 10).1);
+            self.latest = tenth.map(|(fee, _)| fee.saturating_add(1));
         }
     }
 }

@@ -1,56 +1,71 @@
 //! What a final block does to the pool.
 
-use tessel_protocol::{AccountNumber, Slot, TransferId};
+use tessel_protocol::{AccountNumber, Serial, Slot, TransferId};
 
 use super::rank::{Means, Rank, Sender};
-use super::{Entries, Entry, Key, Pool, is_numbered};
-use crate::{Executed, Refusal, State};
+use super::{Entries, Key, Pool, is_numbered};
+use crate::{Executed, Refusal, State, Transfers};
 
 /// A sender is idle once the chain has gone on for the time of this many slots, and not changed its account.
 pub(super) const IDLE_SLOTS: u64 = 4;
+
+/// A pool that a block outnumbers by so much looks for its own transfers in the block. Any other goes through the block.
+const FEW_PART: usize = 4;
 
 impl Pool {
     /// The next block is final. Drops what it paid and what it made impossible, and returns the
     /// transfers that left unpaid. Several blocks may have one `slot`.
     pub fn settle(&mut self, slot: Slot, block: &Executed) -> Vec<(TransferId, Refusal)> {
         let is_new_slot = self.enter(slot);
+        let is_few = FEW_PART * self.len() < block.transfers.len();
         let mut own_fees = Vec::new();
-        for id in block.transfers.ids() {
-            if let Some(&key) = self.keys.get(id)
-                && let Some(entry) = self.take_out(key, Sender::pay)
-            {
-                own_fees.push(entry.signed.transfer.fee);
-            }
+        for key in self.paid_in(&block.transfers, is_few) {
+            own_fees.extend(self.take_out(key, Sender::pay).map(|entry| entry.signed.transfer.fee));
         }
         self.backlog.paid(&own_fees, block.transfers.len());
         self.market.paid(&block.transfers);
-        self.credits.paid(&block.transfers);
-        let recipients = block.transfers.list().iter().filter_map(|it| self.numbers.get(&it.to));
-        let mut touched = Vec::from_iter(block.transfers.senders.iter().chain(recipients).copied());
-        // Among many nodes, each holds the transfers of very few of a block's senders.
-        if self.senders.len() < touched.len() / 16 {
-            let held = foldhash::HashSet::from_iter(self.senders.keys().copied());
-            touched.retain(|number| held.contains(number));
-        }
-        touched.sort_unstable();
-        touched.dedup();
-        let paid = block.transfers.senders.iter().zip(block.transfers.list());
-        let rivals = paid
-            .filter(|&(sender, transfer)| is_numbered(transfer.nonce) && self.senders.contains_key(sender))
-            .flat_map(|(&sender, transfer)| self.entries.range(Key::rivals(sender, transfer.nonce)));
-        let mut dead = Vec::from_iter(rivals.map(|(&key, _)| (key, Refusal::NonceUsed)));
+        self.credits.paid(block.transfers.payers(), self.senders.len());
+        let (touched, rivals) = match is_few {
+            true => (Vec::from_iter(self.senders.keys().copied()), self.numbers_used_in(&block.state)),
+            false => self.touched_by(&block.transfers),
+        };
+        let mut dead = Vec::from_iter(rivals.into_iter().map(|key| (key, Refusal::NonceUsed)));
         dead.extend(self.move_to(block.state.clone(), is_new_slot, &touched, Refusal::NonceUsed));
         self.fail_all(dead)
     }
 
-    /// The same for a snapshot, which does not tell which transfer used a nonce.
+    /// Those that it holds, in the block's order.
+    fn paid_in(&self, block: &Transfers, is_few: bool) -> Vec<Key> {
+        let held = |id| self.keys.get(id).copied();
+        if !is_few {
+            return block.ids().iter().filter_map(held).collect();
+        }
+        let mut places = Vec::from_iter(self.entries.values().filter_map(|entry| block.position(&entry.id)));
+        places.sort_unstable();
+        places.into_iter().filter_map(|place| held(&block.ids()[place as usize])).collect()
+    }
+
+    /// The senders whose accounts a block has changed, in order, and the numbered transfers whose numbers it has used.
+    fn touched_by(&self, block: &Transfers) -> (Vec<AccountNumber>, Vec<Key>) {
+        let recipients = block.list().iter().filter_map(|it| self.numbers.get(&it.to));
+        let mut touched = Vec::from_iter(block.payers().by_sender.keys().chain(recipients).copied());
+        touched.sort_unstable();
+        touched.dedup();
+        let numbered = block.senders.iter().zip(block.list()).filter(|(_, it)| is_numbered(it.nonce));
+        let rivals = numbered.flat_map(|(&sender, it)| self.entries.range(Key::rivals(sender, it.nonce)));
+        (touched, rivals.map(|(&key, _)| key).collect())
+    }
+
+    fn numbers_used_in(&self, state: &State) -> Vec<Key> {
+        let is_used = |key: &Key| state.records().has_used(key.sender, Serial::of(key.nonce));
+        self.entries.keys().copied().filter(|key| is_numbered(key.nonce) && is_used(key)).collect()
+    }
+
+    /// The same as [`Self::settle`] for a snapshot, which does not tell which transfer used a nonce.
     pub fn skip_to(&mut self, slot: Slot, state: State) -> Vec<(TransferId, Refusal)> {
         self.enter(slot);
-        let is_used =
-            |entry: &Entry| state.check_settings(&self.chain, &entry.signed) == Err(Refusal::NonceUsed);
-        let used = self.entries.iter().filter(|(key, entry)| is_numbered(key.nonce) && is_used(entry));
         let unknown = Refusal::HistoryUnavailable;
-        let mut dead = Vec::from_iter(used.map(|(&key, _)| (key, unknown)));
+        let mut dead = Vec::from_iter(self.numbers_used_in(&state).into_iter().map(|key| (key, unknown)));
         dead.extend(self.move_to(state, true, &Vec::from_iter(self.senders.keys().copied()), unknown));
         self.fail_all(dead)
     }

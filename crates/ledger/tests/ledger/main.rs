@@ -9,5 +9,6 @@ mod fixture;
 mod orders;
 mod pool;
 mod release;
+mod settling;
 mod state;
 mod weak_keys;
