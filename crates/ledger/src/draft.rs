@@ -1,5 +1,6 @@
 //! Executing a block. Proposers and voters run the same code, so what one builds the other accepts.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,6 +22,8 @@ use crate::{Batch, InvalidBlock, PREFETCHED_TRANSFERS, Records, Refusal, State, 
 const BATCH_SIGNATURES: usize = 2_048;
 /// In smaller batches each signature costs so much more that another thread is no gain.
 const SIGNATURES_PER_THREAD: usize = 256;
+/// Fewer are hashed before another thread wakes.
+const TRANSFERS_PER_THREAD: usize = 500;
 
 /// A block being executed or built.
 #[derive(Clone)]
@@ -148,13 +151,25 @@ impl Draft {
 
     /// Hashes the transfers, and the state that they lead to.
     pub fn finish(self) -> Executed {
-        let Self { state, slot, stamp, bytes, list, ids, senders, .. } = self.hashed();
-        Executed { state, transfers: Arc::new(Transfers::new(slot, stamp, bytes, list, ids, senders)) }
+        self.finish_beside(|| ()).0
+    }
+
+    /// The same, and meanwhile a task of about the size of hashing the body.
+    pub fn finish_beside<T: Send>(mut self, task: impl FnOnce() -> T + Send) -> (Executed, T) {
+        let (list, ids, senders) = (take(&mut self.list), take(&mut self.ids), take(&mut self.senders));
+        let Self { slot, stamp, bytes, threads, .. } = self;
+        let count = list.len();
+        let (state, (transfers, done)) = threads.split(
+            TRANSFERS_PER_THREAD,
+            (3 * count, |threads| self.on(threads).hashed().state),
+            (count, |_| (Transfers::new(slot, stamp, bytes, list, ids, senders), task())),
+        );
+        (Executed { state, transfers: Arc::new(transfers) }, done)
     }
 
     /// Moves the changes so far into the state.
     fn hashed(mut self) -> Self {
-        let changes = std::mem::take(&mut self.touched).into_changes();
+        let changes = take(&mut self.touched).into_changes();
         self.opened.clear();
         self.state = self.state.with(&changes, self.records.clone(), self.burned, self.threads);
         self
@@ -183,7 +198,7 @@ impl Draft {
         let most = transfers.len() / MIN_BYTES;
         let threads = self.threads.for_items(most + SIGNATURES_PER_THREAD, SIGNATURES_PER_THREAD);
         let batches = most.div_ceil(BATCH_SIGNATURES).next_multiple_of((threads.count() - 1).max(1));
-        let known = std::mem::take(&mut self.checked);
+        let known = take(&mut self.checked);
         let checked = Checked::in_batches(&known);
         let check = |claims: Vec<_>| checked.or(&claims, &signed);
         let (executed, is_signed) = threads.check_beside(check, |hand_in| {
@@ -198,7 +213,7 @@ impl Draft {
                 let (Some(key), id) = self.execute(&compact, |transfer| Ok(transfer.id()))? else { continue };
                 let message = compact.nonce().map_or(id, |nonce| Serial::of(nonce).message(id));
                 if claims.len() == batch {
-                    hand_in(std::mem::take(&mut claims));
+                    hand_in(take(&mut claims));
                 }
                 claims.push((key, message, compact.signature));
             }
