@@ -132,8 +132,13 @@ export class Payer {
       requireTag: typeof tags_from === "number",
       spendingKey: spending_key ?? null,
     };
-    for (const [name] of named)
+    // A variable that is unset must not pass for the replacing of a stolen key.
+    if (named.length === 0) throw new TypeError("no setting is given: for no spending key, give null");
+    for (const [name, value] of named) {
       if (!(name in present)) throw new TypeError(`an account has no setting ${name}`);
+      if (name !== "spendingKey" && typeof value !== "boolean")
+        throw new TypeError(`${name} must be true or false`);
+    }
     ensure(
       !change.spendingKey || spelled(change.spendingKey) !== account,
       "that is the account's own key: for no other, give null",

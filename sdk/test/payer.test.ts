@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { AddressInfo, Socket } from "node:net";
 import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
 
@@ -103,6 +103,12 @@ describe("a payer", { concurrency: true }, () => {
     assert.deepEqual(await ordersOf(2), [1, 2]);
   });
 
+  test("B1562: refuses a change that names no setting, or gives a word for a switch", async () => {
+    const owner = new Payer(client, Wallet.dev(17));
+    for (const change of [{ spendingKey: undefined }, { requireTag: "false" }])
+      await assert.rejects(owner.set(change as any, { signal }), TypeError);
+  });
+
   test("takes the tag from an address, for an account that requires one", async () => {
     const [payer, shop] = [await payerOf(3), Wallet.dev(4)];
     await new Payer(client, shop).set({ requireTag: true }, { signal });
@@ -141,5 +147,25 @@ describe("a payer", { concurrency: true }, () => {
     await payer.pay({ order: 1, to, amount: "5" }, { signal });
     const { transfer } = await payer.set({ spendingKey: to }, { signal });
     assert.deepEqual([transfer.to, transfer.tag, refusals], [to, "3", []]);
+  });
+
+  test("B1561: dials again if a balancer has tied its connections to a node that lags", async (context) => {
+    await payerOf(16);
+    const lagging = new Set<Socket>();
+    let hasRefused = false;
+    const balancer = createServer(async (request, response) => {
+      const [body, path] = [await text(request), request.url!];
+      if (path.includes("/batch") && lagging.has(request.socket)) {
+        hasRefused = true;
+        return response.end(JSON.stringify({ transfers: [{ status: "refused", code: "no_orders" }] }));
+      }
+      const answer = await fetch(nodes[0] + path, body ? { method: "POST", body } : {});
+      return response.writeHead(answer.status).end(await answer.text());
+    }).on("connection", (socket) => hasRefused || lagging.add(socket));
+    await once(balancer.listen(0, "127.0.0.1"), "listening");
+    context.after(() => balancer.close().closeAllConnections());
+    const through = clientAt(`http://127.0.0.1:${(balancer.address() as AddressInfo).port}`);
+    await new Payer(through, Wallet.dev(16)).pay({ order: 1, to, amount: "5" }, { signal });
+    assert.deepEqual([hasRefused, await ordersOf(16)], [true, [1]]);
   });
 });

@@ -8,8 +8,10 @@ import { type ClientRequestArgs, Agent as HttpAgent } from "node:http";
 import { Agent as HttpsAgent } from "node:https";
 import { type Socket, connect } from "node:net";
 import type { Duplex } from "node:stream";
+import { urlToHttpOptions } from "node:url";
 
 import { lookup } from "./names.js";
+import type { HangUp } from "./primitives.js";
 
 const HEAD_START_MS = 250;
 /** As Node.js's own agents have them. */
@@ -65,6 +67,9 @@ async function firstToAnswer({
   }
 }
 
+/** The connections that are closed once their present request is over. */
+const retired = new WeakSet<Duplex>();
+
 function racing<Agent extends HttpAgent>(
   agent: Agent,
   wrap: (socket: Socket, options: object) => Duplex,
@@ -76,10 +81,21 @@ function racing<Agent extends HttpAgent>(
     void firstToAnswer(options)
       .then((socket) => wrap(socket, options))
       .then((stream) => done(null, stream), done);
-  return Object.assign(agent, { createConnection });
+  const keep = agent.keepSocketAlive.bind(agent);
+  const keepSocketAlive = (socket: Duplex) => !retired.has(socket) && keep(socket);
+  return Object.assign(agent, { createConnection, keepSocketAlive });
 }
 
 export const plainAgent = racing(new HttpAgent(POOLING), (socket) => socket);
 export const secureAgent: HttpsAgent = racing(new HttpsAgent(POOLING), (socket, options) =>
   (HttpsAgent.prototype as any).createConnection.call(secureAgent, { ...options, socket }),
 );
+
+export const hangUp: HangUp = (url) => {
+  const [agent, usual] = url.protocol === "https:" ? [secureAgent, 443] : [plainAgent, 80];
+  const start = `${urlToHttpOptions(url).hostname}:${url.port || usual}:`;
+  const to = (pools: HttpAgent["sockets"]) =>
+    Object.entries(pools).flatMap(([name, sockets = []]) => (name.startsWith(start) ? sockets : []));
+  for (const socket of to(agent.sockets)) retired.add(socket);
+  for (const socket of to(agent.freeSockets)) socket.destroy();
+};

@@ -10,6 +10,8 @@ import { type Calling, plainAgent, secureAgent } from "./agents.js";
 import type { Answer, Exchange } from "./primitives.js";
 import { proxyFor } from "./proxy.js";
 
+export { hangUp } from "./agents.js";
+
 const STALE: (string | undefined)[] = ["ECONNRESET", "EPIPE"];
 
 /** It undoes no compression. */

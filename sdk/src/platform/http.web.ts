@@ -1,6 +1,6 @@
 // One HTTP request, from a browser.
 
-import type { Exchange } from "./primitives.js";
+import type { Exchange, HangUp } from "./primitives.js";
 
 /** Not every browser can iterate a stream. */
 async function* chunksOf(body: ReadableStream<Uint8Array> | null): AsyncGenerator<Uint8Array> {
@@ -23,3 +23,6 @@ export const exchange: Exchange = async (url, headers, json, read, signal) => {
   });
   return { status, reason: "", text: await read(chunksOf(body)) };
 };
+
+/** A page has no say in which connection is used. */
+export const hangUp: HangUp = () => {};

@@ -48,3 +48,6 @@ export type Exchange = (
   /** The request alone keeps no program alive. */
   isBackground?: boolean,
 ) => Promise<Answer>;
+
+/** Has later requests to this URL's host use new connections. Those that are on their way keep theirs. */
+export type HangUp = (url: URL) => void;
