@@ -432,6 +432,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
+| [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
+| [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 
 ## Bugs
 
@@ -1069,7 +1071,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1450](495-getting-back-under-load.md) | A validator that was behind at a handover fetched every body that it had yet to make | Fixed |
 | [B1470](B1470-the-first-cursor-of-another-chain.md) | The first cursor of another chain blamed the nodes | Fixed |
 | [B1430](475-one-rule-for-ids.md) | Ordinary ids and files were refused | Fixed |
-| [B1431](475-one-rule-for-ids.md) | A rounded number that is the next of a count is paid again | Open |
+| [B1431](561-cut-files-and-rounded-ids.md) | A rounded number that is the next of a count is paid again | In part |
 | [B1432](476-paying-orders.md) | A payer gave up when a record and an account were both due | Fixed |
 | [B1433](476-paying-orders.md) | Orders were only "not final" when the funds had run out | Fixed |
 | [B1475](508-one-path.md) | An order that became payable was never released | Fixed |
@@ -1093,3 +1095,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
 | [B1530](545-a-validator-that-knows-it-is-slow.md) | A lagging validator checked the newest block's batches first, and never got to the next one's | Fixed |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |
+| [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
+| [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
+| [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
+| [B1563](560-a-strangers-trial-of-orders.md) | A chain that is founded after a fork pays orders again | Open |

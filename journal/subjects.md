@@ -350,6 +350,8 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [Can ids that are alike have a simpler design?](370-one-rule-for-ids-that-are-alike.md) (370)
 - [When is a new id refused for being like an old one?](475-one-rule-for-ids.md) (475)
 - [How does a client pay orders, with no journal?](476-paying-orders.md) (476)
+- [Do orders, spending keys and the remote signer work for a stranger?](560-a-strangers-trial-of-orders.md) (560)
+- [Which cut files and rounded ids can be told from whole ones?](561-cut-files-and-rounded-ids.md) (561)
 - [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),

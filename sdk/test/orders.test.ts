@@ -263,6 +263,15 @@ test("B1430: ids that count up are paid one by one or together, though all their
   assert.equal(ledger.amounts.length, SERIES.flat().length + 300);
 });
 
+test("B1431: an id whose last digit was cut off is not taken for the first of its own count", async () => {
+  const [ledger, journal] = stage();
+  const queue = await ledger.open(journal);
+  for (const last of "123") await queue.pay(order(`202701100000000${last}`, last));
+  await assert.rejects(queue.pay(order("2027011000000000", "3")), /may be "2027011000000003"/);
+  await queue.pay(order("2027011000000000", "4"));
+  assert.deepEqual(ledger.amounts, ["1", "2", "3", "4"]);
+});
+
 test("B1430: an id that lost its last letter is refused only for an equal payment", async () => {
   await assert.rejects(payAfter("other", "café", "caf?"), /may be/);
   await payAfter("café", "other", "caf?");

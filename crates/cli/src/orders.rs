@@ -44,7 +44,7 @@ pub struct Show {
     #[arg(value_parser = number())]
     number: u64,
     /// The payer: an address, a key file, or dev:K.
-    #[arg(long, value_name = "WALLET")]
+    #[arg(long, alias = "from", value_name = "WALLET")]
     account: String,
     #[command(flatten)]
     prover: Prover,

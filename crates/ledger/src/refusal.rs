@@ -38,7 +38,8 @@ pub enum Refusal {
     )]
     OldRules,
     #[error(
-        "the sender's account does not take orders; its own key can allow them with `tessel account set --orders`"
+        "the sender's account does not take orders; its own key can allow them with `tessel account set --orders`, \
+         but a chain that was founded after a fork then pays the old chain's orders again"
     )]
     NoOrders,
     #[error("the key that signed is not the account's spending key; it may have been replaced")]

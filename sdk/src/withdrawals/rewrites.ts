@@ -37,11 +37,21 @@ const partsOf = (form: string): string[] => form.match(/[0-9]+|[^-/. ,年月日0
 /** Exports write an id as a formula, such as `="0017"`. That keeps it only until the file is next saved. */
 export const textOf = (id: string): string | undefined => /^="(.+)"$/.exec(id.trim())?.[1];
 
-/** Whether an id is one of three long numbers in a row. It is then taken for exact, though it may look rounded. */
-export function isInACount(id: string, isUsed: (id: string) => boolean): boolean {
+/**
+ * Whether an id is one of three long numbers in a row. It is then taken for exact, though it may look rounded.
+ * A count goes up: a round number that comes only after the two above it is what cutting their last digits off leaves.
+ */
+export function isInACount(
+  id: string,
+  isKnown: (id: string) => boolean,
+  cameWith?: Map<string, unknown>,
+): boolean {
   if (id.length <= KEPT_DIGITS || !/^[0-9]{1,38}$/.test(id)) return false;
-  const near = [-2n, -1n, 1n, 2n].map((step) => isUsed(String(BigInt(id) + step).padStart(id.length, "0")));
-  return near.some((used, at) => used && near[at + 1]);
+  const near = [-2n, -1n, 1n, 2n].map((step) => String(BigInt(id) + step).padStart(id.length, "0"));
+  const used = near.map((each) => cameWith?.has(each) || isKnown(each));
+  const isRound = id.replace(/0+$/, "").length <= KEPT_DIGITS;
+  const mayBeFirst = !isRound || near.slice(2).every((each) => cameWith?.has(each));
+  return used.slice(0, mayBeFirst ? 3 : 2).some((isUsed, at) => isUsed && used[at + 1]);
 }
 
 /** `form` is an id's plain form. A formula is filed as its text is, and its text is what to seek by. */

@@ -2,6 +2,7 @@
 
 mod books;
 mod columns;
+mod ending;
 mod numbered;
 mod orders;
 mod payroll;
@@ -59,6 +60,11 @@ pub struct Arguments {
     /// The most to burn for one row. [default: ten times the fee for paying a new account]
     #[arg(long)]
     max_fee: Option<u64>,
+    /// What your books say that the rows add up to. A file with another sum is refused, since it may have been cut short.
+    // It gains the refusal of any file that has lost a row or an amount's digit. Off, since only the file's maker knows the
+    // sum. Give it in every script. See journal/561.
+    #[arg(long, value_name = "UNITS")]
+    total: Option<u128>,
     /// Only check the file and the funds, and say what would be paid.
     // It gains a look at the total before any money moves. Off, since the command is there to pay. Give it first for
     // each new file. See journal/151.
@@ -80,7 +86,7 @@ impl Arguments {
         let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
         let read = || {
             from.check_on(chain)?;
-            let file = orders::read(&self.file, chain, payer.account)?;
+            let file = orders::read(&self.file, self.total, chain, payer.account)?;
             self.receipts.as_deref().map(begin_receipts).transpose().map(|_| file)
         };
         let entries = match read().context(UNSENT)? {
@@ -95,7 +101,13 @@ impl Arguments {
             let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;
             journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
-            anyhow::Ok((orders::identify(entries, &self.file, &journal, &self.books.apart_from)?, journal))
+            let has_orders = async {
+                let proof =
+                    nodes.ask(Instant::now() + patience, |node| node.account_proof(payer.account)).await?;
+                Ok(proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0))
+            };
+            let orders = orders::identify(entries, &self.file, &journal, &self.books.apart_from, has_orders);
+            anyhow::Ok((orders.await?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
         let payroll =

@@ -131,10 +131,7 @@ async fn check(
 ) -> Result<Printout> {
     let proof = nodes.ask(deadline, |node| node.account_proof(payer.account())).await?;
     let proof = proof.context("the node says that the wallet was never paid")?;
-    ensure!(
-        proof.settings.is_some_and(|it| it.policy.takes_orders),
-        "the wallet does not take orders; its own key can allow them with `tessel account set --orders`"
-    );
+    ensure!(proof.settings.is_some_and(|it| it.policy.takes_orders), tessel_ledger::Refusal::NoOrders);
     let balance = proof.account.balance;
     let short =
         if total > balance.into() { ", which is too little unless some are paid already" } else { "" };

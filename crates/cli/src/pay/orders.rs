@@ -13,6 +13,7 @@ use tessel_node::files;
 use tessel_protocol::{Address, Chain, Hash, Payee, Serial};
 
 use super::columns::Columns;
+use super::ending::{self, Ending, Last};
 use super::numbered;
 use crate::journal::{self, Journal, Terms, Wanted};
 use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number};
@@ -24,8 +25,8 @@ const FORM: &str = "id,to,amount or id,to,amount,tag";
 const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 const MARKED: &str =
     "it may be a comment, or a payment; delete the row if it is paid or is not to be, and otherwise its mark";
-const CUT_SHORT: &str = "it has no end, and fewer cells than the line above, so the file may have been cut short; get \
-    all of it, or if this is all, add a line break after it";
+const CUT_SHORT: &str =
+    "so the file may have been cut short; get all of it, or if this is all, add a line break after it";
 const ROUNDED: &str = "every long number ends in zeros, as if a spreadsheet had rounded it; format that column as text \
     and fill it again from its source, or if they are exact, put + before one";
 const AS_TEXT: &str = "format that column as text, and fill it again from its source";
@@ -41,7 +42,9 @@ pub struct Order<Id = Hash> {
 pub struct Entries {
     orders: Vec<Order<()>>,
     /// The rows that are paid only if the journal has their ids already, and why.
-    doubts: Vec<(usize, &'static str)>,
+    doubts: Vec<(usize, String)>,
+    /// Whether it has no header, and each id could be an order's number.
+    may_be_numbered: bool,
 }
 
 pub enum File {
@@ -60,12 +63,11 @@ struct Row {
     to: Named,
     amount: u64,
     tag: Option<u64>,
-    cells: usize,
+    ending: Ending,
     /// The column whose number may have a comma in it, and go on in the next cell.
     split: Option<usize>,
     /// The row's first cell, if that begins as a comment does.
     mark: Option<String>,
-    has_line_break: bool,
 }
 
 #[derive(Default)]
@@ -84,13 +86,16 @@ fn at(path: &Path, line: usize) -> String {
     format!("{}, line {line}", path.display())
 }
 
-pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<File> {
+pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> Result<File> {
     let text = files::read_up_to(path, files::LARGE)?;
     let Rows { rows, columns, .. } = table::read(path, &files::decode(&text), Rows::default)?;
-    let Some(last) = rows.last() else {
+    let Some(narrowest) = rows.iter().min_by_key(|row| row.ending.cells) else {
         bail!("{} orders no payment; write a row of {FORM} for each", path.display())
     };
-    let narrowest = rows.iter().min_by_key(|row| row.cells).unwrap_or(last);
+    let sum: u128 = rows.iter().map(|row| u128::from(row.amount)).sum();
+    if let Some(total) = total.filter(|&it| it != sum) {
+        bail!("the rows of {} add up to {sum}, and --total is {total}; get all of the file", path.display());
+    }
     let (mut lines, is_numbered) = (HashMap::new(), columns.is_some_and(|it| it.is_numbered));
     for row @ Row { name, line, .. } in &rows {
         check_commas(row, narrowest, columns).with_context(|| at(path, *line))?;
@@ -103,13 +108,18 @@ pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<File> {
         }
     }
     drop(lines);
-    let mut doubts = Vec::from_iter(comments(&rows, columns.is_some()).map(|row| (row, MARKED)));
-    let usual_cells = rows.iter().nth_back(1).map_or(columns.map_or(0, |it| it.all), |it| it.cells);
-    doubts.extend((!last.has_line_break && last.cells < usual_cells).then_some((rows.len() - 1, CUT_SHORT)));
+    let mut doubts = Vec::from_iter(comments(&rows, columns.is_some()).map(|row| (row, MARKED.into())));
+    let cut = ending::doubt(
+        &rows.iter().map(|it| it.ending).collect_vec(),
+        columns.map_or(0, |it| it.all),
+        text.len(),
+    );
+    doubts.extend(cut.map(|sign| (rows.len() - 1, format!("it has no end, and {sign}, {CUT_SHORT}"))));
+    let may_be_numbered = columns.is_none() && rows.iter().all(|it| read_number(&it.name).is_ok());
     // A tenth of all long numbers end in a zero by chance, but all do once a spreadsheet has saved them.
     let mut long = rows.iter().positions(|it| is_numbered && it.name.len() > table::SPREADSHEET_DIGITS);
     if long.clone().count() > 1 && long.clone().all(|row| rows[row].may_be_rounded) {
-        doubts.extend(long.next().map(|row| (row, ROUNDED)));
+        doubts.extend(long.next().map(|row| (row, ROUNDED.into())));
     }
     let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
         ensure!(
@@ -128,10 +138,10 @@ pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<File> {
     };
     let orders: Vec<_> = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
     if !is_numbered {
-        return Ok(File::Named(Entries { orders, doubts }));
+        return Ok(File::Named(Entries { orders, doubts, may_be_numbered }));
     }
-    if let Some(&(row, doubt)) = doubts.first() {
-        bail!("{}: {doubt}", at(path, orders[row].line));
+    if let Some((row, doubt)) = doubts.first() {
+        bail!("{}: {doubt}", at(path, orders[*row].line));
     }
     let numbered = |Order { line, name, terms: Terms { to, amount, tag }, .. }| {
         let number = str::parse(&name).expect("it was written from a number");
@@ -141,11 +151,12 @@ pub fn read(path: &Path, chain: &Chain, payer: Address) -> Result<File> {
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
-pub fn identify(
-    Entries { orders, doubts }: Entries,
+pub async fn identify(
+    Entries { orders, doubts, may_be_numbered }: Entries,
     path: &Path,
     journal: &Journal,
     apart: &[String],
+    has_orders: impl Future<Output = Result<bool>>,
 ) -> Result<Vec<Order>> {
     let wanted = orders.iter().map(|it| Wanted { name: &it.name, terms: it.terms });
     let doubts = BTreeMap::from_iter(doubts);
@@ -156,6 +167,13 @@ pub fn identify(
     if let Some(&row) = doubts.keys().find(|&&row| !ids[row].1) {
         bail!(place(row));
     }
+    // A file of orders that is split among workers loses its header, and the chain knows no ids.
+    ensure!(
+        !(may_be_numbered && ids.iter().all(|(_, is_known)| !is_known) && has_orders.await?),
+        "{} has no header, and this wallet pays numbered orders, so its first column may be orders or ids; begin it \
+         with the line order,to,amount,tag for the first, or id,to,amount,tag for the second",
+        path.display()
+    );
     let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
     Ok(orders.into_iter().zip(ids).map(order).collect())
 }
@@ -183,7 +201,7 @@ fn comments(rows: &[Row], has_header: bool) -> impl Iterator<Item = usize> {
 fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<()> {
     let Some(split) = row.split else { return Ok(()) };
     ensure!(
-        row.cells == narrowest.cells,
+        row.ending.cells == narrowest.ending.cells,
         "it has more cells than line {}; if a number has a comma, {PLAIN_DIGITS}, and otherwise give each row as many",
         narrowest.line
     );
@@ -194,7 +212,7 @@ fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<
         )
     };
     ensure!(
-        row.cells >= columns.all && !columns.is_remark(split + 1),
+        row.ending.cells >= columns.all && !columns.is_remark(split + 1),
         "cells {} and {} may be one number with a comma; if so, {PLAIN_DIGITS}, and if not, put the second in quotes, \
          or move its column",
         split + 1,
@@ -290,21 +308,16 @@ impl Table for Rows {
         };
         let split = numbers.find(|&column| may_split(column) && columns.fit_if_joined(row, column));
         let from = columns.from.and_then(|column| Named::parse(cell(column)).ok());
-        let (cells, has_line_break) = (row.len(), source.text.ends_with('\n'));
+        let last = match row.len() - 1 {
+            _ if source.text.ends_with('"') => Last::Nothing,
+            column if column == columns.id => Last::Id,
+            column if column == columns.amount || Some(column) == columns.tag => Last::Number,
+            _ => Last::Nothing,
+        };
+        let (width, has_line_break) = (cell(row.len() - 1).chars().count(), source.text.ends_with('\n'));
+        let ending = Ending { cells: row.len(), width, last, has_line_break };
         let mark = is_marked(cell(first)).then(|| journal::plain(cell(first)));
-        self.rows.push(Row {
-            line,
-            name,
-            may_be_rounded,
-            from,
-            to,
-            amount,
-            tag,
-            cells,
-            split,
-            mark,
-            has_line_break,
-        });
+        self.rows.push(Row { line, name, may_be_rounded, from, to, amount, tag, ending, split, mark });
         Ok(())
     }
 

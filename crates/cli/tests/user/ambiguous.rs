@@ -1,5 +1,6 @@
 //! What could be read in two ways that move different money is refused.
 
+use itertools::Itertools;
 use serde_json::Value;
 use tessel_protocol::{Hash, Wallet};
 
@@ -95,6 +96,46 @@ fn b832_a_file_that_is_cut_before_a_rows_last_cell_orders_no_payment_that_the_wh
             .filter(|&end| cells(&text[..end]) < cells(text.trim_end()))
             .for_each(|end| assert!(whole.starts_with(&orders(&text[..end]).unwrap_or_default()), "{end}"));
     }
+}
+
+#[test]
+fn b832_a_cut_within_the_last_cell_is_refused_where_the_rows_above_or_the_files_size_show_it() {
+    let scene = &Scene::with_wallets(2);
+    let file = |header: &str, row: fn(u32) -> String| format!("{header}\n{}", (1..=9).map(row).join("\n"));
+    let files = [
+        (file("id,to,amount", |it| format!("a{it},dev:1,{}", 2500 * it)), 3),
+        (file("id;to;amount;tag", |it| format!("a{it};dev:1;5;40417{it}")), 2),
+        (file("to,amount,id", |it| format!("dev:1,5,INV-101{it}")), 1),
+        (file("to,amount,order", |it| format!("dev:1,5,2701001{it}")), 1),
+    ];
+    scene.shell.ok(&format!("account set --from dev:0 --orders --node {}", scene.node));
+    for (whole, lost) in &files {
+        let cut = &whole[..whole.len() - lost];
+        scene.refuses(&[(cut, "line 10: it has no end, and a last cell that is shorter")]);
+        [whole, &format!("{cut}\n")].iter().for_each(|text| _ = scene.reads(text));
+    }
+    let padded = |bytes: usize| format!("a,dev:1,25,\n{}b,dev:1,31,", "\n".repeat(bytes - 23));
+    scene.refuses(&[(&padded(8192), "ends just where a disk's block does")]);
+    let rows = files[0].0.rsplit_once(',').unwrap().0;
+    for text in [
+        padded(8191),
+        padded(8191) + "\n",
+        format!("{rows},\"31\""),
+        format!("{rows},31,").replace("amount", "amount,tag"),
+    ] {
+        assert_eq!(scene.reads(&text), "31");
+    }
+    assert_eq!(scene.reads(&format!("{rows},900")), "900");
+}
+
+#[test]
+fn b832_with_a_total_no_cut_changes_an_amount_or_leaves_a_row_out() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let (whole, pay) = ("a,dev:1,25\nb,dev:1,3100", |text| scene.pay_file(text) + " --total 3125");
+    (0..whole.len()).for_each(|end| _ = shell.exits(1, &pay(&whole[..end])));
+    shell.fails(&pay("a,dev:1,25\n"), "add up to 25, and --total is 3125");
+    shell.ok(&pay(whole));
+    assert_eq!(scene.paid(), [(25, 1), (3100, 1)].into());
 }
 
 /// The amount was 3100.
@@ -524,6 +565,18 @@ fn b1430_an_id_that_lost_its_last_letter_is_refused_only_for_an_equal_payment() 
     scene.shell.ok(&scene.pay_file("café,dev:1,5\n17Б,dev:1,5\n007,dev:1,5\n"));
     scene.refuses(&[("caf?,dev:1,5\n", "this id may be"), ("17?,dev:1,5\n", "this id may be")]);
     scene.shell.ok(&scene.pay_file("caf?,dev:1,6\n7,dev:1,6\n"));
+}
+
+#[test]
+fn b1431_an_id_whose_last_digit_was_cut_off_is_not_taken_for_the_first_of_its_own_count() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    shell
+        .ok(&scene
+            .pay_file(&String::from_iter((1..=3).map(|it| format!("202701100000000{it},dev:1,{it}\n")))));
+    scene.refuses(&[("2027011000000000,dev:1,3\n", "may be \"2027011000000003\"")]);
+    shell.fails(&scene.line("send --to dev:1 --amount 3 --id 2027011000000000"), "this id may be");
+    shell.ok(&scene.pay_file("2027011000000000,dev:1,4\n"));
+    assert_eq!(scene.paid(), [(1, 1), (2, 1), (3, 1), (4, 1)].into());
 }
 
 /// The last id was 2027011000000009 before it was rounded.

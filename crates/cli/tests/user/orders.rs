@@ -67,6 +67,26 @@ fn an_order_is_paid_once_from_any_home_and_other_terms_are_refused() {
 }
 
 #[test]
+fn b1560_orders_that_have_lost_their_header_are_not_paid_again_as_ids() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let pay = |text: &str| {
+        shell.write("rows.csv", text);
+        scene.line("pay rows.csv")
+    };
+    shell.ok(&pay("1,dev:1,3\n"));
+    shell.ok(&scene.at("account set --from dev:0 --orders"));
+    shell.ok(&pay("order,to,amount\n17,dev:1,5\n18,dev:1,6\n"));
+    shell.fails(&pay("18,dev:1,6\n"), "may be orders or ids");
+    shell.ok(&scene.at("account set --from dev:0 --no-orders"));
+    shell.fails(&pay("18,dev:1,6\n"), "may be orders or ids");
+    // The first was begun as a file of ids, and must be finished as one.
+    for text in ["1,dev:1,3\n2,dev:1,4\n", "id,to,amount\n19,dev:1,7\n", "r-20,dev:1,8\n"] {
+        shell.ok(&pay(text));
+    }
+    assert_eq!(scene.paid(), [(0, 2), (3, 1), (4, 1), (5, 1), (6, 1), (7, 1), (8, 1)].into());
+}
+
+#[test]
 fn a_cancelled_order_is_never_paid_and_a_paid_one_is_not_cancelled() {
     let scene @ Scene { shell, .. } = &Scene::taking_orders();
     let send = |order, amount| format!("send --from dev:0 --to dev:1 --amount {amount} --order {order}");

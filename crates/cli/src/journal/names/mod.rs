@@ -173,12 +173,15 @@ impl Journal {
         );
         let known = if sought.is_empty() { HashMap::new() } else { self.terms_of(&sought)? };
         let is_used = |name: &String| rows.contains_key(name) || known.contains_key(&hash(name));
-        Ok(all.iter().map(|it| is_in_a_count(it.name, is_used)).collect())
+        Ok(all.iter().map(|it| is_in_a_count(it.name, rows, is_used)).collect())
     }
 }
 
-fn is_in_a_count(name: &str, is_used: impl Fn(&String) -> bool) -> bool {
-    rewrites::neighbours(name).is_some_and(|near| near.windows(2).any(|two| two.iter().all(&is_used)))
+/// A count goes up. A round number that comes only after the two above it is what cutting their last digits off leaves.
+fn is_in_a_count(name: &str, rows: &Rows, is_used: impl Fn(&String) -> bool) -> bool {
+    let Some(near) = rewrites::neighbours(name) else { return false };
+    let may_be_first = !table::may_be_rounded(name) || near[2..].iter().all(|it| rows.contains_key(it));
+    near.windows(2).take(if may_be_first { 3 } else { 2 }).any(|two| two.iter().all(&is_used))
 }
 
 /// Fails if two of a command's own names are alike, unless the journal has both.
@@ -188,7 +191,7 @@ fn check_apart(
     ids: &[(Hash, bool)],
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
-    let counts_up = |name: &str| is_in_a_count(name, |it| rows.contains_key(it));
+    let counts_up = |name: &str| is_in_a_count(name, rows, |it| rows.contains_key(it));
     let pair = |(name, &index): (&String, &usize)| {
         let recoded =
             formulas::through(all[index].name, |name| recodings::forward_forms(name).map(|it| plain(&it)));
