@@ -1,7 +1,8 @@
 //! SHA-256 of many messages at once, as in a level of a Merkle tree.
 //!
 //! On a processor with AVX-512, found when the program runs, sixteen are hashed together. Otherwise, and for a few
-//! that are left over, the instructions for SHA hash two together. The library hashes any others.
+//! that are left over, the instructions for SHA hash two together. With neither, AVX2 hashes eight. The library hashes
+//! any others.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -11,6 +12,9 @@ mod standard;
 mod twins;
 
 use sha2::{Digest as _, Sha256};
+
+#[cfg(target_arch = "x86_64")]
+use self::lanes::{avx2, avx512};
 
 pub type Digest = [u8; 32];
 
@@ -22,8 +26,9 @@ pub const PARENT_PREFIX: u8 = 1;
 macro_rules! hashes {
     ($items:expr, $each:expr, $many:ident($($argument:expr)?), $alone:expr) => {{
         let mut hashes = Vec::with_capacity($items.len() / $each);
-        hashes!(@in lanes, hashes, $items, $each, $many($($argument)?));
+        hashes!(@in avx512, hashes, $items, $each, $many($($argument)?));
         hashes!(@in twins, hashes, $items, $each, $many($($argument)?));
+        hashes!(@in avx2, hashes, $items, $each, $many($($argument)?));
         hashes.extend($items[hashes.len() * $each..].chunks($each).map($alone));
         hashes
     }};
@@ -74,7 +79,7 @@ fn hash(prefix: &[u8], message: &[u8]) -> Digest {
 mod tests {
     use super::*;
 
-    fn noise() -> Vec<u8> {
+    pub fn noise() -> Vec<u8> {
         (0..1_000u32).flat_map(|seed| Sha256::digest(seed.to_le_bytes())).collect()
     }
 
