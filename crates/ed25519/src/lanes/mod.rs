@@ -9,6 +9,7 @@
 
 pub mod avx2;
 mod factor;
+mod hints;
 pub mod ifma;
 #[cfg(test)]
 mod testing;
