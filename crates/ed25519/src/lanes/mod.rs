@@ -9,7 +9,6 @@
 
 pub mod avx2;
 mod factor;
-mod hints;
 pub mod ifma;
 #[cfg(test)]
 mod testing;

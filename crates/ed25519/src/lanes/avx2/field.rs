@@ -176,11 +176,6 @@ impl Tight {
             Self(limbs!(|i| cast(lanes.each_ref().map(|lane| limb_of(lane, i)))))
         }
 
-        pub fn lanes(self) -> [Element; LANES] {
-            let pairs: [[[u32; LANES]; 2]; 5] = cast(self.canonical().0);
-            std::array::from_fn(|lane| Element(pairs.map(|[low, high]| u64::from(high[lane]) << 26 | u64::from(low[lane]))))
-        }
-
         #[inline]
         pub fn loose(self) -> Loose {
             Loose(carry(self.0))

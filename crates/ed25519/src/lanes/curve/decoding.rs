@@ -3,11 +3,9 @@
 //! An encoding is y and the parity of x, and x is a square root of u / v = (y² - 1) / (dy² + 1). That takes 251
 //! squarings in a row, so two vectors go side by side, and each fills the other's waits.
 
-use std::array::from_fn;
-
 use super::field::Tight;
 use super::point::{Addend, D, TWICE_D};
-use crate::lanes::{Element, LANES, Mask, hints};
+use crate::lanes::{Element, LANES, Mask};
 
 const ROOT_OF_MINUS_ONE: Element =
     Element([1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133]);
@@ -24,34 +22,17 @@ struct Pending {
 }
 
 vectorized! {
-    /// `None` if any is not a point of the curve. The first so many are `keys`, which may have come before.
-    pub fn decode(encodings: &[[u8; 32]], keys: usize) -> Option<Vec<Addend>> {
-        let (mut points, mut unknown) = (Vec::with_capacity(encodings.len() + LANES), Vec::new());
-        // In a loop of their own, the look-ups wait for memory side by side.
-        let guesses = Vec::from_iter(encodings[..keys].iter().map(hints::of));
-        for (group, guesses) in encodings[..keys].chunks(LANES).zip(guesses.chunks(LANES)) {
-            let pending = Pending::read(group.iter());
-            let x = Tight::from_lanes(&from_fn(|lane| guesses.get(lane).copied().unwrap_or(Element::ZERO)));
-            let is_root = pending.v.times(x.squared().tight()).minus(pending.u.loose()).is_zero();
-            unknown.extend((0..group.len()).filter(|lane| is_root >> lane & 1 == 0).map(|it| points.len() + it));
-            points.extend(pending.with(x).take(group.len()));
+    /// `None` if any is not a point of the curve.
+    pub fn decode(encodings: &[[u8; 32]]) -> Option<Vec<Addend>> {
+        let mut points = Vec::with_capacity(encodings.len().next_multiple_of(2 * LANES));
+        for group in encodings.chunks(2 * LANES) {
+            let (first, second) = group.split_at(group.len().min(LANES));
+            let (first, second) = (Pending::read(first), Pending::read(second));
+            let powers = raise(&[first.u.times(first.v).tight(), second.u.times(second.v).tight()]);
+            first.finish(powers[0], &mut points)?;
+            second.finish(powers[1], &mut points)?;
         }
-        unknown.extend(keys..encodings.len());
-        for group in unknown.chunks(2 * LANES) {
-            let halves = <[_; 2]>::from(group.split_at(group.len().min(LANES)));
-            let both = halves.map(|places| Pending::read(places.iter().map(|&place| &encodings[place])));
-            let powers = raise(&[both[0].u.times(both[0].v).tight(), both[1].u.times(both[1].v).tight()]);
-            for ((places, pending), power) in halves.into_iter().zip(&both).zip(powers) {
-                let x = pending.root(power)?;
-                if places.first().is_some_and(|&place| place < keys) {
-                    let found = places.iter().zip(x.lanes()).filter(|&(&place, _)| place < keys);
-                    found.for_each(|(&place, x)| hints::note(&encodings[place], x));
-                }
-                for (&place, point) in places.iter().zip(pending.with(x)) {
-                    if place < keys { points[place] = point } else { points.push(point) }
-                }
-            }
-        }
+        points.truncate(encodings.len());
         Some(points)
     }
 }
@@ -59,9 +40,9 @@ vectorized! {
 impl Pending {
     vectorized! {
         /// Lanes that are left over get y = 0, which is on the curve.
-        fn read<'a>(encodings: impl Iterator<Item = &'a [u8; 32]>) -> Self {
+        fn read(encodings: &[[u8; 32]]) -> Self {
             let (mut lanes, mut x_is_odd) = ([Element::ZERO; LANES], 0);
-            for (lane, bytes) in encodings.enumerate() {
+            for (lane, bytes) in encodings.iter().enumerate() {
                 lanes[lane] = Element::from_bytes(bytes);
                 x_is_odd |= bytes[31] >> 7 << lane;
             }
@@ -70,25 +51,22 @@ impl Pending {
             Self { y, x_is_odd, u: yy.minus(one), v: yy.tight().times(Tight::splat(D)).plus(one) }
         }
 
-        /// `power` is (uv)^((p - 5) / 8). If there is a root, it is u times that, or else that product times the root of -1.
-        fn root(&self, power: Tight) -> Option<Tight> {
-            let Self { u, v, .. } = *self;
+        /// Appends all eight points. `power` is (uv)^((p - 5) / 8). If there is a root, it is u times that, or else that
+        /// product times the root of -1.
+        fn finish(&self, power: Tight, points: &mut Vec<Addend>) -> Option<()> {
+            let Self { y, x_is_odd, u, v } = *self;
             let x = u.times(power).tight();
             let vxx = v.times(x.squared().tight());
             let (is_root, is_root_of_negation) = (vxx.minus(u.loose()).is_zero(), vxx.plus(u.loose()).is_zero());
             if is_root | is_root_of_negation != Mask::MAX {
                 return None;
             }
-            Some(x.replaced(!is_root, x.times(Tight::splat(ROOT_OF_MINUS_ONE)).tight()))
-        }
-
-        /// All eight points, given either root.
-        fn with(&self, x: Tight) -> impl Iterator<Item = Addend> + use<> {
-            let Self { y, x_is_odd, .. } = *self;
+            let x = x.replaced(!is_root, x.times(Tight::splat(ROOT_OF_MINUS_ONE)).tight());
             let x = x.replaced(x.is_odd() ^ x_is_odd, Tight::splat(Element::ZERO).loose().minus(x.loose()));
             let (sum, difference) = (y.loose().plus(x.loose()), y.loose().minus(x.loose()));
             let product = x.times(y).tight().times(Tight::splat(TWICE_D)).tight();
-            Tight::scatter([sum, difference, product])
+            points.extend(Tight::scatter([sum, difference, product]));
+            Some(())
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::lanes::Equation;
 
 vectorized! {
     pub fn holds(Equation { points, factors, weights }: Equation) -> bool {
-        let Some(points) = decoding::decode(&points, factors.len()) else { return false };
+        let Some(points) = decoding::decode(&points) else { return false };
         sum::of_products(&points, &factors, &weights).doubled(3).is_neutral() == u8::MAX
     }
 }

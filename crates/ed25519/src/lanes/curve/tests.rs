@@ -172,7 +172,7 @@ vectorized! {
                 let mut group = vec![point(rng).compress().0; place + rng.random_range(1..4)];
                 group[place] = encoding;
                 let both =
-                    decode(&group, place % 2 * group.len()).map(|all| Points::neutral().plus_or_minus([&all[place]; LANES], 0b10));
+                    decode(&group).map(|all| Points::neutral().plus_or_minus([&all[place]; LANES], 0b10));
                 assert_eq!(both.map(|both| [encode(&both, 0), encode(&both, 1)]), wanted, "{encoding:?}");
             }
         }
@@ -207,12 +207,12 @@ vectorized! {
 
             let scalars = factors.iter().copied().chain(weights.iter().map(|&weight| Scalar::from(weight)));
             let wanted = EdwardsPoint::vartime_multiscalar_mul(scalars, &points);
-            let addends = decode(&Vec::from_iter(points.iter().map(|point| point.compress().0)), factors.len()).unwrap();
+            let addends = decode(&points.iter().map(|point| point.compress().0).collect::<Vec<_>>()).unwrap();
             let got = sum::of_products(&addends, &factors, &weights);
             assert!((0..LANES).all(|lane| encode(&got, lane) == wanted.compress()), "{count} points");
         }
         for (order, point) in EIGHT_TORSION.iter().enumerate() {
-            let got = Points::neutral().plus_or_minus([&decode(&[point.compress().0], 1).unwrap()[0]; LANES], 0);
+            let got = Points::neutral().plus_or_minus([&decode(&[point.compress().0]).unwrap()[0]; LANES], 0);
             assert_eq!((got.is_neutral() != 0, got.doubled(3).is_neutral()), (order == 0, u8::MAX));
         }
     }

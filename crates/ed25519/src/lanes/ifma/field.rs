@@ -123,11 +123,6 @@ impl Tight {
         Self(limbs!(|i| from_words(lanes.map(|lane| lane.0[i]))))
     }
 
-    pub fn lanes(self) -> [Element; LANES] {
-        let limbs: [[u64; LANES]; 5] = bytemuck::cast(self.0);
-        std::array::from_fn(|lane| Element(limbs.map(|limb| limb[lane])))
-    }
-
     #[target_feature(enable = "avx512f,avx512ifma")]
     #[inline]
     pub fn loose(self) -> Loose {
