@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nix::time::ClockId;
-use tessel_ledger::{Batch, Draft, Entry, Guide, State};
+use tessel_ledger::{Batch, Draft, Entry, Guide, Pool, State};
 use tessel_network::shards::Body;
 use tessel_protocol::{Account, Address, Chain, Hash, MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
-use tessel_protocol::{WalletSignature, fixture};
+use tessel_protocol::{Time, WalletSignature, fixture};
 
 use self::common::{WALLETS, wallet_among};
 
@@ -24,6 +24,9 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A node keeps the states of the blocks that are not final, and of the last second.
 const KEPT_STATES: usize = 8;
+/// So many share the clients.
+const NODES: usize = 300;
+const BLOCKS_IN_A_SLOT: u32 = 20;
 const BATCH_BYTES: usize = 8_000;
 const SWEPT_BYTES: usize = 64 << 20;
 
@@ -47,7 +50,7 @@ fn rows(block: u32, [accounts, transfers, opening]: [u32; 3], state: &State, cha
             amount: 1_000,
             fee: if opens { chain.fees().with_opening() } else { chain.fees().least },
             nonce: *nonces.entry(from).and_modify(|nonce| *nonce += 1).or_insert(sender.nonce),
-            last_valid_slot: Slot(10),
+            last_valid_slot: Slot(10 + block / BLOCKS_IN_A_SLOT),
             tag: None,
         };
         Entry::new(SignedTransfer::new(transfer, WalletSignature([place as u8; 64])), state, accounts)
@@ -63,8 +66,9 @@ fn main() {
     let state = State::load((0..accounts).map(account), 0).expect("the addresses differ");
     let (chain, mut kept, mut swept) = (fixture::credulous_chain(1), VecDeque::new(), vec![0u8; SWEPT_BYTES]);
     let mut sweep = || black_box(&mut swept).iter_mut().step_by(64).for_each(|it| *it = it.wrapping_add(1));
-    let (mut times, mut names): ([Vec<f64>; 10], _) = (Default::default(), Vec::new());
-    let [read, take, hash, name, round, nonces, sort, guide, drop, replay] = &mut times;
+    let (mut times, mut names): ([Vec<f64>; 11], _) = (Default::default(), Vec::new());
+    let [read, take, hash, name, round, nonces, prepare, guide, settle, drop, replay] = &mut times;
+    let mut pool = Pool::new(&chain, Pool::DEFAULT_LIMIT, state.clone(), Slot(0));
     kept.push_front(state);
     for block in 0..blocks {
         let rows = rows(block, [accounts, transfers, opening], &kept[0], &chain);
@@ -84,8 +88,13 @@ fn main() {
         assert_eq!(executed.transfers.len(), transfers as usize);
         names.push((body.name(), executed.transfers.root(), executed.state.summary()));
         timed(nonces, || executed.transfers.nonces());
-        timed(sort, || executed.transfers.position(&executed.transfers.ids()[0]));
+        timed(prepare, || executed.transfers.prepare());
         timed(guide, || Guide::of(body.bytes(), &executed.transfers));
+        for entry in batches.iter().flat_map(|batch| batch.entries()).step_by(NODES) {
+            _ = pool.admit(entry.signed().verify(&chain).expect("any signature will do"), Time(0));
+        }
+        sweep();
+        timed(settle, || pool.settle(Slot(block / BLOCKS_IN_A_SLOT), &executed));
         if block % 4 == 0 {
             sweep();
             let again = timed(replay, || Draft::new(&kept[0], &chain, Slot(1)).replay(body.bytes()));
@@ -102,8 +111,9 @@ fn main() {
         "code and name the body",
         "all inside the round",
         "after: list the nonces",
-        "after: sort the ids",
+        "after: sort the ids, and sum up the payers",
         "after: make the guide",
+        "after: settle one node's pool, on the thread that votes",
         "after: drop an old state",
         "instead: execute and hash a fetched body",
     ];
