@@ -24,14 +24,17 @@ const GATHERING: Duration = Duration::from_millis(2);
 const HURRIED_GATHERING: Duration = Duration::from_micros(750);
 /// After a read of more, the next follows at once, so that no pause fills a socket.
 const GATHERED_BYTES: usize = 64 << 10;
-/// While datagrams that can wait keep coming, they alone wake the thread only this often.
-const REST: Duration = Duration::from_millis(16);
+/// While datagrams that can wait keep coming, they lie until about so many bytes should have come, within these limits.
+/// That is what the lanes gather for one check anyway, and the packers' signatures of one read are checked together.
+const RESTED_BYTES: u32 = 48_000;
+const LEAST_REST: Duration = Duration::from_millis(16);
+const MOST_REST: Duration = Duration::from_millis(40);
 
 /// One port's sockets.
 ///
 /// Nearly all datagrams are lanes' shards, which no round waits for, and on a virtual machine a wake-up costs as much as
 /// twenty of them. So their sender marks them as able to wait, and the kernel puts them in sockets of their own. Those are read
-/// whenever another datagram wakes the thread, and otherwise after a [`REST`].
+/// just after anything urgent, which may be a header that cites them, and otherwise after a rest.
 ///
 /// Without root, Linux by default gives a socket room for under 200 shards, or some 500 votes. But each socket that
 /// shares a port has its own room, and gets the short datagrams of some of the peers. Long ones are dealt among all of their kind,
@@ -45,11 +48,12 @@ pub struct Listener {
     buffers: Vec<Vec<u8>>,
     /// How long the prompt sockets were empty before the last read, if that emptied them and they had something.
     idle: Option<Duration>,
-    gathering: Duration,
     /// When the others last had something, and whether they now rest.
     streamed: Option<Instant>,
     is_resting: bool,
     rest: Duration,
+    is_eager: bool,
+    is_hurried: bool,
 }
 
 impl Listener {
@@ -73,55 +77,79 @@ impl Listener {
             );
         }
         let buffers = (0..BUFFERS).map(|_| vec![0; JOINED_BYTES]).collect();
-        let (ready, idle, streamed, is_resting) = Default::default();
-        Self { sockets, prompt, ready, buffers, idle, gathering: GATHERING, streamed, is_resting, rest: REST }
+        let (ready, idle, streamed, is_resting, is_eager, is_hurried) = Default::default();
+        Self {
+            sockets,
+            prompt,
+            ready,
+            buffers,
+            idle,
+            streamed,
+            is_resting,
+            rest: LEAST_REST,
+            is_eager,
+            is_hurried,
+        }
     }
 
     /// Waits until there is something to read, or for `patience`.
     pub fn wait(&mut self, patience: Duration) {
-        let gathering = std::mem::replace(&mut self.gathering, GATHERING);
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        let gathering = if is_hurried { HURRIED_GATHERING } else { GATHERING };
         if self.idle.is_some_and(|idle| idle < gathering / 2) {
             std::thread::sleep(gathering);
         }
         let began = Instant::now();
-        let patience = match self.streamed.filter(|_| self.is_resting) {
-            Some(streamed) => {
-                poll_all(&self.sockets[..self.prompt], (streamed + self.rest - began).min(patience));
-                Duration::ZERO
-            }
-            None => patience,
+        self.ready = match self.streamed.filter(|_| self.is_resting).map(|last| last + self.rest()) {
+            None => poll_all(&self.sockets, patience),
+            Some(_) if is_hurried => poll_all(&self.sockets, Duration::ZERO),
+            Some(end) => match poll_all(&self.sockets[..self.prompt], (end - began).min(patience)) {
+                ready if Instant::now() < end => ready,
+                _ => poll_all(&self.sockets, Duration::ZERO),
+            },
         };
-        self.ready = poll_all(&self.sockets, patience);
         self.idle = self.ready.first().filter(|&&place| place < self.prompt).map(|_| began.elapsed());
+    }
+
+    fn rest(&self) -> Duration {
+        if self.is_eager { GATHERING } else { self.rest }
     }
 
     /// Says that the last read brought something urgent.
     pub fn hurry(&mut self) {
-        self.gathering = HURRIED_GATHERING;
+        self.is_hurried = true;
     }
 
     /// Says whether rests are cut down to the usual gathering.
     pub fn set_eager(&mut self, is_eager: bool) {
-        self.rest = if is_eager { GATHERING } else { REST };
+        self.is_eager = is_eager;
     }
 
     /// Passes on a batch of datagrams from each socket that was ready.
     pub fn read(&mut self, mut take: impl FnMut(&mut [u8])) {
-        if self.ready.last().is_some_and(|&place| place >= self.prompt) {
-            let now = Instant::now();
-            self.is_resting = self.streamed.replace(now).is_some_and(|last| now - last < 2 * self.rest);
-        }
-        self.is_resting &= self.streamed.is_some_and(|last| last.elapsed() < self.rest);
-        let mut all_bytes = 0;
+        let (now, mut all_bytes, mut rested_bytes, mut has_more) = (Instant::now(), 0, 0, false);
         for place in self.ready.drain(..) {
             let filled = system::receive(&self.sockets[place], &mut self.buffers).unwrap_or_default();
-            all_bytes += filled.iter().map(|it| it.bytes).sum::<usize>();
-            self.idle.take_if(|_| filled.len() == BUFFERS || all_bytes > GATHERED_BYTES);
-            self.is_resting &= filled.len() < BUFFERS;
+            let bytes = filled.iter().map(|it| it.bytes).sum::<usize>();
+            all_bytes += bytes;
+            rested_bytes += if place < self.prompt { 0 } else { bytes as u32 };
+            has_more |= filled.len() == BUFFERS;
             for (buffer, Filled { bytes, each_bytes }) in self.buffers.iter_mut().zip(filled) {
                 buffer[..bytes].chunks_mut(each_bytes.max(1)).for_each(&mut take);
             }
         }
+        self.idle.take_if(|_| has_more || all_bytes > GATHERED_BYTES);
+        let since = self.streamed.map_or(2 * MOST_REST, |last| now - last);
+        if rested_bytes > 0 {
+            // Several reads may empty one rest's datagrams, so a sample counts for only as long as it took.
+            let wanted = (since.min(MOST_REST) * RESTED_BYTES / rested_bytes).clamp(LEAST_REST, MOST_REST);
+            let weight = since.div_duration_f32(self.rest).min(1.0);
+            self.rest = self.rest.mul_f32(1.0 - weight) + wanted.mul_f32(weight);
+            (self.streamed, self.is_resting) = (Some(now), since < 2 * self.rest());
+        } else {
+            self.is_resting &= since < self.rest();
+        }
+        self.is_resting &= !has_more;
     }
 }
 

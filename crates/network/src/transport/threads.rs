@@ -21,6 +21,8 @@ use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Half of the votes of release 0.3.0 seem able to wait. So nothing rests for this long after one has come.
+const MIXED: Duration = Duration::from_secs(8);
 /// Notes that may wait for the directory. Any more are lost.
 const WAITING_NOTES: usize = 4_096;
 
@@ -227,7 +229,7 @@ impl Drop for Transport {
 pub struct Sender(Arc<Shared>);
 
 impl Sender {
-    /// A message that `can_wait` does not wake a busy receiver, and lies in its [`Listener`] for up to 16 ms.
+    /// A message that `can_wait` does not wake a busy receiver, and lies in its [`Listener`] for up to 40 ms.
     pub fn send(
         &self,
         to: Vec<ValidatorId>,
@@ -359,8 +361,9 @@ impl Shared {
         noted: &mpsc::SyncSender<(ValidatorId, Bytes)>,
     ) {
         let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
+        let mut eager_until = Instant::now();
         while !self.stopping.load(Relaxed) {
-            listener.set_eager(self.is_eager.load(Relaxed));
+            listener.set_eager(self.is_eager.load(Relaxed) || Instant::now() < eager_until);
             listener.wait(IDLE_TIMEOUT);
             let _receiving = self.receiving.lock();
             let (now, mut deliveries) = (Instant::now(), Vec::new());
@@ -379,8 +382,11 @@ impl Shared {
                 );
                 self.queued.notify_one();
             }
-            if deliveries.iter().any(|it| it.priority == Priority::Urgent) {
+            for urgent in deliveries.iter().filter(|it| it.priority == Priority::Urgent) {
                 listener.hurry();
+                if self.seals.width(urgent.from) == Width::Wide {
+                    eager_until = now + MIXED;
+                }
             }
             if !deliveries.is_empty() {
                 deliver(deliveries);
