@@ -37,4 +37,5 @@ pub use machine::Lanes;
 pub use message::{Hello, Message, Parcel, Welcome};
 pub use packers::packers;
 pub use shard::{BatchId, Label, MOST_MESSAGE_BYTES, Shard};
+pub use tessel_network::transport::Mtu;
 pub use work::{Done, Job};

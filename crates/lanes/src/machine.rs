@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
+use tessel_network::transport::Mtu;
 use tessel_protocol::{Height, Time, ValidatorId, Wallet};
 
 use crate::bounds::Bounds;
@@ -74,9 +75,9 @@ impl Lanes {
         }
     }
 
-    /// P4: says what the transport has found. A host that never does has no jumbo paths.
-    pub fn set_jumbo_paths(&mut self, has_them: bool) {
-        self.seated.iter_mut().for_each(|seated| seated.survey.has_jumbo_paths = has_them);
+    /// P4: says what the transport has found. A host that never does gets the narrowest shards.
+    pub fn set_mtu(&mut self, mtu: Mtu) {
+        self.seated.iter_mut().for_each(|seated| seated.survey.mtu = mtu);
     }
 
     /// When to send [`Input::Tick`], by the host's clock, if nothing else comes first.

@@ -1,9 +1,9 @@
-//! All that lanes say to each other. Each message but a jumbo shard fits one datagram of a tunnel. Each means the same in every epoch.
+//! All that lanes say to each other. Each message but a wider shard fits one datagram of a tunnel. Each means the same in every epoch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_network::Priority;
-use tessel_network::transport::{MAX_JUMBO_MESSAGE_BYTES, Purpose};
+use tessel_network::transport::{Mtu, Purpose};
 use tessel_protocol::{Address, Signers, ValidatorId, bounded_list};
 
 use crate::packers::MOST_LANES;
@@ -51,8 +51,8 @@ pub struct Hello {
     pub lag_ms: u16,
     /// Of this lane's shards, how many in 256 have lately not come in time.
     pub loss: u8,
-    /// Most of those to whom it relays can be sent a jumbo shard in one datagram.
-    pub has_jumbo_paths: bool,
+    /// That of its paths to most of those to whom it relays.
+    pub mtu: Mtu,
 }
 
 /// A packer's answer to that. It is also sent unasked when the receiver's group has changed.
@@ -92,10 +92,7 @@ impl Message {
 
     /// The longest that it may be when encoded.
     pub fn most_bytes(&self) -> usize {
-        match self.shard() {
-            Some(shard) if shard.label.is_jumbo => MAX_JUMBO_MESSAGE_BYTES,
-            _ => MOST_MESSAGE_BYTES,
-        }
+        self.shard().map_or(MOST_MESSAGE_BYTES, |shard| shard.label.mtu.message_bytes())
     }
 
     pub fn priority(&self) -> Priority {

@@ -9,15 +9,16 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_network::erasure::Code;
+use tessel_network::transport::{Mtu, PACKET_OVERHEAD_BYTES, Width};
+use tessel_network::{Priority, erasure::Code};
 use tessel_protocol::{Address, Chain, Hash, Height, TransferId, ValidatorId, Wallet, WalletSignature};
 use tessel_protocol::{encode, merkle};
 
-/// With its seal, UDP and IPv6, the longest message but a jumbo shard takes 1,280 bytes, which every tunnel passes whole.
+/// With its seal, UDP and IPv6, the longest message but a wider shard takes 1,280 bytes, which every tunnel passes whole.
 pub const MOST_MESSAGE_BYTES: usize = 1_197;
 const PIECE_BYTES: usize = 1_024;
-/// Longer pieces would save few datagrams more, and take a relay too long to pass on.
-const JUMBO_PIECE_BYTES: usize = MOST_BATCH_BYTES / 4;
+/// The most that a shard's message has besides its piece.
+const FRAMING_BYTES: usize = 171;
 const DEPTH: usize = 5;
 pub(crate) const MOST_SHARDS: usize = 1 << DEPTH;
 /// That leaves enough to spare for a third of the relays being down.
@@ -42,8 +43,8 @@ pub struct Label {
     pub height: Height,
     pub bytes: u16,
     pub shards: u8,
-    /// Its pieces are for paths that take jumbo packets. On others each takes several datagrams.
-    pub is_jumbo: bool,
+    /// Each shard is one datagram on such paths, and may be several on others.
+    pub mtu: Mtu,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,6 +58,13 @@ pub struct Shard {
     path: Vec<Node>,
     pub piece: Bytes,
 }
+
+/// The longest. A quarter of a batch is the most, since a relay would take too long to pass on more.
+const fn piece_bytes(mtu: Mtu) -> usize {
+    (mtu.message_bytes() - FRAMING_BYTES) / 64 * 64
+}
+const _: () =
+    assert!(piece_bytes(Mtu::Tunnel) == PIECE_BYTES && 4 * piece_bytes(Mtu::Jumbo) == MOST_BATCH_BYTES);
 
 /// Its length takes one byte, since a shard has none to spare.
 fn write_path(path: &[Node], writer: &mut impl io::Write) -> io::Result<()> {
@@ -73,7 +81,7 @@ fn read_path(reader: &mut impl io::Read) -> io::Result<Vec<Node>> {
 impl Label {
     /// How many shards restore the batch.
     pub(crate) fn needed(&self) -> usize {
-        usize::from(self.bytes).div_ceil(if self.is_jumbo { JUMBO_PIECE_BYTES } else { PIECE_BYTES })
+        usize::from(self.bytes).div_ceil(piece_bytes(self.mtu))
     }
 
     /// `None` unless there can be such a batch.
@@ -128,9 +136,15 @@ impl Shard {
         Self { dealt, ..self }
     }
 
-    /// How many ordinary shards it stands for, in every bound that counts them.
+    /// How many of the narrowest shards it stands for, in every bound that counts them.
     pub fn weight(&self) -> usize {
         self.piece.len().div_ceil(PIECE_BYTES).max(1)
+    }
+
+    /// The most that it takes on a link, which is on the narrowest.
+    pub(crate) fn link_bytes(&self) -> usize {
+        let datagrams = Width::Narrow.datagrams(Priority::Block, self.piece.len() + FRAMING_BYTES);
+        datagrams.map_or(0, |it| it.bytes() + it.total * PACKET_OVERHEAD_BYTES)
     }
 
     /// `None` if it is malformed.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
+use tessel_network::transport::Mtu;
 use tessel_protocol::{Time, ValidatorId};
 
 use crate::context::Context;
@@ -119,7 +120,7 @@ impl Link {
 pub(crate) struct Survey {
     pub links: BTreeMap<ValidatorId, Link>,
     pub next: Time,
-    pub has_jumbo_paths: bool,
+    pub mtu: Mtu,
     greeted: Option<Time>,
     rounds: u32,
     pub lag: Lag,
@@ -176,13 +177,8 @@ impl Survey {
             link.greetings.drain(..link.greetings.len().saturating_sub(SAMPLES - 1));
             let token = cx.secrets.random();
             link.greetings.push_back((token, cx.now));
-            let hello = Hello {
-                token,
-                round_trips: round_trips.clone(),
-                lag_ms,
-                loss: loss(packer),
-                has_jumbo_paths: self.has_jumbo_paths,
-            };
+            let hello =
+                Hello { token, round_trips: round_trips.clone(), lag_ms, loss: loss(packer), mtu: self.mtu };
             cx.send(packer, Message::Hello(hello));
         }
         // Validators that started together should not stay in step.

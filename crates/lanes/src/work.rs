@@ -119,7 +119,7 @@ mod tests {
             Entry::new(wallet.sign(transfer), &state(0), 1)
         };
         let id = BatchId { packer: ValidatorId(1), run: 0, number: 0 };
-        let first = Label { id, height: Height(0), bytes: 0, shards: 0, is_jumbo: false };
+        let first = Label { id, height: Height(0), bytes: 0, shards: 0, mtu: Default::default() };
         let Outcome::Packed { mut batches, .. } =
             pack(&chain, vec![vec![entry(0), entry(1)]], first, 0.0, &wallet)
         else {

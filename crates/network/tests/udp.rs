@@ -11,7 +11,7 @@ use common::{chain, noise, secret};
 use nix::sys::socket::{setsockopt, sockopt};
 use tessel_network::Priority;
 use tessel_network::transport::{Datagram, Delivery, Listener, Purpose, Setup, Transport, UdpWire, Wire};
-use tessel_network::transport::{MAX_JUMBO_MESSAGE_BYTES, Seals, cut};
+use tessel_network::transport::{Mtu, Seals, cut};
 use tessel_protocol::{Chain, Genesis, ValidatorEntry, ValidatorId, fixture};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -193,10 +193,10 @@ fn every_message_passes_a_path_of_1280_bytes_that_drops_fragments() {
     }
 }
 
-/// Validator 0 sends the longest shard to validator 1, after the notices of a first meeting and a probe.
-/// Returns how many datagrams that took.
+/// Validator 0 sends validator 1 the longest shard for Ethernet, and then for jumbo packets, after the notices of a first meeting and a probe.
+/// Returns how many datagrams each took.
 #[cfg(target_os = "linux")]
-fn datagrams_of_a_jumbo_shard() -> u64 {
+fn datagrams_of_shards() -> [u64; 2] {
     let ends = network(3);
     let pass = |from: usize, priority, bytes| {
         let to = ValidatorId(1 - from as u16);
@@ -209,25 +209,23 @@ fn datagrams_of_a_jumbo_shard() -> u64 {
         [1, 0, 1, 0, 1].into_iter().for_each(|from| pass(from, Priority::Urgent, 100));
     }
     let sent = || ends[0].transport.counters().sent_datagrams.get();
-    let before = sent();
-    pass(0, Priority::Block, MAX_JUMBO_MESSAGE_BYTES);
-    sent() - before
+    [Mtu::Ethernet, Mtu::Jumbo].map(|mtu| {
+        let before = sent();
+        pass(0, Priority::Block, mtu.message_bytes());
+        sent() - before
+    })
 }
 
+/// The kernel would fragment a probe that is too long for the route, and so pass it.
 #[test]
 #[cfg(target_os = "linux")]
-fn a_shard_is_one_datagram_on_a_path_of_9000_bytes() {
-    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 9000", "a_shard_is_one") {
-        assert_eq!(datagrams_of_a_jumbo_shard(), 1);
-    }
-}
-
-/// The kernel would fragment a probe, and so pass it.
-#[test]
-#[cfg(target_os = "linux")]
-fn a_shard_is_cut_up_for_a_path_of_1500_bytes() {
-    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1500", "a_shard_is_cut") {
-        assert_eq!(datagrams_of_a_jumbo_shard(), 5);
+fn a_shard_is_cut_up_only_if_it_is_too_long_for_its_path() {
+    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up", "a_shard_is_cut") {
+        for (mtu, datagrams) in [(9_000, [1, 1]), (1_500, [1, 5]), (1_420, [2, 5])] {
+            let set = format!("PATH=$PATH:/usr/sbin:/sbin; ip link set lo mtu {mtu}");
+            assert!(Command::new("sh").args(["-c", &set]).status().unwrap().success());
+            assert_eq!(datagrams_of_shards(), datagrams, "{mtu}");
+        }
     }
 }
 

@@ -86,10 +86,10 @@ pub fn lane_seeds() -> Vec<Vec<u8>> {
         round_trips: vec![(ME, 9)],
         lag_ms: 0,
         loss: 3,
-        has_jumbo_paths: true,
+        mtu: Default::default(),
     });
     let (id, row) = (BatchId { packer: ValidatorId(1), run: 1, number: 0 }, rows(14_000).remove(0));
-    let label = Label { id, height: Height(0), bytes: row.len() as u16, shards: 5, is_jumbo: false };
+    let label = Label { id, height: Height(0), bytes: row.len() as u16, shards: 5, mtu: Default::default() };
     let shards = label.cut(&row, &SAMPLE.chain, &key).into_iter().skip(1);
     let kinds = [Message::Deal, Message::Shard, Message::Repair].into_iter().cycle();
     let spread =

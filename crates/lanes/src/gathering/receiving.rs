@@ -20,8 +20,6 @@ const WINDOWS: usize = 3;
 /// to that, and not everyone relays.
 const RELAYED_QUOTAS: usize = 3;
 const LEAST_RELAYED_BURST: usize = 2_000_000;
-/// What a shard takes on a link besides its piece.
-const FRAMING_BYTES: usize = 250;
 /// A shard that is so long behind its batch's first counts as lost.
 const LATE: Duration = Duration::from_millis(100);
 /// A validator that is up to so many blocks behind goes on gathering, since fetching bodies would cost it more.
@@ -61,11 +59,7 @@ impl Gathering {
             && let Some(group) = lane.group.as_ref().filter(|_| cx.packers.near.contains(&from))
             && lane.closed_until <= cx.now
             && shard.root().is_some()
-            && lane.relayed.try_spend(
-                group.count() * (shard.piece.len() + shard.weight() * FRAMING_BYTES),
-                pace,
-                cx.now,
-            )
+            && lane.relayed.try_spend(group.count() * shard.link_bytes(), pace, cx.now)
         {
             let chain = cx.view.chain.clone();
             let audience = group.iter().filter(|&peer| peer != from && chain.members().contains(peer));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
+use tessel_network::transport::Mtu;
 use tessel_protocol::{Signers, Time, ValidatorId};
 
 use crate::bounds::{Allowance, Pace};
@@ -68,8 +69,8 @@ impl Group {
 pub(super) struct Groups {
     heard: BTreeMap<ValidatorId, Heard>,
     pub all: Vec<Group>,
-    /// Over two thirds say that their paths take jumbo packets. Liars can deny the lane that saving, but not force it.
-    pub is_jumbo: bool,
+    /// What over two thirds say that their paths take. Liars can make shards narrow, but not wider than a third can pass on.
+    pub mtu: Mtu,
 }
 
 /// A validator's round trip to each packer in turn, where it knows one.
@@ -113,8 +114,9 @@ impl Groups {
         let (me, members) = (cx.view.me, cx.view.chain.members().clone());
         let is_recent = |heard: &Heard| cx.now <= heard.at + SERVED_PERIODS * cx.bounds.period;
         self.heard.retain(|&peer, heard| peer != me && members.contains(peer) && is_recent(heard));
-        let with_jumbo = self.heard.values().filter(|heard| heard.hello.has_jumbo_paths).count();
-        self.is_jumbo = cx.bounds.is_relayed && 3 * with_jumbo > 2 * members.numbers().len();
+        // A packer that serves everyone itself needs its uplink more, and short shards let it spare fewer bytes.
+        let mtus = self.heard.values().filter(|_| cx.bounds.is_relayed).map(|heard| heard.hello.mtu);
+        self.mtu = Mtu::of_most(mtus, cx.view.chain.size());
         let groups = match cx.bounds.is_relayed {
             true => self.regions(cx),
             false => cx.view.chain.validators().filter(|&peer| peer != me).map(|peer| vec![peer]).collect(),

@@ -267,7 +267,7 @@ impl Packer {
         if !parcels.is_empty() {
             let height =
                 parcels.iter().flatten().map(|it| self.seen.height_for(cx, it)).fold(cx.view.head, Ord::min);
-            let first = Label { id: self.next, height, bytes: 0, shards: 0, is_jumbo: self.groups.is_jumbo };
+            let first = Label { id: self.next, height, bytes: 0, shards: 0, mtu: self.groups.mtu };
             cx.work(Task::Pack { parcels, first, loss: self.groups.most_loss(), key: Arc::clone(&self.key) });
             self.sealing = Some(names);
         }

@@ -34,7 +34,7 @@ fn shards_of_run(net: &Net, run: u32, number: u32, transfers: &[SignedTransfer])
 
 fn shards_of_row(net: &Net, run: u32, number: u32, row: &[u8]) -> Vec<Shard> {
     let (id, shards) = (BatchId { packer: LIAR, run, number }, row.len().div_ceil(1_024) as u8 + 1);
-    Label { id, height: Height(0), bytes: row.len() as u16, shards, is_jumbo: false }.cut(
+    Label { id, height: Height(0), bytes: row.len() as u16, shards, mtu: Default::default() }.cut(
         row,
         &net.chain,
         &Wallet::dev(9),
@@ -264,7 +264,7 @@ fn greetings_without_end_get_few_answers_and_cost_others_none() {
         round_trips: Vec::new(),
         lag_ms: 0,
         loss: 0,
-        has_jumbo_paths: false,
+        mtu: Default::default(),
     });
     let mut answers = [0; 4];
     for _ in 0..8 {

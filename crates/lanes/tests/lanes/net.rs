@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tessel_lanes::{BatchId, Held, Input, Job, Lanes, Message, Output, Parcel, View, packers};
+use tessel_lanes::{BatchId, Held, Input, Job, Lanes, Message, Mtu, Output, Parcel, View, packers};
 use tessel_ledger::{Draft, Entry, Pool, State};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
@@ -101,9 +101,9 @@ impl Net {
         self.handle(me, Input::Carry(pool.release(self.now)));
     }
 
-    /// So many validators find that their paths take jumbo packets, and greet the packers again.
-    pub fn find_jumbo_paths(&mut self, validators: usize) {
-        self.lanes.iter_mut().take(validators).for_each(|lanes| lanes.set_jumbo_paths(true));
+    /// So many validators find that their paths take such packets, and greet the packers again.
+    pub fn find_mtu(&mut self, mtu: Mtu, validators: usize) {
+        self.lanes.iter_mut().take(validators).for_each(|lanes| lanes.set_mtu(mtu));
         self.run(3_000, |_| true);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_lanes::{Message, packers};
+use tessel_lanes::{Message, Mtu, packers};
 use tessel_protocol::{Slot, ValidatorId, Wallet, fixture};
 
 use crate::net::Net;
@@ -71,10 +71,16 @@ fn what_a_third_of_the_relays_keep_to_themselves_is_repaired() {
 }
 
 #[test]
-fn shards_are_jumbo_only_where_two_thirds_ask_and_are_repaired_like_others() {
-    for (validators, asking, is_jumbo) in [(30, 30, true), (30, 20, false), (7, 7, false)] {
+fn shards_are_as_wide_as_two_thirds_ask_and_are_repaired_like_others() {
+    let cases = [
+        (30, 30, Mtu::Jumbo, 3_584),
+        (30, 30, Mtu::Ethernet, 1_216),
+        (30, 20, Mtu::Jumbo, 1_024),
+        (7, 7, Mtu::Jumbo, 1_024),
+    ];
+    for (validators, asking, mtu, most) in cases {
         let mut net = Net::new(validators);
-        net.find_jumbo_paths(asking);
+        net.find_mtu(mtu, asking);
         let (transfers, mut longest) = (net.transfers(0..300), 0);
         net.offer(net.packer(), &transfers);
         net.run(2_000, |letter| {
@@ -82,7 +88,7 @@ fn shards_are_jumbo_only_where_two_thirds_ask_and_are_repaired_like_others() {
             !matches!(&letter.message, Message::Shard(shard) if letter.to.0 == 3 && shard.index % 2 == 0)
         });
         net.expect_all_to_hold(&transfers);
-        assert!(if is_jumbo { 3_000..=3_584 } else { 900..=1_024 }.contains(&longest), "{longest}");
+        assert!((most * 7 / 8..=most).contains(&longest), "{longest}");
     }
 }
 

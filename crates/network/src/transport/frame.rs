@@ -7,17 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_protocol::encode;
 
-use super::{
-    MAX_JUMBO_MESSAGE_BYTES, MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, PACKET_OVERHEAD_BYTES, Priority,
-};
+use super::{MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, Mtu, PACKET_OVERHEAD_BYTES, Priority};
 
 const WHOLE: u8 = 0x00;
 const FRAGMENT: u8 = 0x10;
 const NOTICE: u8 = 0x20;
 const NOTE: u8 = 0x30;
 const NARROW_FRAGMENT: u8 = 0x40;
-/// A probe's token, padded to the greatest length. It goes only to peers that read narrow fragments.
-const JUMBO_PROBE: u8 = 0x50;
+/// A probe's token, padded to the length that it tries. It goes only to peers that read narrow fragments.
+const PADDED_PROBE: u8 = 0x50;
 /// Set in a notice whose sender reads narrow fragments. Release 0.3.0 takes it for a priority, which it ignores.
 const READS_NARROW: u8 = 0x01;
 const LABEL_AND_INDEX_BYTES: usize = 7;
@@ -153,7 +151,7 @@ impl<'a> Frame<'a> {
                 Some(Self::Notice(borsh::from_slice(content).ok()?, narrow_if(first & READS_NARROW != 0)))
             }
             NOTE if content.len() <= MAX_SHORT_MESSAGE_BYTES => Some(Self::Note(content)),
-            JUMBO_PROBE => {
+            PADDED_PROBE => {
                 Some(Self::Notice(Notice::Probe(u64::deserialize(&mut content).ok()?), Width::Narrow))
             }
             _ => None,
@@ -195,9 +193,9 @@ pub(super) fn whole_frame(priority: Priority, message: &[u8]) -> Bytes {
     [&[WHOLE | priority as u8], message].concat().into()
 }
 
-pub(super) fn jumbo_probe(token: u64) -> Bytes {
-    let mut frame = encode(&(JUMBO_PROBE, token));
-    frame.resize(1 + MAX_JUMBO_MESSAGE_BYTES, 0);
+pub(super) fn padded_probe(mtu: Mtu, token: u64) -> Bytes {
+    let mut frame = encode(&(PADDED_PROBE, token));
+    frame.resize(1 + mtu.message_bytes(), 0);
     frame.into()
 }
 

@@ -15,8 +15,8 @@ mod budget;
 mod counters;
 mod frame;
 mod intake;
-mod jumbo;
 mod listener;
+mod mtu;
 mod outbox;
 mod paths;
 mod quota;
@@ -38,6 +38,7 @@ pub use counters::{Counters, Tally};
 pub use frame::{Datagrams, Width, cut, echo_of, whole_message};
 pub use intake::{Delivery, Intake};
 pub use listener::Listener;
+pub use mtu::Mtu;
 pub use outbox::{Departure, Outbox, Parcel, Purpose};
 pub use quota::{Quota, Rate};
 pub use seal::{Opened, Seals};
@@ -46,9 +47,8 @@ pub use threads::{Sender, Setup, Transport};
 
 /// What fits a 1,500-byte packet under IPv6, and counts once in a peer's quota. See [`Width`] for what is sent.
 pub const MAX_DATAGRAM_BYTES: usize = 1_452;
-/// A shard of up to this length goes in one datagram, where a probe has shown that the path takes such jumbo packets.
-pub const MAX_JUMBO_MESSAGE_BYTES: usize = 3_800;
-const MAX_JUMBO_DATAGRAM_BYTES: usize = MAX_JUMBO_MESSAGE_BYTES + seal::OVERHEAD_BYTES + 1;
+/// The longest that is read.
+const MAX_JUMBO_DATAGRAM_BYTES: usize = Mtu::Jumbo.message_bytes() + seal::OVERHEAD_BYTES + 1;
 /// The longest message that fits such a datagram.
 pub const MAX_SHORT_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - seal::OVERHEAD_BYTES - 1;
 /// The longest message of all.

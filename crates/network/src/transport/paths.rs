@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use tessel_protocol::ValidatorId;
 
-use super::Budget;
 use super::frame::Notice;
-use super::jumbo::{self, Trial};
+use super::mtu::{self, Mtu, Trial};
+use super::{Budget, system};
 
 /// Shared out evenly, as the credit of an address at the start. A first answer then needs no round trip.
 const FIRST_CREDIT_BYTES: usize = 32 << 20;
@@ -32,17 +32,17 @@ struct Path {
     is_proved: bool,
     /// When the node first sent there of its own accord.
     used_since: Option<Instant>,
-    jumbo: Trial,
+    trial: Trial,
 }
 
 pub(super) struct Paths {
     all: Vec<Option<Path>>,
-    jumbo_probes: Budget,
+    trials: Budget,
 }
 
 impl Paths {
     pub fn new(validators: usize) -> Self {
-        Self { all: (0..validators).map(|_| None).collect(), jumbo_probes: jumbo::allowance(Instant::now()) }
+        Self { all: (0..validators).map(|_| None).collect(), trials: mtu::allowance(Instant::now()) }
     }
 
     pub fn widen(&mut self, validators: usize) {
@@ -66,7 +66,7 @@ impl Paths {
                 credit,
                 is_proved: false,
                 used_since: None,
-                jumbo: Trial::new(now),
+                trial: Trial::new(now),
                 token: rand::random(),
                 probes: Budget::new(Duration::ZERO, now),
             });
@@ -96,23 +96,26 @@ impl Paths {
         (path.credit < half && path.probes.try_spend(PROBE_GAP, now)).then_some(Notice::Probe(path.token))
     }
 
-    /// The token of a jumbo probe to send with a shard, if one is due.
-    pub fn jumbo_probe(&mut self, peer: ValidatorId, now: Instant) -> Option<u64> {
-        self.all.get_mut(peer.index())?.as_mut()?.jumbo.begin(&mut self.jumbo_probes, now)
+    /// The padded probes to send with a shard, with their tokens.
+    pub fn try_mtu(&mut self, peer: ValidatorId, now: Instant) -> Vec<(Mtu, u64)> {
+        let Some(Some(Path { trial, address, .. })) = self.all.get_mut(peer.index()) else {
+            return Vec::new();
+        };
+        trial.begin(&mut self.trials, || system::route_bytes(*address).unwrap_or(0), now)
     }
 
-    pub fn takes_jumbo(&self, peer: ValidatorId, now: Instant) -> bool {
-        self.all.get(peer.index()).and_then(Option::as_ref).is_some_and(|path| path.jumbo.is_wide(now))
+    pub fn mtu(&self, peer: ValidatorId, now: Instant) -> Mtu {
+        self.all.get(peer.index()).and_then(Option::as_ref).map_or(Mtu::Tunnel, |path| path.trial.mtu(now))
     }
 
-    /// Whether most of the paths that shards have lately taken do.
-    pub fn most_take_jumbo(&self, now: Instant) -> bool {
-        let fresh = self.all.iter().flatten().filter(|path| path.jumbo.is_fresh(now));
-        fresh.map(|path| if path.jumbo.is_wide(now) { 1 } else { -1 }).sum::<i32>() > 0
+    /// That of most of the paths that shards have lately taken. Half may lead to peers that are down.
+    pub fn usual_mtu(&self, now: Instant) -> Mtu {
+        let fresh = || self.all.iter().flatten().map(|path| &path.trial).filter(|trial| trial.is_fresh(now));
+        Mtu::of_most(fresh().map(|trial| trial.mtu(now)), 3 * fresh().count() / 4)
     }
 
     pub fn on_echo(&mut self, peer: ValidatorId, token: u64) {
-        self.path(peer).into_iter().for_each(|path| path.jumbo.on_echo(token));
+        self.path(peer).into_iter().for_each(|path| path.trial.on_echo(token));
         let credit = RENEWED_CREDIT_BYTES / self.all.len();
         if let Some(path) = self.path(peer).filter(|path| path.token == token) {
             (path.credit, path.token, path.is_proved) = (credit, rand::random(), true);

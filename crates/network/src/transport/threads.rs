@@ -11,12 +11,10 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::frame::{Width, is_notice, jumbo_probe, note_frame, whole_frame};
+use super::frame::{Width, is_notice, note_frame, padded_probe, whole_frame};
 use super::paths::Paths;
 use super::{Counters, Datagram, Delivery, Intake, Listener, Priority, Purpose, Rate, Seals};
-use super::{
-    Departure, MAX_JUMBO_MESSAGE_BYTES, Outbox, PACKET_OVERHEAD_BYTES, Parcel, Wire, socket, system,
-};
+use super::{Departure, Mtu, Outbox, Parcel, Wire, socket};
 use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
@@ -46,7 +44,7 @@ pub struct Setup<'a> {
 struct Outgoing {
     bytes: Bytes,
     can_wait: bool,
-    /// It is of a kind that goes in [jumbo packets](super::jumbo) where it can.
+    /// It is of a kind that goes in the [longest packets](Mtu) that its path takes.
     is_shard: bool,
 }
 
@@ -241,9 +239,9 @@ impl Sender {
         self.0.send(to, priority, purpose, message, can_wait);
     }
 
-    /// Whether most of this node's shards go where a message of [`MAX_JUMBO_MESSAGE_BYTES`] is one datagram.
-    pub fn has_jumbo_paths(&self) -> bool {
-        self.0.paths.lock().most_take_jumbo(Instant::now())
+    /// What the paths of at least half of this node's shards take.
+    pub fn usual_mtu(&self) -> Mtu {
+        self.0.paths.lock().usual_mtu(Instant::now())
     }
 
     /// Says whether this node reads such messages as soon as others, from its next read on.
@@ -274,10 +272,10 @@ impl Shared {
         };
         let (whole, rest) = match message.len() {
             bytes if bytes <= Width::Narrow.whole_bytes() => (to, Vec::new()),
-            bytes if bytes <= MAX_JUMBO_MESSAGE_BYTES && is_shard => {
+            bytes if is_shard => {
                 let paths = self.paths.lock();
                 to.into_iter().partition(|&peer| {
-                    paths.takes_jumbo(peer, now) && self.seals.width(peer) == Width::Narrow
+                    bytes <= paths.mtu(peer, now).message_bytes() && self.seals.width(peer) == Width::Narrow
                 })
             }
             _ => (Vec::new(), to),
@@ -328,12 +326,10 @@ impl Shared {
                     continue;
                 }
             }
-            if frame.is_shard
-                && let Some(token) = paths.jumbo_probe(to, now)
-                && self.seals.width(to) == Width::Narrow
-                && system::route_bytes(address) > Some(MAX_JUMBO_MESSAGE_BYTES + PACKET_OVERHEAD_BYTES)
-            {
-                frames.push((to, address, Outgoing { bytes: jumbo_probe(token), ..frame }));
+            if frame.is_shard && self.seals.width(to) == Width::Narrow {
+                let probe =
+                    |(mtu, token)| (to, address, Outgoing { bytes: padded_probe(mtu, token), ..frame });
+                frames.extend(paths.try_mtu(to, now).into_iter().map(probe));
             }
             frames.push((to, address, frame));
         }

@@ -176,7 +176,7 @@ impl Play<'_> {
                 number: (number / packers.len()) as u32,
             };
             let label = Label {
-                is_jumbo: false,
+                mtu: Default::default(),
                 id,
                 height: tip.height,
                 bytes: row.len() as u16,

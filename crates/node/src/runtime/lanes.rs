@@ -162,7 +162,7 @@ impl Lanes {
         for input in inputs {
             let from = sender(&input);
             if let (Input::View(_), Some(transport)) = (&input, self.transport.get()) {
-                machine.set_jumbo_paths(transport.has_jumbo_paths());
+                machine.set_mtu(transport.usual_mtu());
             }
             machine.handle(now, input, &mut outputs);
             let before = std::mem::replace(&mut since, Instant::now());

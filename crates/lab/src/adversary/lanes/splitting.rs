@@ -56,8 +56,12 @@ impl SplitBatches {
     }
 
     fn send(&self, hand: &mut Hand, to: Vec<ValidatorId>, label: Label, row: &[u8]) {
-        let label =
-            Label { bytes: row.len() as u16, shards: needed(row.len()) as u8 + 1, is_jumbo: false, ..label };
+        let label = Label {
+            bytes: row.len() as u16,
+            shards: needed(row.len()) as u8 + 1,
+            mtu: Default::default(),
+            ..label
+        };
         for shard in label.cut(row, &hand.chain, &self.key) {
             hand.send(to.clone(), Message::Lane(Lane::Shard(shard)));
         }

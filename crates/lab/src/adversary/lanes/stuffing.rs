@@ -51,7 +51,8 @@ impl Stuff {
         let (id, needed) =
             (BatchId { packer: hand.me, run: self.run, number: self.number }, needed(row.len()));
         let height = hand.replica.status().height + AHEAD_BLOCKS;
-        let label = Label { id, height, bytes: row.len() as u16, shards: needed as u8 + 1, is_jumbo: false };
+        let label =
+            Label { id, height, bytes: row.len() as u16, shards: needed as u8 + 1, mtu: Default::default() };
         let (dealt, relays) = (if self.stuffing == Stuffing::Hollow { 1 } else { needed }, hand.honest());
         for shard in label.cut(row, &hand.chain, &self.key).into_iter().take(dealt) {
             let relay = Vec::from_iter(relays.choose(&mut hand.rng).copied());

@@ -78,7 +78,7 @@ impl Inventor<'_> {
             height: Height(self.dice.near(self.hand.replica.status().height.0 + 1)),
             bytes: row.len() as u16,
             shards: needed(row.len()) as u8 + 1,
-            is_jumbo: false,
+            mtu: Default::default(),
         };
         let send = self.dice.pick(&[Lane::Shard, Lane::Deal, Lane::Repair]);
         self.before.push(Message::Lane(Lane::Welcome(welcome.into())));
