@@ -33,7 +33,7 @@ Record == IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote
 Polled ==
     \E mirrored \in {None, Record}, risk, remote \in BOOLEAN : rules' = Give(rules, <<"Poll",
         [marks |-> Record, mirrored |-> mirrored, is_sure |-> mirrored # None, is_remote |-> remote, takes_risk |-> risk, was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> FALSE, voted |-> <<>>, kept |-> 0,
-         skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0,
+         skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, is_slow |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Genesis, beat |-> 0, bytes |-> 0, is_kept |-> TRUE]]>>)
 
 Next ==

@@ -53,7 +53,7 @@ InOrder(blocks) == IF blocks = {} THEN <<>> ELSE Append(InOrder(blocks \ {Top(bl
 
 ViewOf(s, offer) ==
     [marks |-> s.marks, mirrored |-> IF s.has_mirror THEN s.marks ELSE None, is_sure |-> TRUE, is_remote |-> FALSE, takes_risk |-> FALSE, may_have_successors |-> FALSE, voted |-> <<>>, skipped |-> 0, kept |-> 0,
-     synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
+     synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, is_slow |-> FALSE, waiting_bytes |-> 0,
      head |-> [checkpoint |-> Top(s.kept), beat |-> 0, bytes |-> 0, is_kept |-> TRUE],
      proposed |-> IF offer = None THEN None
                   ELSE [checkpoint |-> offer, parent |-> Parent(offer), beat |-> 0, bytes |-> 0, is_valid |-> TRUE]]

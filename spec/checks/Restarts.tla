@@ -95,7 +95,7 @@ GoOnAt(head) ==
     \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
                     [marks |-> record, mirrored |-> Mirrored, is_sure |-> "remote" \in Disks /\ Mirrored # None, is_remote |-> "remote" \in Disks, takes_risk |-> TRUE, was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> disk = "founded",
                      voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
-                     is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
+                     is_executing |-> FALSE, is_slow |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>
         /\ record' = IF MaySign(s) /\ (s.actions[1][1] = "Rejoin" \/ record = None)
                      THEN Higher(IF record = None THEN NoMarks ELSE record, s.floor) ELSE record

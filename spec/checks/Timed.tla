@@ -68,7 +68,7 @@ ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
     IN  [marks |-> node.marks, mirrored |-> IF node.floor = None THEN None ELSE Higher(node.marks, node.floor),
          is_sure |-> node.floor # None /\ node.floor.proposal <= Min(head, node.rules.held), is_remote |-> FALSE, takes_risk |-> plan.fault = "risked",
-         was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> FALSE, voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
+         was_image |-> FALSE, may_have_successors |-> FALSE, is_late_founder |-> FALSE, voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, is_slow |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
          proposed |-> IF round \notin node.held THEN None

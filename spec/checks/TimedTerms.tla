@@ -13,7 +13,7 @@ CONSTANT Fourth
 
 DrawnForTerm(epoch, term) == Drawn(term)
 LeaderOfTerm(v, round)    == Leads(nodes[v].rules)
-NoRoll(s)                 == s
+NoRoll(s, view)           == s
 
 StartedInTerm(v, node) ==
     [node EXCEPT !.has_changed = TRUE, !.askers = {},

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_protocol::{Round, Time, ValidatorId};
 
 use crate::entering::Lead;
-use crate::{Action, Consensus, LONGEST_RUN, Signal};
+use crate::{Action, Consensus, LONGEST_RUN, Signal, View};
 
 /// A leader says that it is ready this many rounds ahead, so that its word is there before anyone would ping it.
 const READY_ROUNDS: u32 = LONGEST_RUN + 3;
@@ -110,10 +110,11 @@ impl Consensus {
     }
 
     /// Once in a round. A silent leader is pinged in each, so that a lost message does not cost it its turn.
-    pub(crate) fn call_the_roll(&mut self) {
+    pub(crate) fn call_the_roll(&mut self, view: &View) {
         if !self.is_steady() || std::mem::replace(&mut self.present.has_called_the_roll, true) {
             return;
         }
+        self.decline_if_slow(view);
         let round = self.present.round;
         let is_unsaid = |turn: Round| {
             self.roster.leader(turn) == self.me && self.can_lead(turn) && !self.deputies.ready.contains(&turn)
@@ -125,6 +126,7 @@ impl Consensus {
         }
         let is_in_doubt = |&turn: &Round| {
             self.roster.leader(turn) != self.me
+                && !self.has_declined(turn)
                 && (!self.deputies.ready.contains(&turn) || self.is_away(turn))
         };
         let turns: Vec<_> = (1..=LONGEST_RUN).map(|ahead| round + ahead).filter(is_in_doubt).collect();

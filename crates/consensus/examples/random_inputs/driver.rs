@@ -82,6 +82,7 @@ impl Driver {
             proposed: None,
             waiting_bytes: 0,
             is_executing: false,
+            is_slow: false,
         };
         Self {
             rules: Consensus::new(Arc::clone(&chain), me, clock, Highest::default()),

@@ -26,6 +26,7 @@ pub struct Node {
     pub proposed: BTreeMap<Round, Proposed>,
     pub waiting_bytes: usize,
     pub is_executing: bool,
+    pub is_slow: bool,
     /// While this is set, nothing more is synced.
     pub is_disk_slow: bool,
     synced_round: Round,
@@ -51,6 +52,7 @@ impl Node {
             proposed: BTreeMap::new(),
             waiting_bytes: 0,
             is_executing: false,
+            is_slow: false,
             is_disk_slow: false,
             synced_round: checkpoint.round + 1,
         }
@@ -96,6 +98,7 @@ impl Node {
             kept: self.kept,
             waiting_bytes: self.waiting_bytes,
             is_executing: self.is_executing,
+            is_slow: self.is_slow,
         }
     }
 

@@ -62,6 +62,7 @@ impl Stage {
             }
             ["it", "has", "no", "mirror"] => (self.node.has_mirror, self.node.is_sure) = (false, false),
             ["it", "is", how @ ("sure" | "unsure")] => self.node.is_sure = how == "sure",
+            ["it", "is", how @ ("slow" | "quick")] => self.node.is_slow = how == "slow",
             ["it", "may", "have", "successors"] => self.node.may_have_successors = true,
             ["it", "has", "no", "successors"] => self.node.may_have_successors = false,
             ["its", "signer", "is", "remote"] => self.node.is_remote = true,
@@ -207,6 +208,12 @@ impl Stage {
                         from: self.roster.leader(round),
                         signal: Signal::Ready { sent: None },
                     });
+                }
+            }
+            ["the", "leaders", "of", first, "to", last, "decline"] => {
+                for round in rounds(first, last) {
+                    let signal = Signal::Pong { sent: Time(0), leads_from: Some(round + 1) };
+                    self.give(Input::Signal { from: self.roster.leader(round), signal });
                 }
             }
             ["the", "leader", "of", leads, "votes"] => {

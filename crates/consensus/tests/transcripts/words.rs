@@ -47,6 +47,9 @@ impl Stage {
             Action::Tell { to, signal: Signal::Urge(it) } => {
                 format!("urge {} to skip {}, as {} have", to.len(), it.round, it.signers.count())
             }
+            Action::Announce(Signal::Pong { leads_from: Some(first), .. }) => {
+                format!("decline before {first}")
+            }
             Action::Announce(Signal::Hurry) => "ask for all votes".into(),
             Action::Answer(_, Signal::Held(it)) => format!("answer held {}", it.round),
             Action::Distrust(validator) => format!("distrust {validator}"),

@@ -55,5 +55,6 @@ pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> V
         proposed,
         waiting_bytes,
         is_executing,
+        is_slow: false,
     }
 }
