@@ -381,6 +381,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | 14,000 to 18,500 a second on slow hosts, where the skeleton pays 30,000. A block costs five times the skeleton's | Yes |
 | [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 |
 | [405](405-lean-lanes-among-1200.md) | Do lean lanes pay 30,000 a second among 1,200? | Yes, with a p99 of 3.7 s, where the skeleton needs 1.4. Slow leaders and the slowest hosts stand in the way | Yes |
+| [406](406-slow-leaders-decline.md) | Should a slow validator decline its turns? | Yes: no round was lost at the peak among 1,200, for six. A far one should not | Yes |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
