@@ -73,7 +73,7 @@ pub struct Config {
     pub eras: Option<PathBuf>,
     /// Where the HTTP API listens.
     pub http: SocketAddr,
-    /// Final blocks keep their bodies for at least this long. If absent, 24.
+    /// Final blocks keep their bodies for at least this long. If absent, 24, or as many as the disk has room for.
     pub keep_hours: Option<u16>,
     /// A number of blocks in place of that, for tests.
     // With it a test sees pruning within seconds. Off, since a number of blocks is no fixed time. Set it only in
@@ -297,6 +297,11 @@ impl Config {
             .chain(of_validator)
             .for_each(|path| *path = home.join(&path));
         self
+    }
+
+    /// Whether it keeps fewer bodies than usual if its disk is small. A time that the operator has set is a promise.
+    pub(crate) fn fits_its_disk(&self) -> bool {
+        (self.keep_hours, self.keep_bodies) == (None, None)
     }
 
     /// How many final blocks keep their bodies, unless all do. A beat has one block at most.

@@ -10,6 +10,8 @@ use tessel_store::{Heights, Inventory, Store, StoreError};
 pub struct HistoryStatus {
     /// The heights that it keeps, for good or while they are recent. Those to come are among them.
     pub kept: Heights,
+    /// The eras that it keeps only while they are recent.
+    pub passing: Heights,
     /// Bodies that it lacks, and that every peer has said it lacks too. It goes on asking for them.
     pub given_up: Heights,
     /// Bodies that it or others lack, and that its peers did not give when they were last asked. The host may find them elsewhere.

@@ -301,9 +301,10 @@ impl Store {
         Ok(self.shared.folder.fs.room(&self.shared.folder.path)?)
     }
 
-    /// The same for the disk that its eras are on. If that hangs, so does this.
+    /// The same for the disk that its eras are on. If that hangs, this waits as long as a read would.
     pub fn room_for_eras(&self) -> Result<u64, StoreError> {
-        Ok(self.shared.folder.fs.room(&self.shared.folder.path.join(ERAS))?)
+        let Folder { fs, path } = self.shared.folder.inner(ERAS);
+        self.in_time(move || Ok(fs.room(&path)?))
     }
 
     pub(crate) fn recent(&self) -> RwLockReadGuard<'_, Recent> {

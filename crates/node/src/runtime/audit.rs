@@ -1,6 +1,6 @@
 //! Going over the old blocks once after a start. The store may be a backup whose copying was cut short, or have rotted
 //! while the node was stopped. It notes each body that it fails to read, and the node then fetches that again.
-//! A [`Survey`] and a [`Search`] go on beside that, and for as long as the node runs.
+//! A [`Survey`], a [`Search`] and a watch on the disk's [`Room`] go on beside that, and for as long as the node runs.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height};
-use tessel_replica::OldBlock;
+use tessel_replica::{OldBlock, Room};
 use tessel_store::{ERA_BLOCKS, Search, Searcher, Store, StoreError, Survey};
 
 use crate::handle::Handle;
@@ -35,12 +35,12 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn start(node: Handle, search: Search) -> io::Result<Self> {
+    pub fn start(node: Handle, search: Search, room: Option<Room>) -> io::Result<Self> {
         let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("audit".into()).spawn(move || {
             let (owed, survey) = Default::default();
             let work = Work { node: &node, closing };
-            go_over(node.store(), Pace { work, owed, survey, search, surveyed_at: Instant::now() });
+            go_over(node.store(), Pace { work, owed, survey, search, room, surveyed_at: Instant::now() });
             // In this order, since the caller may go on to open the store again.
             drop((node, is_working));
         })?;
@@ -89,6 +89,8 @@ struct Pace<'a> {
     owed: Duration,
     survey: Survey,
     search: Search,
+    /// `None` if the operator has said how much to keep.
+    room: Option<Room>,
     surveyed_at: Instant,
 }
 
@@ -106,6 +108,14 @@ impl Pace<'_> {
             let node = self.work.node;
             self.survey.step(node.store()).ok();
             let (history, reported) = (&node.status().history, [Height(1)..node.tip().height + 1].into());
+            if let Some(room) = &mut self.room
+                && let Ok(Some(height)) = room.first_that_fits(node.store(), history)
+            {
+                let message =
+                    "the disk has no room for a day of bodies, so earlier ones go once others have them";
+                tracing::info!(from = height.0, "{message}");
+                node.keep_from(height);
+            }
             self.search.step(node.store(), &(&(&history.sought | &history.given_up) & &reported), &self.work);
             self.surveyed_at = Instant::now();
         }

@@ -120,6 +120,10 @@ impl History {
         (self.censuses, self.audits, self.rests, self.suppliers, self.turn) = Default::default();
     }
 
+    pub fn keep_from(&mut self, height: Height) {
+        self.stock.keep_from(height);
+    }
+
     pub fn status(&self) -> Arc<HistoryStatus> {
         Arc::clone(&self.status)
     }

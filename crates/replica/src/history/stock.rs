@@ -18,6 +18,8 @@ const DRAWS_PER_SLOT: usize = 256;
 pub(super) struct Stock {
     /// How many of the newest bodies stay in any case, by the beats of the genesis. An archive has no such number.
     window: Option<u32>,
+    /// The window begins no earlier, for want of room. It never goes back, or what was pruned would be fetched again.
+    fitting: Height,
     /// The operator has given up the eras before this height.
     floor: Height,
     /// The later eras in which the operator has put bodies back.
@@ -110,8 +112,8 @@ impl Stock {
 
         // The bodies after a snapshot are what makes it of use.
         let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
-        self.young =
-            self.window.map_or(Height(1), |window| window_start(&cx.chain, end, window)).max(self.floor);
+        let start = |window| window_start(&cx.chain, end, window).max(self.fitting);
+        self.young = self.window.map_or(Height(1), start).max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, self.young.min(self.drawn).min(replayed)).start();
         self.spare = without(&within(&(&self.held | &self.lost), old), &(&self.kept | &self.imported));
         // A follower cannot audit the keepers, and others may have pruned on its word while it had a seat.
@@ -170,6 +172,16 @@ impl Stock {
         let undrawn =
             Some(self.drawn..Height(u32::MAX)).filter(|it| cx.peers.me().is_some() && !it.is_empty());
         self.kept.iter().chain(self.given.iter()).cloned().chain(undrawn).chain(self.recent()).collect()
+    }
+
+    /// The eras that it keeps only while they are recent, as far as their lots are drawn.
+    pub fn passing(&self, cx: &Context) -> Heights {
+        let recent = Some(Era::of(&cx.limits, self.young).start()..self.drawn).filter(|it| !it.is_empty());
+        without(&without(&Heights::from_iter(recent), &self.kept), &self.imported)
+    }
+
+    pub fn keep_from(&mut self, height: Height) {
+        self.fitting = self.fitting.max(height);
     }
 
     pub fn floor(&self) -> Height {

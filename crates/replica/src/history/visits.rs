@@ -62,6 +62,7 @@ impl History {
         let status = Arc::make_mut(&mut self.status);
         status.era_blocks = cx.limits.era_blocks;
         status.kept = self.stock.kept(cx);
+        status.passing = self.stock.passing(cx);
         let tried = self.rests.iter().filter(|(_, rest)| rest.is_sought).map(|(era, _)| era.heights());
         status.sought = &(&Heights::from_iter(tried) & self.stock.lacking()) | &self.seeking.adopted;
         status.hole_end = self.seeking.hole_end();
