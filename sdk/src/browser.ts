@@ -20,6 +20,7 @@ export type {
   Transfer,
 } from "./formats.js";
 export { transferId } from "./formats.js";
+export { withCheckpoint } from "./handovers.js";
 export { parseJson } from "./json.js";
 export { openWallet } from "./keyfile.js";
 export { type NumberedOrder, Payer, type PayerOptions } from "./payer.js";

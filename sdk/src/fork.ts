@@ -15,7 +15,7 @@ const MAX_HEIGHT = 2 ** 32 - 1;
 
 /** The error for evidence of the chain's epoch. What it holds verifies with nothing but the genesis. */
 export function forked(chain: Chain, evidence: Evidence): Forked {
-  return new Forked(verifyEvidence(chain, evidence), withHandovers(chain, evidence));
+  return new Forked(verifyEvidence(chain, evidence), withHandovers(chain, evidence, 0));
 }
 
 /** The links that lead to a checkpoint conflict with neither of its own certificates. */

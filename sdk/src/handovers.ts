@@ -2,7 +2,7 @@
 
 import { fromHex } from "@exodus/bytes/hex.js";
 
-import { type Chain, entering } from "./chain.js";
+import { Chain, entering } from "./chain.js";
 import { ensure, freeze, hash, outline, parse, u32 } from "./encoding.js";
 import { nextEpoch } from "./epoch.js";
 import { type Parting, loneEnd } from "./evidence.js";
@@ -10,6 +10,7 @@ import { type Cursor, type Finality, Handover, type Header, Terms } from "./form
 import { isOutlived, isSpent } from "./halting.js";
 import { checkpointOf, epochOf } from "./header.js";
 import { verifyFinality } from "./proofs.js";
+import { notebooks } from "./sightings.js";
 import { breathe } from "./steps.js";
 
 /** The fewest after which a fork among many validators can be spent (E13). */
@@ -33,9 +34,35 @@ export function verifyHandover(chain: Chain, json: unknown): Chain {
   return next;
 }
 
-/** A proof of the chain's epoch as it is saved, so that it verifies with nothing but the genesis. */
-export function withHandovers<Proof extends object>(chain: Chain, proof: Proof): Proof {
-  return chain.epoch.number === 0 ? proof : { ...proof, handovers: chain.handovers };
+/** For a chain in epoch 0 that came from `withCheckpoint`, the same in the checkpoint's epoch. */
+const checkpoints = new WeakMap<Chain, Chain>();
+
+/** The chain in the epoch of the checkpoint that the program keeps, or else in epoch 0. */
+export const keptOf = ({ atGenesis }: Chain): Chain => checkpoints.get(atGenesis) ?? atGenesis;
+
+/**
+ * The chain for a program that keeps a checkpoint: the JSON from `tessel checkpoint`, or `{ handovers }` of a chain that
+ * it trusts. Its clients' proofs leave those handovers out, and verify with this chain or one with a later checkpoint.
+ */
+export function withCheckpoint(chain: Chain, checkpoint: unknown): Chain {
+  const { finalized_by, handovers = finalized_by && [] } = (checkpoint ?? {}) as Record<string, unknown>;
+  ensure(Array.isArray(handovers), "expected a checkpoint, as `tessel checkpoint` saves it");
+  // One of its own, so that other holders of `chain` still get whole proofs.
+  const first = new Chain(chain.genesis, { checkedId: chain.id });
+  const notebook = notebooks.get(chain.atGenesis);
+  if (notebook) notebooks.set(first, notebook);
+  checkpoints.set(first, handovers.reduce<Chain>(verifyHandover, first));
+  return first;
+}
+
+/** A proof of the chain's epoch as it is saved, with the handovers after an epoch: by default that of any checkpoint. */
+export function withHandovers<Proof extends object>(
+  chain: Chain,
+  proof: Proof,
+  after = keptOf(chain).epoch.number,
+): Proof {
+  if (chain.epoch.number <= after) return proof;
+  return { ...proof, handovers: after === 0 ? chain.handovers : chain.handovers.slice(after) };
 }
 
 /** A proof as it travels and as a journal holds it. Its handovers would grow with the chain's age. */
@@ -53,8 +80,9 @@ export class Epochs {
   trusted: number;
 
   constructor(chain: Chain) {
-    this.trusted = chain.epoch.number;
+    this.adopt(keptOf(chain));
     this.adopt(chain);
+    this.trusted = this.latest.epoch.number;
   }
 
   /** Takes the epochs that lead to this one, if they go on from those that are known. */

@@ -20,7 +20,10 @@ export function roleOf(header: Header): "plain" | "closing" | "trailing" {
 function checkFitsEpoch(chain: Chain, header: Header): void {
   const [{ extension, body }, { number, parameters }] = [header, chain.epoch];
   const epoch = epochOf(header);
-  ensure(epoch === number, `a block of epoch ${epoch} cannot be checked in epoch ${number}`);
+  ensure(
+    epoch === number,
+    `a block of epoch ${epoch} cannot be checked in epoch ${number}, with no handovers or checkpoint that lead to it`,
+  );
   const isOfVersion3 = parameters.rules === 3 && roleOf(header) === "plain";
   ensure(!extension === isOfVersion3, "a header has another version than its epoch");
   if (typeof extension?.heard === "string") chain.members(extension.heard);

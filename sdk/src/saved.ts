@@ -1,4 +1,4 @@
-// Proofs as they are saved in files, which carry the handovers from the genesis to their epoch.
+// Proofs as they are saved in files, which carry the handovers from the genesis, or from a checkpoint, to their epoch.
 //
 // The verifiers in proofs.ts and evidence.ts refuse handovers. The client uses those, and fetches the handovers once.
 
@@ -6,7 +6,7 @@ import type { Chain } from "./chain.js";
 import { ensure, outline } from "./encoding.js";
 import * as evidence from "./evidence.js";
 import { type Cursor, type FeedBlock, FeedPage } from "./formats.js";
-import { verifyHandover } from "./handovers.js";
+import { keptOf, verifyHandover } from "./handovers.js";
 import * as proofs from "./proofs.js";
 
 /** A file's handovers, and the rest of it. A failure proof has them in the proof that is inside it. */
@@ -24,8 +24,25 @@ function split(json: any): [handovers: unknown[], rest: unknown] {
 
 /** The chain in a saved proof's epoch. Only there do its beats and its validators' numbers mean anything. */
 export function chainOf(chain: Chain, json: unknown): Chain {
-  const [handovers] = split(json);
-  return handovers.reduce<Chain>(verifyHandover, handovers.length > 0 ? chain.atGenesis : chain);
+  const [[handovers], kept] = [split(json), keptOf(chain)];
+  const first = handovers.length > 0 ? (handovers[0] as any)?.terms?.epoch - 1 : statedEpoch(json);
+  if (handovers.length === 0 && (kept === chain.atGenesis || first === undefined)) return chain;
+  if (handovers.length === 0 && first === chain.epoch.number) return chain;
+  ensure(!(first! > kept.epoch.number), `it needs a checkpoint of epoch ${first} or later`);
+  const last = handovers.reduce<Chain>(verifyHandover, kept.inEpoch(first! > 0 ? first! : 0));
+  const shared = Math.min(last.epoch.number, kept.epoch.number);
+  const isOnePast = last.inEpoch(shared).origin.hash === kept.inEpoch(shared).origin.hash;
+  ensure(
+    isOnePast,
+    "its handovers are not the checkpoint's, so one of the two is from a fork or a forged past",
+  );
+  return last;
+}
+
+/** That of the block which a proof is about, unless it is 0. */
+function statedEpoch(json: any): number | undefined {
+  const epoch = (json?.reason?.sender ?? json?.reason?.rival ?? json)?.finality?.header?.extension?.epoch;
+  return typeof epoch === "number" ? epoch : undefined;
 }
 
 /** The proof is returned as it was given, with its handovers. */

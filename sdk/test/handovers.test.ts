@@ -11,6 +11,7 @@ import { encode, ensure, hash } from "../src/encoding.js";
 import { Account, type Cursor, type Handover, Terms } from "../src/formats.js";
 import { Chain, Client, type FeedBlock, Forked, type Header, checkpointOf, linkOf } from "../src/index.js";
 import { Nodes, chainOf, transferId, verifyEvidence, verifyFeed } from "../src/index.js";
+import { verifyFailure, verifyReceipt, withCheckpoint } from "../src/index.js";
 import { blockAt } from "../src/feed.js";
 import { isSpent } from "../src/halting.js";
 import { receiptsIn } from "../src/proofs.js";
@@ -49,6 +50,44 @@ for (const { about, valid, proof } of vectors.proofs.filter((each: any) => each.
     else await assert.rejects(receipt, { name: "Invalid" });
   });
 }
+
+test("with a checkpoint, a receipt has only the later handovers, and verifies with that or a later one", async (t) => {
+  const whole = saved("after every founder has left");
+  const { handovers } = whole;
+  const url = await nodeWith(t, handovers, {
+    "/v1/transfers": { status: "finalized", receipt: bare(whole) },
+  });
+  const chains = [0, 1, 2].map((epoch) => withCheckpoint(chain, { handovers: handovers.slice(0, epoch) }));
+  const receiptBy = (chain: Chain) => new Client(chain, [url]).receipt(transferId(whole.transfer), options);
+  for (const [epoch, kept] of chains.entries()) {
+    const receipt = await receiptBy(kept);
+    assert.deepEqual(receipt, epoch < 2 ? { ...whole, handovers: handovers.slice(epoch) } : bare(whole));
+    for (const later of chains.slice(epoch)) assert.equal(verifyReceipt(later, receipt), receipt);
+    for (const earlier of chains.slice(0, epoch))
+      assert.throws(() => verifyReceipt(earlier, receipt), /checkpoint/);
+  }
+  assert.deepEqual(await receiptBy(chain), whole);
+  assert.throws(() => withCheckpoint(chain, vectors.genesis), /expected a checkpoint/);
+  assert.throws(() => withCheckpoint(chain, { handovers: handovers.slice(1) }), { name: "Invalid" });
+});
+
+test("a checkpoint leaves saved proofs good, and evidence whole", async (t) => {
+  const [evidence, failure] = [saved("a fork among newcomers"), saved("expired by the new calendar")];
+  const kept = withCheckpoint(chain, { handovers: evidence.handovers });
+  for (const proof of [failure, bare(failure)]) assert.equal(verifyFailure(kept, proof), proof);
+  const url = await nodeWith(t, [], { "/v1/evidence": evidence, "/v1/feed": { code: "halted" } });
+  const feed = new Client(kept, [url]).blocks(kept.firstCursor, options);
+  assert.deepEqual((await feed.next().catch((error) => error)).evidence, evidence);
+});
+
+test("a proof whose handovers are not the checkpoint's is refused, though all are signed", (t) => {
+  trustSignatures(t);
+  const founded = new Chain(first.genesis);
+  const [ours, theirs] = [branch(founded, [1, 2], 2), branch(founded, [1, 3], 3)];
+  assert.equal(chainOf(founded, { handovers: theirs.handovers }).epoch.number, 1);
+  const kept = withCheckpoint(founded, { handovers: ours.handovers });
+  assert.throws(() => chainOf(kept, { handovers: theirs.handovers }), /not the checkpoint's/);
+});
 
 test("a failure is judged by its epoch's calendar, and minBeat by that of the client's chain", async (t) => {
   const proof = saved("expired by the new calendar");

@@ -1,4 +1,4 @@
-//! A checkpoint for a new node to start from.
+//! A checkpoint for a new node to start from, or for a wallet to keep.
 
 use std::path::PathBuf;
 
@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The block at this height, or the next that has a finalize certificate. Use it to compare nodes.
     #[arg(long)]
     height: Option<u32>,
-    /// Save it, for `checkpoint` in the new node's config.toml.
+    /// Save it, for `checkpoint` in the new node's config.toml, or for a wallet's --checkpoint.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
 }
@@ -51,7 +51,7 @@ impl Arguments {
             compare(nodes, header).await?;
         }
         let (handovers, bare) = (
-            client.verifier().handovers(header.epoch()),
+            client.verifier().all_handovers(header.epoch()),
             TrustedCheckpoint::new(header.clone(), block.finalization()),
         );
         let justifications = justifications(client, &handovers).await?;

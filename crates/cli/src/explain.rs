@@ -66,7 +66,7 @@ pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
 /// What a proof assumes if it was reached through handovers.
 pub fn later_epoch(EpochId { number, origin }: EpochId) -> String {
     format!(
-        "\n\nThis is in epoch {number}, whose validators follow from the genesis and the handovers in the file. That \
+        "\n\nThis is in epoch {number}, whose validators follow from the genesis and the handovers since. That \
          assumes that no quorum of an earlier epoch has colluded, even after it left, nor one of this epoch.\nTo be sure, have a source that \
          you trust confirm the origin of epoch {number}: {origin}"
     )

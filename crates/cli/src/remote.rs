@@ -63,6 +63,8 @@ pub struct Remote {
     /// that you ask it, and must stay on that chain.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: Option<PathBuf>,
+    #[command(flatten)]
+    kept: checked::KeptCheckpoint,
     /// Take the nodes' genesis only if it has this id, whatever chain they were on before, and remember it.
     // It gains a way on once a URL serves another chain. Off, since a node could otherwise swap the chain unseen. Give
     // it once, with an id from someone you trust. See journal/105.
@@ -192,7 +194,7 @@ impl Remote {
                 found.map_err(|error| name_proxy(error.into(), &endpoints[0]))?
             }
         };
-        let verifier = Verifier::new(chain.into());
+        let verifier = Verifier::from_checkpoint(&self.kept.epochs(&chain)?);
         let chain = verifier.chain();
         if let Some(trusted) = self.trust_chain {
             ensure!(

@@ -1,6 +1,5 @@
-//! Checking a proof offline, with nothing but the genesis.
+//! Checking a proof offline, with nothing but the genesis and any checkpoint that the user keeps.
 
-use std::mem::take;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,9 +9,10 @@ use tessel_node::files;
 use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
     AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Handover, Height,
-    ProofError, Receipt, json,
+    KnownEpochs, ProofError, Receipt, json,
 };
 
+use crate::checked::KeptCheckpoint;
 use crate::compare::{self, Claims};
 use crate::explain;
 use crate::printout::Printout;
@@ -37,6 +37,8 @@ pub struct Arguments {
     /// The chain's genesis.json. It is all that you trust, so get it from someone you do.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: PathBuf,
+    #[command(flatten)]
+    kept: KeptCheckpoint,
     /// The kinds to accept, with commas between them. [default: receipt if --to, --amount or --tag is given, and
     /// otherwise all but failure]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(KINDS.map(|(kind, _)| kind)))]
@@ -61,7 +63,7 @@ pub struct Arguments {
 /// What a file proves: in words, in JSON, and as it is compared with others.
 type Proved = (String, Value, Claims);
 /// Verifies a file of one kind.
-type Check = fn(&[u8], &Chain) -> Result<Proved>;
+type Check = fn(&[u8], &KnownEpochs) -> Result<Proved>;
 
 /// What a file may say that it is, and the check for that.
 const KINDS: [(&str, Check); 6] = [
@@ -69,8 +71,10 @@ const KINDS: [(&str, Check); 6] = [
     (EvidenceKind::NAME, evidence),
     (BalanceKind::NAME, account),
     (FailureKind::NAME, failure),
-    (BlockKind::NAME, |file, chain| feed(&BlockPage::of(vec![json::read(file)?]), chain)),
-    (FeedKind::NAME, |file, chain| feed(&json::read(file)?, chain)),
+    (BlockKind::NAME, |file, known| {
+        feed(&BlockPage::of(vec![json::read(file)?]), known.chain().at_genesis())
+    }),
+    (FeedKind::NAME, |file, known| feed(&json::read(file)?, known.chain().at_genesis())),
 ];
 
 impl Arguments {
@@ -86,6 +90,7 @@ impl Arguments {
             Ok(chain) => chain,
             Err(error) => return Ok(invalid(files[0].kind, &error)),
         };
+        let known = self.kept.epochs(&chain)?;
         if let Some(request) = &self.request {
             let request = crate::request::read(request, self.amount)?;
             request.check_on(&chain)?;
@@ -103,7 +108,7 @@ impl Arguments {
                 )
             };
             let (mut text, mut json, claims) =
-                match file.check(&chain).or_else(|error| file.borrowing(&files, &chain).ok_or(error)) {
+                match file.check(&known).or_else(|error| file.borrowing(&files, &chain).ok_or(error)) {
                     Ok(proved) => proved,
                     Err(error) => return Ok(named(error).on(&chain)),
                 };
@@ -194,9 +199,9 @@ impl Proof {
         })
     }
 
-    fn check(&self, chain: &Chain) -> Result<Proved> {
-        (self.check)(self.text.as_bytes(), chain).map_err(|error| match (self.chain, error.downcast_ref()) {
-            (Some(named), _) if named != chain.id() => {
+    fn check(&self, known: &KnownEpochs) -> Result<Proved> {
+        (self.check)(self.text.as_bytes(), known).map_err(|error| match (self.chain, error.downcast_ref()) {
+            (Some(named), _) if named != known.chain().id() => {
                 anyhow::anyhow!("the {} is for another chain, {named}, than this genesis", self.kind)
             }
             (None, Some(ProofError::Certificate(_) | ProofError::BrokenChain)) => {
@@ -228,10 +233,9 @@ fn invalid(kind: &str, error: &anyhow::Error) -> Printout {
     Printout::new(format!("NOT valid: {error:#}."), json).exit_with(1)
 }
 
-fn receipt(file: &[u8], chain: &Chain) -> Result<Proved> {
+fn receipt(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut receipt: Receipt = json::read(file)?;
-    let handovers = take(&mut receipt.handovers);
-    let chain = &chain.through(&handovers)?;
+    let (ref chain, handovers) = known.following(&mut receipt.handovers, receipt.finality.header.epoch())?;
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
@@ -239,10 +243,10 @@ fn receipt(file: &[u8], chain: &Chain) -> Result<Proved> {
     Ok(after(handovers, (explain::receipt(&receipt, chain), json, Claims::of_receipt(&receipt))))
 }
 
-fn evidence(file: &[u8], chain: &Chain) -> Result<Proved> {
+fn evidence(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut evidence: Evidence = json::read(file)?;
-    let handovers = take(&mut evidence.handovers);
-    let chain = &chain.through(&handovers)?;
+    let epoch = evidence.epoch_number();
+    let (ref chain, handovers) = known.following(&mut evidence.handovers, epoch)?;
     let culprits: Vec<_> = evidence.verify(chain)?.iter().collect();
     Ok(after(
         handovers,
@@ -254,10 +258,9 @@ fn evidence(file: &[u8], chain: &Chain) -> Result<Proved> {
     ))
 }
 
-fn account(file: &[u8], chain: &Chain) -> Result<Proved> {
+fn account(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut proof: AccountProof = json::read(file)?;
-    let handovers = take(&mut proof.handovers);
-    let chain = &chain.through(&handovers)?;
+    let (ref chain, handovers) = known.following(&mut proof.handovers, proof.finality.header.epoch())?;
     proof.verify(chain)?;
     Ok(after(
         handovers,
@@ -269,10 +272,10 @@ fn account(file: &[u8], chain: &Chain) -> Result<Proved> {
     ))
 }
 
-fn failure(file: &[u8], chain: &Chain) -> Result<Proved> {
+fn failure(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut proof: FailureProof = json::read(file)?;
-    let handovers = take(proof.reason.handovers_mut());
-    let chain = &chain.through(&handovers)?;
+    let epoch = proof.reason.finality().header.epoch();
+    let (ref chain, handovers) = known.following(proof.reason.handovers_mut(), epoch)?;
     proof.verify(chain)?;
     Ok(after(
         handovers,

@@ -274,7 +274,7 @@ impl Client {
     }
 
     pub(crate) fn with_handovers(&self, evidence: Evidence) -> Evidence {
-        Evidence { handovers: self.verifier.handovers(evidence.epoch_number()), ..evidence }
+        Evidence { handovers: self.verifier.all_handovers(evidence.epoch_number()), ..evidence }
     }
 
     /// Hands evidence to the node, which verifies it, keeps it, and passes it on to its peers.

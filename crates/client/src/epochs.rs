@@ -3,10 +3,11 @@
 //! A proof is checked in its block's epoch, so the client first fetches the handovers that lead there, from the node
 //! that sent the proof. It keeps the first good one for each epoch: only a fork can make a second.
 
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tessel_protocol::{Chain, EpochId, Handover, ProofError};
+use tessel_protocol::{Chain, EpochId, Handover, KnownEpochs, ProofError};
 use tokio::time::{sleep, timeout};
 
 use crate::{Endpoint, Error, HandoverPage};
@@ -29,6 +30,12 @@ struct Followed {
 impl Epochs {
     pub fn new(chain: &Chain) -> Self {
         Self::from(chain.at_genesis().clone())
+    }
+
+    /// The program vouches for these, as it would by a cursor.
+    pub fn knowing(known: &KnownEpochs) -> Self {
+        let (chain, handovers) = (known.chain().clone(), known.handovers().to_vec());
+        Self(Mutex::new(Followed { trusted: chain.epoch().number, chain, handovers }))
     }
 
     fn from(chain: Chain) -> Self {
@@ -81,8 +88,9 @@ impl Epochs {
                 || left + latest.size() - latest.quorum() >= then.quorum())
     }
 
-    pub fn leading_to(&self, epoch: u32) -> Vec<Handover> {
-        self.lock().handovers.iter().take(epoch as usize).cloned().collect()
+    /// Those that close these epochs.
+    pub fn closing_all(&self, epochs: Range<u32>) -> Vec<Handover> {
+        self.lock().handovers.iter().take(epochs.end as usize).skip(epochs.start as usize).cloned().collect()
     }
 
     pub fn closing(&self, epoch: u32) -> Option<Handover> {
@@ -109,7 +117,7 @@ impl Epochs {
         while known.replace(trial.latest().epoch().number) < known {
             let reached = timeout(wait, trial.reach(node, trusted.number)).await;
             if let Ok(reached) = reached {
-                let handovers = trial.leading_to(u32::MAX).into_iter();
+                let handovers = trial.closing_all(0..u32::MAX).into_iter();
                 let vouched = handovers.take_while(|it| it.terms.epoch <= trusted.number).collect();
                 return reached.is_ok_and(|it| it.epoch().id() == trusted) && self.add(vouched).is_ok();
             }

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{
-    Chain, Evidence, FinalityProof, Handover, Hash, Header, Place, ProofError, Receipt, SeenFork, Transfer,
-    Verified,
+    Chain, Evidence, FinalityProof, Handover, Hash, Header, KnownEpochs, Place, ProofError, Receipt,
+    SeenFork, Transfer, Verified,
 };
 
 use crate::epochs::Epochs;
@@ -28,6 +28,8 @@ const OUTLIVING_MS: u64 = 12 * 3_600_000;
 pub struct Verifier {
     chain: Arc<Chain>,
     epochs: Arc<Epochs>,
+    /// That of the checkpoint which the program keeps, or else 0.
+    kept_epoch: u32,
     checked: Arc<Mutex<VecDeque<Verified<FinalityProof>>>>,
     runs: Arc<Runs>,
     /// What a node that said `halted` has proved, and its [id](Endpoint::id).
@@ -42,6 +44,7 @@ impl Verifier {
         Self {
             chain,
             epochs,
+            kept_epoch: 0,
             checked: Arc::default(),
             runs: Arc::default(),
             fork: Arc::default(),
@@ -49,6 +52,12 @@ impl Verifier {
             notes: None,
         }
         .noting_forks_in(std::env::home_dir().map(|home| home.join(".local/state/tessel/forks")).as_deref())
+    }
+
+    /// For a program that keeps a checkpoint. It fetches only later handovers, and its saved proofs carry only those.
+    pub fn from_checkpoint(known: &KnownEpochs) -> Self {
+        let (epochs, kept_epoch) = (Epochs::knowing(known).into(), known.chain().epoch().number);
+        Self { epochs, kept_epoch, ..Self::new(known.chain().at_genesis().clone().into()) }
     }
 
     /// Sets the folder in which each fork is noted as soon as it is verified. The note stops every later feed and watch,
@@ -122,9 +131,15 @@ impl Verifier {
         self.epochs.latest()
     }
 
-    /// What a proof of that epoch must have in its `handovers` before it is saved, to be verified from the genesis alone.
+    /// What a proof of that epoch must have in its `handovers` before it is saved, to be verified from the genesis and any
+    /// [checkpoint](Self::from_checkpoint).
     pub fn handovers(&self, epoch: u32) -> Vec<Handover> {
-        self.epochs.leading_to(epoch)
+        self.epochs.closing_all(self.kept_epoch..epoch)
+    }
+
+    /// The same from the genesis alone, for evidence or a proof that goes to a stranger.
+    pub fn all_handovers(&self, epoch: u32) -> Vec<Handover> {
+        self.epochs.closing_all(0..epoch)
     }
 
     /// In epoch 0.

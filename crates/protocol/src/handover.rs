@@ -124,9 +124,14 @@ impl Chain {
     }
 
     /// The chain in the next epoch, if this one's quorum made the handover final.
-    pub fn after(&self, Handover { finality, terms }: &Handover) -> Result<Self, ProofError> {
+    pub fn after(&self, handover: &Handover) -> Result<Self, ProofError> {
+        handover.finality.clone().verify(self)?;
+        self.on_terms_of(handover)
+    }
+
+    /// The same, if its block is known to be final.
+    pub(crate) fn on_terms_of(&self, Handover { finality, terms }: &Handover) -> Result<Self, ProofError> {
         let header = &finality.header;
-        finality.clone().verify(self)?;
         if header.role() != (Role::Closing { terms: terms.hash() }) {
             return Err(TermsError::NotCommitted.into());
         }

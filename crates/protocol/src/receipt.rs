@@ -23,6 +23,15 @@ pub enum ProofError {
     WrongChain,
     #[error("a block of epoch {block} cannot be checked in epoch {known}: the handovers do not lead to it")]
     OtherEpoch { block: u32, known: u32 },
+    #[error(
+        "the handovers do not lead to it from the genesis: it needs a checkpoint of epoch {0} or later, \
+         which `tessel checkpoint --out FILE` saves"
+    )]
+    Shortened(u32),
+    #[error(
+        "its handover to epoch {0} is not the checkpoint's, so one of the two is from a fork or a forged past"
+    )]
+    OtherPast(u32),
     #[error("the block trails the one that closed its epoch, and is not part of the chain")]
     Trailing,
     #[error("the block closes its epoch, and no node can start from such a one")]

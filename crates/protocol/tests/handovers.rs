@@ -441,6 +441,39 @@ fn handovers_are_followed_from_the_genesis_and_only_when_asked() {
 }
 
 #[test]
+fn a_receipt_may_leave_out_the_handovers_that_a_checkpoint_has_and_no_others() {
+    let Story { chains, handovers, .. } = Story::new(Parameters::V3);
+    for (kept, epoch) in (0..3).flat_map(|kept| (0..3).map(move |epoch| (kept, epoch))) {
+        let known = KnownEpochs::new(&chains[0], handovers[..kept].to_vec()).unwrap();
+        for first in 0..=epoch {
+            let mut receipt = first_receipt(&chains[epoch], &handovers[first..epoch]);
+            let followed = known.following(&mut receipt.handovers, epoch as u32);
+            let verdict = followed.and_then(|(chain, all)| receipt.verify(&chain).map(|()| all));
+            let whole = Ok(handovers[..epoch].to_vec());
+            assert_eq!(verdict, if first <= kept { whole } else { Err(ProofError::Shortened(first as u32)) });
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_rules_out_another_past_and_excuses_no_false_handover() {
+    let Story { chains: [founded, second, _], handovers, .. } = Story::new(Parameters::V3);
+    let known = KnownEpochs::new(&founded, handovers.to_vec()).unwrap();
+    let other = handover(&founded, fixture::header(&founded, None, 7), terms(&founded, LATER, &[], &[]), 0);
+    assert_eq!(known.following(&mut vec![other.clone()], 1).err(), Some(ProofError::OtherPast(1)));
+    common::assert_only_the_original_is_valid(&handovers[0], |it| {
+        known.following(&mut vec![it.clone()], 1).is_ok()
+    });
+
+    // Signatures are skipped only on the way to the very origin that was checked.
+    let unsigned = |mut handover: Handover| {
+        handover.finality.certificate.signature = handovers[1].finality.certificate.signature;
+        KnownEpochs::reopen(&founded, vec![handover], second.epoch().id()).is_ok()
+    };
+    assert_eq!([unsigned(handovers[0].clone()), unsigned(other)], [true, false]);
+}
+
+#[test]
 fn a_proof_of_a_closing_block_proves_none_that_trail_it() {
     let Story { chains: [founded, ..], handovers: [one, _], .. } = Story::new(fixture::PARAMETERS);
     let (proof, trailing) = (one.finality.clone().verify(&founded).unwrap(), one.finality.last().clone());

@@ -86,6 +86,35 @@ fn served(node: &str, path: &str) -> Value {
 }
 
 #[test]
+fn a_wallet_with_a_checkpoint_saves_small_proofs_which_need_that_or_a_later_one() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 1000 --epoch-slots 3");
+    let (node, genesis) = (format!("--node {}", nodes[0]), "--genesis net/genesis.json");
+    let carried = |file: &str| shell.read_json(file)["handovers"].as_array().map_or(0, Vec::len);
+    let send = format!("send {node} --from dev:0 --to dev:1");
+    until(|| shell.status(&nodes[0]).1["epoch"].as_u64() >= Some(2));
+    shell.ok(&format!("{send} --amount 5 --receipt whole.json"));
+    shell.ok(&format!("checkpoint {node} --out kept.json"));
+    shell.ok(&format!("{send} --amount 6 --receipt small.json --checkpoint kept.json"));
+
+    let verdict = shell.json(&format!("verify small.json {genesis} --checkpoint kept.json"));
+    assert!(carried("kept.json") >= 2);
+    assert_eq!(verdict["epoch"]["number"], carried("kept.json") + carried("small.json"));
+    assert!(shell.exits(1, &format!("verify small.json {genesis}")).contains("needs a checkpoint"));
+
+    until(|| shell.status(&nodes[0]).1["epoch"].as_u64() > verdict["epoch"]["number"].as_u64());
+    shell.ok(&format!("checkpoint {node} --checkpoint kept.json --out kept.json"));
+    assert_eq!(
+        shell.json(&format!("verify whole.json small.json {genesis} --checkpoint kept.json"))["fork"],
+        false
+    );
+
+    shell.write("other.json", json!(fixture::chain(4).genesis()));
+    let said = shell.exits(2, "verify small.json --genesis other.json --checkpoint kept.json");
+    assert!(said.contains("no checkpoint of this chain"), "{said}");
+}
+
+#[test]
 fn payments_go_on_across_handovers_and_their_receipts_verify_with_only_the_genesis() {
     let shell = Shell::new();
     let (devnet, nodes) = start(&shell, "--validators 4 --wallets 2 --slot-ms 1000 --epoch-slots 3");
