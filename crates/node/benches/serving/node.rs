@@ -1,13 +1,17 @@
 //! The node, and honest payments to it.
 
 use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use tempfile::TempDir;
 use tessel_client::{Client, Outcome, Verifier};
+use tessel_node::Config;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_protocol::{Account, Address, Chain, Hash, Height, Parameters, Rules, SignedTransfer, Slot};
 use tessel_protocol::{Transfer, ValidatorId, Wallet};
@@ -25,7 +29,7 @@ pub struct Node {
     pub chain: Arc<Chain>,
     pub client: Client,
     process: Child,
-    _folder: tempfile::TempDir,
+    folder: Arc<TempDir>,
 }
 
 impl Drop for Node {
@@ -61,12 +65,29 @@ impl Node {
         config.api.trusted_proxies.extend(PROXY.to_string().try_into().ok());
         devnet.write_shared(folder.path(), &[address.to_string()])?;
         devnet.write_home(&home, ValidatorId(0), &config)?;
-        let verifier = Verifier::new(devnet.chain.clone()).noting_forks_in(None);
+        Self::run(program, &home, address, devnet.chain, folder.into())
+    }
+
+    /// One with nothing but the genesis and its accounts.
+    pub fn follower(&self, program: &str, upstream: String) -> Result<Self> {
+        let (home, address) = (self.folder.path().join("follower"), devnet::free_addresses(1)?[0]);
+        Config::follower(self.folder.path(), vec![upstream], address).write(&home)?;
+        Self::run(program, &home, address, self.chain.clone(), self.folder.clone())
+    }
+
+    fn run(
+        program: &str,
+        home: &Path,
+        address: SocketAddr,
+        chain: Arc<Chain>,
+        folder: Arc<TempDir>,
+    ) -> Result<Self> {
+        let verifier = Verifier::new(chain.clone()).noting_forks_in(None);
         let client = Client::new(&format!("http://{address}"), verifier)?;
         let mut command = Command::new(program);
         let process =
             command.args(["node", "--home"]).arg(home).stderr(Stdio::null()).stdout(Stdio::null()).spawn()?;
-        Ok(Self { address, chain: devnet.chain, client, process, _folder: folder })
+        Ok(Self { address, chain, client, process, folder })
     }
 
     pub async fn until_ready(&self) -> Result<()> {
@@ -79,14 +100,25 @@ impl Node {
     }
 
     /// Read loosely, since another build's status may have other fields.
+    pub async fn status(&self) -> Result<serde_json::Value> {
+        Ok(self.client.endpoint().get("/v1/status").await?)
+    }
+
     pub async fn height(&self) -> Result<Height> {
-        let status: serde_json::Value = self.client.endpoint().get("/v1/status").await?;
-        Ok(serde_json::from_value(status["height"].clone())?)
+        Ok(serde_json::from_value(self.status().await?["height"].clone())?)
     }
 
     /// So many transfers, from the wallets in turn.
     pub fn sign(&self, count: u32, payee: impl Fn(u32) -> Address + Sync) -> Vec<SignedTransfer> {
-        let wallets: Vec<_> = (0..count.min(WALLETS)).into_par_iter().map(Wallet::dev).collect();
+        self.sign_these(0..count, payee)
+    }
+
+    pub fn sign_these(
+        &self,
+        numbers: Range<u32>,
+        payee: impl Fn(u32) -> Address + Sync,
+    ) -> Vec<SignedTransfer> {
+        let wallets: Vec<_> = (0..numbers.end.min(WALLETS)).into_par_iter().map(Wallet::dev).collect();
         let sign = |number: u32| {
             let (wallet, nonce) = (&wallets[(number % WALLETS) as usize], (number / WALLETS).into());
             let (chain, from, to, amount) =
@@ -102,7 +134,7 @@ impl Node {
                 tag: None,
             })
         };
-        (0..count).into_par_iter().map(sign).collect()
+        numbers.into_par_iter().map(sign).collect()
     }
 
     /// Streams them at a rate. Returns the wait for each hundred that were all paid, and the height of the last.

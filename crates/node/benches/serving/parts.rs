@@ -21,10 +21,10 @@ use crate::node::{Node, PATIENCE, WALLETS, keyless, stranger};
 const WALLETS_PER_SECOND: u32 = 8_000;
 /// Room for those that wait for one block only.
 pub const PASSING_WALLETS: u32 = 5_000;
-const PEAK: u32 = 30_000;
+pub const PEAK: u32 = 30_000;
 const SECONDS: u32 = 10;
 
-fn summary(waits: Vec<Option<Duration>>) -> String {
+pub fn summary(waits: Vec<Option<Duration>>) -> String {
     let mut served = Vec::from_iter(waits.iter().flatten().copied());
     served.sort_unstable();
     let [median, slow] =
