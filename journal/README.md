@@ -435,6 +435,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
 | [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
+| [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
+| [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 
 ## Bugs
 

@@ -229,6 +229,7 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 - [A junk vote, pooled credit, silent names, and a bystander](54-three-small-mends.md) (54)
 - [An hour without finality, and a year of disk](73-an-hour-without-finality.md) (73)
 - [Trusted checkpoints, and two round trips fewer](74-trusted-checkpoints.md) (74)
+- [Small receipts for a wallet that keeps a checkpoint](556-small-receipts.md) (556)
 - [Congestion control for catching up](98-congestion-control.md) (98)
 - [What a restart keeps, and what a returning validator skips](99-what-a-restart-keeps.md) (99)
 - [Returning by balances](180-returning-by-balances.md) (180)
@@ -279,6 +280,7 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [History for clients and operators](100-history-for-clients-and-operators.md) (100)
 - [One record of what a node holds](310-one-record-of-what-is-held.md) (310)
 - [Pruning on proof](350-pruning-on-proof.md) (350)
+- [Recent bodies that fit the disk](555-bodies-that-fit-the-disk.md) (555)
 - [Handing old blocks back](351-handing-old-blocks-back.md) (351)
 - [Going back on trial](360-going-back-on-trial.md) (360)
 - [One search for every body that peers do not give](390-searching-what-was-set-aside.md) (390)
