@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use tessel_replica::Input;
-use tessel_store::{Batch, Store, StoreError};
+use tessel_store::{Batch, Step, Store, StoreError};
 
 use super::CoreInbox;
 use crate::checkup::Timing;
@@ -28,11 +28,18 @@ impl Disk {
     ) -> std::io::Result<Self> {
         let (batches, queue) = mpsc::channel();
         let write_all = move || {
-            let write = |batch| {
+            let write = |batch: Batch| {
+                let blocks = Vec::from_iter(batch.steps().iter().filter_map(|step| match step {
+                    Step::Block(.., transfers) => Some(Arc::clone(transfers)),
+                    _ => None,
+                }));
                 *since.lock() = Some(Instant::now());
                 let written = writes.of(|| store.write(batch));
                 *since.lock() = None;
-                written.map(|()| inbox.push_own(Input::Written))
+                written.map(|()| inbox.push_own(Input::Written))?;
+                // Their certificates are a round trip away, so nothing waits for this thread now.
+                blocks.iter().for_each(|transfers| transfers.prepare());
+                Ok(())
             };
             queue.into_iter().try_for_each(write).inspect_err(|_| inbox.close())
         };

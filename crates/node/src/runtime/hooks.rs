@@ -15,7 +15,7 @@ use crate::handle::{Counter, Handle};
 pub type Clock = Arc<dyn Fn() -> Time + Send + Sync>;
 pub type LookUp = Arc<dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync>;
 pub type WrapMachine = Box<dyn FnOnce(Box<dyn Machine>, &Arc<Chain>, &Store) -> Box<dyn Machine> + Send>;
-pub type WrapJob = Arc<dyn Fn(Job) -> Box<dyn FnOnce() -> Done + Send> + Send + Sync>;
+pub type WrapJob = Box<dyn Fn(Job) -> Box<dyn FnOnce() -> Done + Send> + Send>;
 pub type WrapWire = Box<dyn FnOnce(Box<dyn Wire>) -> Box<dyn Wire> + Send>;
 
 /// The default changes nothing, and is all that the `tessel` program uses.
@@ -58,7 +58,7 @@ impl Default for Hooks {
             are_lanes_apart: true,
             wire: Box::new(|wire| wire),
             look_up: Arc::new(|host| (host, 0).to_socket_addrs().into_iter().flatten().collect()),
-            job: Arc::new(|job| Box::new(|| job.run())),
+            job: Box::new(|job| Box::new(|| job.run())),
             started: Box::new(drop),
         }
     }

@@ -1,7 +1,6 @@
 //! Times a validator's core thread, jobs and writes, and counts its messages.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::{LazyLock, mpsc};
 use std::time::Instant;
 
@@ -45,7 +44,7 @@ impl NodeProbe {
 
     pub fn time_jobs(&self) -> WrapJob {
         let gauges = self.gauges.clone();
-        Arc::new(move |job| {
+        Box::new(move |job| {
             let (gauges, (name, _), queued) = (gauges.clone(), job.label(), Instant::now());
             Box::new(move || {
                 gauges.time("job_queue_us", name, queued);
