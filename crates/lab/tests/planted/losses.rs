@@ -44,6 +44,29 @@ fn a_transfer_that_is_refused_for_want_of_funds_that_it_has() {
     assert!(refused(1_000_000_000).keeps(Promise::Acknowledgment));
 }
 
+/// B1501. Another transfer has taken the nonce, in a block whose report a power cut has cost.
+#[test]
+fn a_refusal_may_rest_on_a_block_that_a_crash_kept_from_being_reported_and_on_no_later_one() {
+    let mut case =
+        Case::simulate(json!({"validators": 4, "duration_s": 50}), vec![row(20_000, 7, 5, Kind::Ok)]);
+    case.scenario.transfers.push(row(20_000, 7, 6, Kind::Ok));
+    let is_own = |entry: &Entry| entry.validator == ValidatorId(0);
+    let pays = |it: &Entry| is_own(it) && matches!(it.fact, Fact::Finalized(block) if block.transfers > 0);
+    let place = case.record.entries.iter().position(pays).unwrap();
+    let at = case.record.entries[place].at;
+    let reply = Reply::Refused(Reason::InsufficientFunds);
+    case.record.answers.push(Answer { row: 1, at: at - 1, node: ValidatorId(0), reply });
+    let start = Entry { at: at - 1, validator: ValidatorId(0), fact: Fact::Started };
+
+    let report = case.record.entries.remove(place);
+    case.breaks(Promise::Acknowledgment, "for want of funds that it had");
+    case.record.entries.insert(place, start);
+    let violations = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record).violations;
+    assert!(!violations.iter().any(|it| it.detail.contains("for want of")), "{violations:?}");
+    case.record.entries.insert(place + 1, report);
+    case.breaks(Promise::Acknowledgment, "for want of funds that it had");
+}
+
 /// The refusal is right when it is given. The funds come later, and the client reads later still.
 #[test]
 fn known_b1130_a_node_is_blamed_for_a_refusal_that_its_client_read_late() {
