@@ -17,6 +17,9 @@ use crate::shell;
 /// After so long without news, the steps that are running are named, so that one that hangs can be told.
 const QUIET: Duration = Duration::from_secs(60);
 const LINES_OF_A_FAILED_LOG: usize = 60;
+/// The summary repeats so much of a failed step's panics, since only the end of the output may be kept.
+const LINES_OF_A_PANIC: usize = 4;
+const MOST_PANICS: usize = 5;
 /// Ends each log with the processor time of its step.
 const TIMED: &str =
     r#"TIMEFORMAT="Processor time: %0U s, and %0S s in the kernel"; time bash -euo pipefail -c "$0""#;
@@ -85,6 +88,11 @@ impl Manner {
         Some((if self.needs_tools { Outcome::Failed } else { Outcome::NotRun }, format!("install {tool}")))
     }
 
+    fn failure(&self, name: &str) -> Result<String> {
+        let log = self.log(name);
+        Ok(format!(": {}{}", log.display(), panics(&String::from_utf8_lossy(&fs::read(&log)?))))
+    }
+
     /// Prints what is worth reading of a log, and returns its notices of checks that did not run.
     fn show_log(&self, name: &str, outcome: Outcome) -> Result<Vec<String>> {
         let log = fs::read(self.log(name))?;
@@ -98,6 +106,13 @@ impl Manner {
         lines[lines.len() - shown..].iter().for_each(|line| println!("{line}"));
         Ok(lines.iter().filter_map(|line| Some(line[line.find("NOT RUN:")?..].to_owned())).collect())
     }
+}
+
+fn panics(log: &str) -> String {
+    let lines = Vec::from_iter(log.lines());
+    let starts = (0..lines.len()).filter(|&at| lines[at].contains(" panicked at ")).take(MOST_PANICS);
+    let shown = starts.flat_map(|at| lines[at..].iter().take(LINES_OF_A_PANIC));
+    shown.map(|line| format!("\n    {line:.400}")).collect()
 }
 
 fn minutes(time: Duration) -> String {
@@ -144,9 +159,8 @@ pub fn run_all(mut schedule: Schedule, manner: &Manner) -> Result<()> {
         schedule.end(&name, outcome);
         notices.extend(manner.show_log(&name, outcome)?);
         let times = format!("took {}, from {}", minutes(zero.elapsed() - start), minutes(start));
-        let log =
-            if outcome == Outcome::Failed { format!(": {}", manner.log(&name).display()) } else { "".into() };
-        add_row(&name, outcome, times + &log);
+        let why = if outcome == Outcome::Failed { manner.failure(&name)? } else { "".into() };
+        add_row(&name, outcome, times + &why);
         if outcome == Outcome::Failed && !manner.keeps_going {
             break;
         }
@@ -197,6 +211,13 @@ mod tests {
         let (error, made) = play(ONE_FAILS, 2, false, false);
         assert!(error.unwrap().starts_with("1 failed, and 2 steps did not end") && made.is_empty());
         assert_eq!(play(ONE_FAILS, 2, true, false), (Some("1 failed".into()), vec!["second".into()]));
+    }
+
+    #[test]
+    fn the_summary_has_a_panics_words_however_much_follows_them() {
+        let log = format!("ok\nthread 'a' panicked at a.rs:1:\nno marks\n{}", "a node's log\n".repeat(100));
+        let shown = panics(&log);
+        assert!(shown.starts_with("\n    thread 'a' panicked at a.rs:1:\n    no marks") && shown.len() < 100);
     }
 
     #[test]
