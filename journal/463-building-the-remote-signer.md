@@ -33,7 +33,7 @@ Entries 464, [465](465-a-signer-that-trusts-no-node.md) and [466](466-a-failover
 
 ## What it costs
 
-Medians of 500 calls over loopback, in a test build with four validators, on a machine that others were using. `what_a_signature_costs` in `cli/tests/user/failover` repeats it.
+Medians of 500 calls over loopback, in a test build with four validators, on a machine that others were using. `cargo bench -p tessel-cli --bench signer` repeats it.
 
 | | Record on a tmpfs | On the shared disk |
 |---|---|---|
