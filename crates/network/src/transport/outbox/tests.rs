@@ -34,6 +34,11 @@ fn message(bytes: usize) -> Datagrams {
     })
 }
 
+/// A shard of a body, as a peer of this width gets it.
+fn shard(width: Width) -> Datagrams {
+    width.datagrams(Priority::Block, 1_417).unwrap()
+}
+
 fn relay(proposer: u16, over: Duration) -> Purpose {
     Purpose::Relay { proposer: ValidatorId(proposer), over }
 }
@@ -85,6 +90,21 @@ fn shards_leave_at_the_pace() {
 }
 
 #[test]
+fn both_halves_of_a_narrow_shard_are_paced_and_reach_each_peer() {
+    for (purpose, last_ms) in [(Purpose::Own, 120..135), (relay(0, Duration::from_millis(600)), 594..606)] {
+        let now = Instant::now();
+        let mut outbox = Outbox::new(1_200, 120, now);
+        assert!(outbox.push(peers(0..1_200), Priority::Block, purpose, shard(Width::Narrow), now));
+        let sent = drain(&mut outbox, now);
+        let mut reached = Vec::from_iter(sent.iter().map(|sent| sent.1));
+        reached.sort_unstable();
+        assert!(reached.into_iter().eq((0..1_200).flat_map(|peer| [peer; 2])));
+        let ms = sent[2_399].0.as_millis();
+        assert!(last_ms.contains(&ms), "2,400 packets of 6,400 bits take 128 ms, and not {ms}");
+    }
+}
+
+#[test]
 fn a_greedy_peer_delays_neither_a_broadcast_nor_another_peer() {
     let now = Instant::now();
     let mut outbox = Outbox::new(16, 200, now);
@@ -98,18 +118,24 @@ fn a_greedy_peer_delays_neither_a_broadcast_nor_another_peer() {
 #[test]
 fn a_full_lane_refuses_more_but_keeps_room_for_everyone() {
     let now = Instant::now();
-    let mut outbox = Outbox::new(1_200, 200, now);
-    let mut accepted = 0;
-    for bytes in [2_000_000, 1_000] {
-        for peer in 0..399 {
-            while outbox.push(peers(peer..peer + 1), Priority::Block, Purpose::Own, message(bytes), now) {
-                accepted += bytes;
+    let full = || {
+        let mut outbox = Outbox::new(1_200, 200, now);
+        let mut accepted = 0;
+        for bytes in [2_000_000, 1_000] {
+            for peer in 0..399 {
+                while outbox.push(peers(peer..peer + 1), Priority::Block, Purpose::Own, message(bytes), now) {
+                    accepted += bytes;
+                }
             }
         }
+        assert!(accepted <= MAX_LANE_BYTES + RESERVED_BYTES);
+        outbox
+    };
+    for parcel in [message(1_400), shard(Width::Narrow)] {
+        let mut outbox = full();
+        assert!(outbox.push(peers(500..501), Priority::Block, Purpose::Own, parcel, now));
+        assert!(outbox.push(peers(0..1_200), Priority::Block, Purpose::Own, parcel, now));
     }
-    assert!(accepted <= MAX_LANE_BYTES + RESERVED_BYTES);
-    assert!(outbox.push(peers(500..501), Priority::Block, Purpose::Own, message(1_400), now));
-    assert!(outbox.push(peers(0..1_200), Priority::Block, Purpose::Own, message(1_400), now));
 }
 
 #[test]
@@ -201,18 +227,26 @@ fn amid_answers(
 /// Finding 9 of the first audits.
 #[test]
 fn no_flood_of_answers_delays_or_displaces_a_proposers_shards() {
-    let hand_out = |outbox: &mut Outbox<_>, now| {
-        for relay in (400..1_200).cycle().take(3_200) {
-            assert!(outbox.push(peers(relay..relay + 1), Priority::Block, Purpose::Own, message(1_417), now));
-        }
-    };
-    let undisturbed = amid_answers(1_200, 0, Priority::Urgent, 0, hand_out);
-    assert_eq!(undisturbed.len(), 3_200);
-    for priority in [Priority::Urgent, Priority::Block, Priority::Bulk] {
-        for bytes in [1_000, 5_000, 2_000_000] {
-            let mut sent = amid_answers(1_200, 399, priority, bytes, hand_out);
-            sent.retain(|sent| sent.1 >= 400);
-            assert!(sent == undisturbed, "{} left amid answers of {bytes} at {priority:?}", sent.len());
+    for (width, frames) in [(Width::Narrow, 6_400), (Width::Wide, 3_200)] {
+        let hand_out = |outbox: &mut Outbox<_>, now| {
+            for relay in (400..1_200).cycle().take(3_200) {
+                assert!(outbox.push(
+                    peers(relay..relay + 1),
+                    Priority::Block,
+                    Purpose::Own,
+                    shard(width),
+                    now
+                ));
+            }
+        };
+        let undisturbed = amid_answers(1_200, 0, Priority::Urgent, 0, hand_out);
+        assert_eq!(undisturbed.len(), frames);
+        for priority in [Priority::Urgent, Priority::Block, Priority::Bulk] {
+            for bytes in [1_000, 5_000, 2_000_000] {
+                let mut sent = amid_answers(1_200, 399, priority, bytes, hand_out);
+                sent.retain(|sent| sent.1 >= 400);
+                assert!(sent == undisturbed, "{} left amid answers of {bytes} at {priority:?}", sent.len());
+            }
         }
     }
 }
