@@ -8,6 +8,7 @@ from math import inf
 
 import formats as f
 from checks.calls import Branch, Report, final_blocks, headers
+from checks.wages import wage_flaws
 from harness.node import round_of
 from proofs import Verifier
 
@@ -185,23 +186,23 @@ class Record:
         accounts = {wallet: [self.balance, 0] for wallet in range(self.wallets)}
         histories = defaultdict(lambda: [(0, 0, 0)], {wallet: [(0, self.balance, 0)] for wallet in accounts})
         leaves, touched, wrong, burned = {}, set(accounts), [], 0
+        settled = 0
         for height in range(1, self.top + 1):
             header, numbers = self.blocks[height]
             least, opening = (int(self.verifier.of(header).fees[key]) for key in ("least", "opening"))
             epoch = self.verifier.of(header)
-            most_wage = (
-                burned * 90 // 100 // len(epoch.keys) if epoch.rules >= 9 and f.role_of(header) == "closing" else 0
-            )
+            signed = (self.transfers[number] for number in numbers if isinstance(number, int))
+            if wages := [row for row in signed if row[0] == f.MINT]:
+                flaws = wage_flaws(epoch, header, burned - settled, accounts, wages)
+                wrong += (f"block {height} pays {flaw}" for flaw in flaws)
+            if wages or epoch.rules < 9:
+                settled = burned - sum(row[2] for row in wages)
             for number in numbers:
                 if isinstance(number, str):
                     wrong.append(f"block {height} holds {number}, which was never signed")
                     continue
                 payer, payee, amount, fee, nonce, last = self.transfers[number]
-                if (
-                    payer == f.MINT
-                    and amount <= most_wage
-                    and nonce - f.FIRST_ORDER - 2048 * epoch.number in epoch.keys
-                ):
+                if payer == f.MINT:
                     accounts.setdefault(payee, [0, 0])[0] += amount
                     touched.add(payee)
                     burned -= amount

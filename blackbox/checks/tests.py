@@ -5,9 +5,12 @@ import unittest
 from collections.abc import Callable, Iterable
 from typing import Any
 
+import formats as f
 from checks import anchors, crowd
 from checks.record import Record
 from checks.vectors import ROOT
+from checks.wages import LAST_SLOT, wage_flaws
+from proofs import Verifier
 
 Event = dict[str, Any]
 GENESIS = json.loads((ROOT / "docs/vectors.json").read_text())["genesis"]
@@ -123,3 +126,34 @@ class RebootsLoseNothingShown(unittest.TestCase):
     def test_a_block_that_a_second_power_cut_took(self) -> None:
         found = self.found(fault(20, "replace_disk"), status(21, 700), fault(22, "lose_cache"), status(23, 699))
         self.assertIn("back at height 699", found)
+
+
+class Wages(unittest.TestCase):
+    def found(self, *wages: list, rules: int = 9, role: str = "closing") -> str:
+        """Each seat is due 10."""
+        epoch = Verifier(GENESIS)
+        epoch.rules, header = rules, {"extension": {"role": {"kind": role}}}
+        escrows = {f.escrow(epoch.id, f.address_of(owner)) for owner in (0, 1)}
+        return "\n".join(wage_flaws(epoch, header, 20 * len(epoch.keys) + 1, escrows, list(wages)))
+
+    def wage(self, seat: int, owner: int, amount: int = 10, fee: int = 0, last: int = LAST_SLOT) -> list:
+        return [f.MINT, owner, amount, fee, f.FIRST_ORDER + seat, last]
+
+    def test_those_that_are_due(self) -> None:
+        self.assertEqual(self.found(self.wage(0, 1), self.wage(1, 0)), "")
+
+    def test_those_that_are_not(self) -> None:
+        self.assertIn("none are due", self.found(self.wage(0, 0), rules=8))
+        self.assertIn("none are due", self.found(self.wage(0, 0), role="plain"))
+        for words, wages in [
+            ("a wage of 11", [self.wage(0, 0, 11)]),
+            ("differ", [self.wage(0, 0), self.wage(1, 1, 9)]),
+            ("a seat twice", [self.wage(0, 0), self.wage(0, 1)]),
+            ("out of order", [self.wage(1, 0), self.wage(0, 1)]),
+            ("no member", [self.wage(2048, 0)]),
+            ("an owner twice", [self.wage(0, 0), self.wage(1, 0)]),
+            ("never owned", [self.wage(0, 2)]),
+            ("a fee", [self.wage(0, 0, fee=1)]),
+            ("a last slot", [self.wage(0, 0, last=9)]),
+        ]:
+            self.assertIn(words, self.found(*wages))

@@ -6,22 +6,43 @@ use tessel_protocol::{Chain, Header, Role, Rules, Transfer, ValidatorId};
 use crate::check::settings::FIRST_ORDER;
 
 const NUMBERS_PER_EPOCH: u64 = 2_048;
-const MOST_SHARE: u128 = 90;
 
-/// `chain` is in the block's epoch, and `burned` is its parent's.
-pub fn check(chain: &Chain, rules: Rules, header: &Header, burned: u64, wages: &[Transfer]) -> Result<()> {
-    let Some(wage) = wages.first().map(|it| it.amount) else { return Ok(()) };
-    ensure!(rules >= Rules::V9 && matches!(header.role(), Role::Closing { .. }), "none is due in it");
-    ensure!(wages.iter().all(|it| it.amount == wage), "they differ");
-    ensure!(
-        100 * u128::from(wage) * chain.size() as u128 <= MOST_SHARE * u128::from(burned),
-        "they exceed any share"
-    );
-    let first = FIRST_ORDER + NUMBERS_PER_EPOCH * u64::from(header.epoch());
-    let is_a_members = |it: &Transfer| {
-        u16::try_from(it.nonce.wrapping_sub(first)).is_ok_and(|it| chain.members().contains(ValidatorId(it)))
-    };
-    ensure!(wages.iter().all(is_a_members), "one is for no member of this epoch");
-    ensure!(wages.is_sorted_by(|a, b| a.nonce < b.nonce), "one is repeated, or out of order");
-    Ok(())
+#[derive(Clone)]
+pub struct Purse {
+    /// In percent.
+    pub share: u8,
+    /// At least so much of `burned` can never be shared. An epoch that pays nobody, or a deposit, may have added to it.
+    settled: u64,
+}
+
+impl Purse {
+    pub const FIRST: Self = Self { share: 50, settled: 0 };
+
+    /// `chain` is in the block's epoch, and `burned` is its parent's.
+    pub fn pay(
+        &mut self,
+        chain: &Chain,
+        rules: Rules,
+        header: &Header,
+        burned: u64,
+        wages: &[Transfer],
+    ) -> Result<()> {
+        let Some(wage) = wages.first().map(|it| it.amount) else { return Ok(()) };
+        ensure!(rules >= Rules::V9 && matches!(header.role(), Role::Closing { .. }), "none is due in it");
+        ensure!(wages.iter().all(|it| it.amount == wage), "they differ");
+        ensure!(
+            100 * u128::from(wage) * chain.size() as u128
+                <= u128::from(self.share) * u128::from(burned - self.settled),
+            "they exceed the share of what was burned since the last"
+        );
+        let first = FIRST_ORDER + NUMBERS_PER_EPOCH * u64::from(header.epoch());
+        let is_a_members = |it: &Transfer| {
+            u16::try_from(it.nonce.wrapping_sub(first))
+                .is_ok_and(|it| chain.members().contains(ValidatorId(it)))
+        };
+        ensure!(wages.iter().all(is_a_members), "one is for no member of this epoch");
+        ensure!(wages.is_sorted_by(|a, b| a.nonce < b.nonce), "one is repeated, or out of order");
+        self.settled = burned - wage * wages.len() as u64;
+        Ok(())
+    }
 }
