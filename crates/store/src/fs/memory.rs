@@ -1,7 +1,8 @@
 //! A disk in memory, which fails on request, and loses at a power cut what was not synced.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
+use std::ops::Bound::{Included, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -45,6 +46,20 @@ pub struct MemoryFs {
 struct Names {
     now: BTreeMap<PathBuf, Inode>,
     synced: BTreeMap<PathBuf, Inode>,
+    /// All that may differ between the two, so that a sync need not go through the others.
+    changed: BTreeSet<PathBuf>,
+}
+
+impl Names {
+    fn insert(&mut self, path: &Path, inode: Inode) {
+        self.changed.insert(path.into());
+        self.now.insert(path.into(), inode);
+    }
+
+    fn remove(&mut self, path: &Path) -> Option<Inode> {
+        self.changed.insert(path.into());
+        self.now.remove(path)
+    }
 }
 
 #[derive(Default, Clone)]
@@ -151,7 +166,7 @@ impl MemoryFs {
             count += 1;
             xxh3_64_with_seed(&count.to_le_bytes(), seed) % below
         };
-        let Names { now, synced } = copy.names.get_mut();
+        let Names { now, synced, .. } = copy.names.get_mut();
         synced.retain(|path, _| now.contains_key(path) || draw(2) == 0);
         synced.extend(std::mem::take(now).into_iter().filter(|_| draw(2) == 0));
         synced.values().for_each(|inode| inode.lock().cut_power(&mut draw));
@@ -193,7 +208,7 @@ impl Clone for MemoryFs {
             (path.clone(), Arc::clone(copies.entry(Arc::as_ptr(inode)).or_insert_with(new)))
         };
         let [now, synced] = [&names.now, &names.synced].map(|names| names.iter().map(&mut copy).collect());
-        Self { names: Mutex::new(Names { now, synced }), ..Self::default() }
+        Self { names: Mutex::new(Names { now, synced, changed: names.changed.clone() }), ..Self::default() }
     }
 }
 
@@ -216,7 +231,7 @@ impl Fs for MemoryFs {
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         ask(&self.hook, Call::Name, path)?;
         let inode = Inode::default();
-        self.names.lock().now.insert(path.into(), Arc::clone(&inode));
+        self.names.lock().insert(path, Arc::clone(&inode));
         Ok(self.file(path, inode))
     }
 
@@ -226,7 +241,7 @@ impl Fs for MemoryFs {
             return Err(ErrorKind::AlreadyExists.into());
         }
         let inode = self.inode(from)?;
-        self.names.lock().now.insert(to.into(), inode);
+        self.names.lock().insert(to, inode);
         Ok(())
     }
 
@@ -237,21 +252,23 @@ impl Fs for MemoryFs {
             return Ok(());
         }
         let mut names = self.names.lock();
-        let inode = names.now.remove(from).ok_or(ErrorKind::NotFound)?;
-        names.now.insert(to.into(), inode);
+        let inode = names.remove(from).ok_or(ErrorKind::NotFound)?;
+        names.insert(to, inode);
         Ok(())
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         ask(&self.hook, Call::Name, path)?;
-        self.names.lock().now.remove(path);
+        self.names.lock().remove(path);
         Ok(())
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
         ask(&self.hook, Call::Open, folder)?;
         let names = self.names.lock();
-        let inside = names.now.keys().filter_map(|path| path.strip_prefix(folder).ok()?.iter().next());
+        let from_here = names.now.range::<Path, _>((Included(folder), Unbounded));
+        let inside =
+            from_here.map_while(|(path, _)| path.strip_prefix(folder).ok()).filter_map(|it| it.iter().next());
         let mut found: Vec<_> = inside.map(|name| name.to_string_lossy().into_owned()).collect();
         found.dedup();
         Ok(found)
@@ -263,17 +280,20 @@ impl Fs for MemoryFs {
 
     fn remove_folder(&self, folder: &Path) -> io::Result<()> {
         ask(&self.hook, Call::Name, folder)?;
-        let Names { now, synced } = &mut *self.names.lock();
+        let Names { now, synced, .. } = &mut *self.names.lock();
         [now, synced].into_iter().for_each(|names| names.retain(|path, _| !path.starts_with(folder)));
         Ok(())
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
         ask(&self.hook, Call::Sync, folder)?;
-        let Names { now, synced } = &mut *self.names.lock();
-        synced.retain(|path, _| path.parent() != Some(folder));
-        let inside = now.iter().filter(|(path, _)| path.parent() == Some(folder));
-        synced.extend(inside.map(|(path, inode)| (path.clone(), Arc::clone(inode))));
+        let Names { now, synced, changed } = &mut *self.names.lock();
+        for path in changed.extract_if(.., |path| path.parent() == Some(folder)) {
+            match now.get(&path) {
+                Some(inode) => synced.insert(path, Arc::clone(inode)),
+                None => synced.remove(&path),
+            };
+        }
         Ok(())
     }
 
