@@ -131,19 +131,31 @@ impl Prover {
         self.ask_all(in_turn).await
     }
 
-    /// The question is given the deadline.
+    /// The question is given the deadline. It is put again for a while if it ends with a node that is catching up,
+    /// since any node does so for a moment after a hitch.
     pub async fn ask_all(
         &self,
-        question: impl AsyncFnOnce(&Nodes, Instant) -> Result<Printout>,
+        question: impl AsyncFn(&Nodes, Instant) -> Result<Printout>,
     ) -> Result<Printout> {
         let seconds = self.timeout;
         let deadline = Instant::now() + Duration::from_secs(seconds.into());
         let answer = async {
-            let nodes = self.remote.connect().await?;
-            Ok(question(&nodes, deadline).await?.on(nodes.chain()))
+            let (nodes, mut patient_until) = (self.remote.connect().await?, None);
+            loop {
+                let answer = question(&nodes, deadline).await;
+                let until = *patient_until.get_or_insert_with(|| deadline.min(Instant::now() + RETRY_WITHIN));
+                if !answer.as_ref().is_err_and(is_catching_up) || until < Instant::now() + 2 * RETRY_AFTER {
+                    return Ok(answer?.on(nodes.chain()));
+                }
+                sleep(RETRY_AFTER).await;
+            }
         };
         timeout_at(deadline.into(), answer).await.ok().with_context(|| unanswered(seconds))?
     }
+}
+
+fn is_catching_up(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Node(problem)) if problem.code == "catching_up")
 }
 
 fn unanswered(seconds: u32) -> String {

@@ -35,6 +35,8 @@ pub struct State {
     pub body_failures: Vec<&'static str>,
     /// The codes with which the next transfers are refused, as by a node that lags.
     pub refusals: Vec<&'static str>,
+    /// So many of the next questions about an account or a transfer are refused, as by a node that is catching up.
+    pub lagging_answers: usize,
     /// Whether it is to refuse `prefix`, as the nodes of bf61214a do.
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
@@ -137,6 +139,14 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     {
         let problem = serde_json::json!(Problem::new(code, "it lags", false));
         return write!(client, "HTTP/1.1 409 Conflict\r\nconnection: close\r\n\r\n{problem}");
+    }
+    if method == "GET" && ["/v1/accounts/", "/v1/transfers/"].iter().any(|it| path.starts_with(it)) {
+        let left = &mut state.lock().unwrap().lagging_answers;
+        if *left > 0 {
+            *left -= 1;
+            let problem = serde_json::json!(Problem::new("catching_up", "it is catching up", true));
+            return write!(client, "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\n{problem}");
+        }
     }
     if path == "/v1/failures" && state.lock().unwrap().is_pruned {
         let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));

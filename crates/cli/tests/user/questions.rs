@@ -40,6 +40,21 @@ fn b614_paying_the_wallet_that_an_id_spells_does_not_hide_its_receipt() {
 }
 
 #[test]
+fn b1502_a_question_waits_a_little_for_a_node_that_is_catching_up() {
+    let Scene { shell, node, gateway, .. } = &Scene::with_wallets(2);
+    let paid = shell.json(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5"));
+    let ask = |question: &str, lagging_answers| {
+        gateway.state().lagging_answers = lagging_answers;
+        format!("{question} --node {}", gateway.url)
+    };
+    assert_eq!(shell.json(&ask("balance dev:1", 1))["balance"], "1000000005");
+    let receipt = format!("receipt {}", paid["id"].as_str().unwrap());
+    assert_eq!(shell.json(&ask(&receipt, 1))["status"], "finalized");
+    assert_eq!(gateway.state().lagging_answers, 0);
+    shell.fails(&ask("balance dev:1", usize::MAX), "it is catching up");
+}
+
+#[test]
 fn b626_the_timeout_covers_asking_for_the_genesis() {
     let (frozen, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
     let line = format!("balance dev:0 --node http://{} --timeout 1", frozen.local_addr().unwrap());
