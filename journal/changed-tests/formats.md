@@ -35,7 +35,7 @@ So the limit held by the luck of one seed. But the pin left new chains with no s
 
 ## With version 9 of the rules
 
-These have had no second reader yet.
+[A later reading](#a-later-reading) covers the lab's checker.
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -47,7 +47,7 @@ These have had no second reader yet.
 
 ## With a new chain's handover
 
-A new chain now hands over in its first blocks ([entry 423](../423-a-new-chains-rules.md)). These have had no second reader yet.
+A new chain now hands over in its first blocks ([entry 423](../423-a-new-chains-rules.md)).
 
 | Test | Change | Why |
 |---|---|---|
@@ -65,3 +65,15 @@ By reading the diffs. The command line's tests and the SDK's `upgrade.test.ts` a
 
 Two became weaker. Under rules 9, `ledger_adds_up` takes any wage up to an even part of 90% of all that was ever burned. It does not check the chain's own share, the payee, or that a seat is paid once, so P309 rests on other tests.
 And all the black box's stories but one now begin with a genesis that is not the default.
+
+## A later reading
+
+| What | Finding | Now |
+|---|---|---|
+| `ledger_adds_up` | Weaker, as said above | `checks/wages.py` holds a wage to half of what was burned since the last were paid. Wages must be equal, with no fee, in a closing block, one for each seat and owner, and to a wallet that has an escrow. Two stories with 52 wages pass, and both fail if the share is taken for 49% |
+| The lab's `validity/wages.rs` | It too took any wage up to 90% of all that was ever burned, so fees could have been shared twice | It has the same bound, by the chain's own share |
+| The lab's `settings.rs`, `ledger.rs` and `books.rs` | They share no code with the ledger, and refuse numbered transfers under earlier rules. Nothing that they refused before passes, but for wages | |
+| `checks/vectors.py` | Stricter: it reads one more file | |
+| The bridge's `devnet.test.ts`, and the other four rows of version 9 | Not read | |
+
+Neither checker knows the roll call, or whose a seat is. The replay against `spec/Seats.tla` judges who is paid, and exactly how much.

@@ -11,3 +11,6 @@
 
 By reading the diffs. No bound changed, but the old tests now cover the width that only release 0.3.0 gets. The outbox's tests of pace and room, and `unfinished_messages_displace_only_their_senders_own`, have no narrow twin.
 A body's shard is now two datagrams with none to spare, and the simulator's tests of loss do not see that (B1446).
+
+Since then, `unfinished_messages_displace_only_their_senders_own`, `a_full_lane_refuses_more…` and `no_flood_of_answers_delays…` run with both widths, under the same bounds.
+`both_halves_of_a_narrow_shard_are_paced_and_reach_each_peer` is the narrow twin of the tests of pace and of a spread broadcast. The outbox's other tests of fairness stay wide.

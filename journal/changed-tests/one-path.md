@@ -66,7 +66,8 @@ It covered the table of weaker tests.
 
 ## Changed after that
 
-These have had no second reader.
+A second reader has checked three. The black box's forgery is one byte over the slot with its header, as it was. `known_b852_…` allows the same quarter of twelve times as many seeds, with the same bound on each.
+`known_b54_…` still fails if no run is late. The other rows have had no second reader.
 
 | Test | Change |
 |---|---|

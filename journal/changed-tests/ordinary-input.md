@@ -1,6 +1,6 @@
 # Tests that changed with the rule for ids and files
 
-See [475](../475-one-rule-for-ids.md). These have had no second reader yet.
+See [475](../475-one-rule-for-ids.md).
 
 | Test | Before | Now | Why |
 |---|---|---|---|
@@ -9,3 +9,8 @@ See [475](../475-one-rule-for-ids.md). These have had no second reader yet.
 | `known_b1161_a_rare_letter_…` | The lost letter was Greek | It is Chinese | Greek and Cyrillic letters are now tried |
 | `the_guide_works_as_it_is_written`, in `payroll` and in `wallets` | The guides paid ids, in the file's order | They pay orders, in any order, with the fees for a change and a record. The CSV ends with `order`, and the shop refuses an untagged payment until it allows those again | The guides changed |
 | `b1110_…` in the client's `handovers` | | Its liar is a function, which a test of orders shares | The same assertions |
+
+## Second reader
+
+The first two rows were read, after [entry 561](../561-cut-files-and-rounded-ids.md). They are weaker because the product takes more files, and `known_b832` shows exactly what is lost.
+A cut within the last cell is refused again where the rows above show it, and with `--total` every cut at any byte is, which is as strict as the old test. The last three rows were not read.

@@ -11,4 +11,9 @@ The first drops one id in 32, and `healthy.json` sends only 100 transfers: with 
 
 The second needs a side that could still finalize once the fork is proved. After twins meet, that depends on the moment, and `lopsided.json` had been retimed once already. Colluders with a private branch keep the public chain going whatever happens. `lopsided.json` had no other use, and is deleted.
 
-With no bug switched on, neither new scenario reports that promise. These changes have had no second reader.
+With no bug switched on, neither new scenario reports that promise.
+
+## Second reader
+
+By reading. Each bug's code and promise are unchanged. The first now escapes only if none of 400 ids is among the one in 32, which is 3 chances in a million, for 4 in 100.
+The second's scenario has a quorum that goes on without the colluders' branch, so a node that does not halt reports more blocks. Both are as strict.
