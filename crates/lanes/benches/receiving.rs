@@ -3,13 +3,13 @@
 //! A real transport and the lanes' machine get what 16 packers' relays would send. Nothing is relayed, and no transfer is checked.
 
 use std::net::UdpSocket;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tessel_lanes::{BatchId, Input, Label, Lanes, Message, Mtu, Output, View, Welcome, packers};
 use tessel_ledger::State;
-use tessel_network::transport::{Delivery, Seals, Setup, Transport, UdpWire, cut, echo_of};
+use tessel_network::transport::{Delivery, Seals, Sender, Setup, Transport, UdpWire, cut, echo_of};
 use tessel_network::{NetworkSecret, Priority};
 use tessel_protocol::{
     Chain, Hash, Height, Parameters, Rules, Signers, Slot, Time, ValidatorId, Wallet, encode, fixture,
@@ -74,6 +74,7 @@ fn own_times() -> [u64; 2] {
 fn receiver(
     chain: &Arc<Chain>,
     results: mpsc::Sender<([u64; 2], usize)>,
+    transport: Arc<OnceLock<Sender>>,
 ) -> impl FnMut(Vec<Delivery>) + use<> {
     let (mut lanes, began, chain) = (Lanes::new([0; 32]), Instant::now(), Arc::clone(chain));
     let (state, mut shown, mut whole) = (State::new(Vec::new(), 0).unwrap(), None, 0);
@@ -96,6 +97,8 @@ fn receiver(
                 late_ms,
             };
             inputs.push(Input::View(Some(view)));
+            // As a header would.
+            transport.get().into_iter().for_each(Sender::end_rest);
         }
         for Delivery { from, message, .. } in deliveries {
             if message.is_empty() {
@@ -118,7 +121,9 @@ fn measure(chain: &Arc<Chain>, per_second: usize, mtu: Mtu) -> std::io::Result<(
     let seals = Vec::from_iter(chain.validators().map(seals));
     let (socket, peers) = (Arc::new(UdpSocket::bind("127.0.0.1:0")?), UdpSocket::bind("127.0.0.1:0")?);
     let (address, (sender, results)) = (socket.local_addr()?, mpsc::channel());
-    let (wire, deliver) = (Box::new(UdpWire::new(Arc::clone(&socket))), Box::new(receiver(chain, sender)));
+    let own = Arc::<OnceLock<Sender>>::default();
+    let (wire, deliver) =
+        (Box::new(UdpWire::new(Arc::clone(&socket))), Box::new(receiver(chain, sender, Arc::clone(&own))));
     let setup = Setup {
         chain,
         me,
@@ -130,6 +135,7 @@ fn measure(chain: &Arc<Chain>, per_second: usize, mtu: Mtu) -> std::io::Result<(
         deliver,
     };
     let transport = Transport::start(setup)?;
+    _ = own.set(transport.sender());
     chain.validators().for_each(|peer| transport.set_address(peer, peers.local_addr().unwrap()));
     let send = |from: usize, frame: &[u8], can_wait| {
         peers.send_to(&seals[from].seal_marked(me, frame, can_wait).unwrap(), address)

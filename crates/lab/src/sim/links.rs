@@ -130,6 +130,8 @@ impl Simulation<'_> {
         let Ok(bytes) = borsh::object_length(&*message) else { return };
         let Some(datagrams) = Width::Wide.datagrams(message.priority(), bytes) else { return };
         debug_assert_eq!(Lane::of(&message), Lane::of_encoded(&encode(&*message)), "{message:?}");
+        let cites = matches!(message.bare(), Message::Proposal { .. } | Message::Outline(_));
+        debug_assert_eq!(cites, tessel_replica::inbox::may_cite(&encode(&*message)));
         let order = (to == Recipients::Everyone).then(|| process.machine.broadcast_order()).flatten();
         let mut to = match to {
             Recipients::Everyone => {

@@ -25,16 +25,17 @@ const HURRIED_GATHERING: Duration = Duration::from_micros(750);
 /// After a read of more, the next follows at once, so that no pause fills a socket.
 const GATHERED_BYTES: usize = 64 << 10;
 /// While datagrams that can wait keep coming, they lie until about so many bytes should have come, within these limits.
-/// That is what the lanes gather for one check anyway, and the packers' signatures of one read are checked together.
-const RESTED_BYTES: u32 = 48_000;
+/// That is the most that the lanes check in one job, and the packers' signatures of one read are checked together.
+const RESTED_BYTES: u32 = 96_000;
 const LEAST_REST: Duration = Duration::from_millis(16);
-const MOST_REST: Duration = Duration::from_millis(40);
+/// Two rests are over before the lanes ask for a batch's missing shards.
+const MOST_REST: Duration = Duration::from_millis(36);
 
 /// One port's sockets.
 ///
 /// Nearly all datagrams are lanes' shards, which no round waits for, and on a virtual machine a wake-up costs as much as
 /// twenty of them. So their sender marks them as able to wait, and the kernel puts them in sockets of their own. Those are read
-/// just after anything urgent, which may be a header that cites them, and otherwise after a rest.
+/// after a rest, or once something [needs them](Self::end_rest).
 ///
 /// Without root, Linux by default gives a socket room for under 200 shards, or some 500 votes. But each socket that
 /// shares a port has its own room, and gets the short datagrams of some of the peers. Long ones are dealt among all of their kind,
@@ -54,6 +55,7 @@ pub struct Listener {
     rest: Duration,
     is_eager: bool,
     is_hurried: bool,
+    is_needed: bool,
 }
 
 impl Listener {
@@ -77,7 +79,7 @@ impl Listener {
             );
         }
         let buffers = (0..BUFFERS).map(|_| vec![0; JOINED_BYTES]).collect();
-        let (ready, idle, streamed, is_resting, is_eager, is_hurried) = Default::default();
+        let (ready, idle, streamed, is_resting, is_eager, is_hurried, is_needed) = Default::default();
         Self {
             sockets,
             prompt,
@@ -89,20 +91,21 @@ impl Listener {
             rest: LEAST_REST,
             is_eager,
             is_hurried,
+            is_needed,
         }
     }
 
     /// Waits until there is something to read, or for `patience`.
     pub fn wait(&mut self, patience: Duration) {
-        let is_hurried = std::mem::take(&mut self.is_hurried);
-        let gathering = if is_hurried { HURRIED_GATHERING } else { GATHERING };
+        let is_needed = std::mem::take(&mut self.is_needed);
+        let gathering = if std::mem::take(&mut self.is_hurried) { HURRIED_GATHERING } else { GATHERING };
         if self.idle.is_some_and(|idle| idle < gathering / 2) {
             std::thread::sleep(gathering);
         }
         let began = Instant::now();
         self.ready = match self.streamed.filter(|_| self.is_resting).map(|last| last + self.rest()) {
             None => poll_all(&self.sockets, patience),
-            Some(_) if is_hurried => poll_all(&self.sockets, Duration::ZERO),
+            Some(_) if is_needed => poll_all(&self.sockets, Duration::ZERO),
             Some(end) => match poll_all(&self.sockets[..self.prompt], (end - began).min(patience)) {
                 ready if Instant::now() < end => ready,
                 _ => poll_all(&self.sockets, Duration::ZERO),
@@ -118,6 +121,11 @@ impl Listener {
     /// Says that the last read brought something urgent.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
+    }
+
+    /// Says that the next read is to bring the datagrams that could wait.
+    pub fn end_rest(&mut self) {
+        self.is_needed = true;
     }
 
     /// Says whether rests are cut down to the usual gathering.

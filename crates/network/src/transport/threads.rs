@@ -87,6 +87,8 @@ struct Shared {
     queued: Condvar,
     /// See [`Sender::set_eager`].
     is_eager: AtomicBool,
+    /// See [`Sender::end_rest`].
+    ends_rest: AtomicBool,
     /// A new run is to be drawn before anything more leaves the outbox. It changes only under that one's lock.
     owes_new_run: AtomicBool,
     mbit_s: u32,
@@ -116,6 +118,7 @@ impl Transport {
             highest_stranger: Mutex::default(),
             queued: Condvar::new(),
             is_eager: AtomicBool::new(false),
+            ends_rest: AtomicBool::new(false),
             owes_new_run: AtomicBool::new(false),
             mbit_s,
             stopping: AtomicBool::new(false),
@@ -227,7 +230,7 @@ impl Drop for Transport {
 pub struct Sender(Arc<Shared>);
 
 impl Sender {
-    /// A message that `can_wait` does not wake a busy receiver, and lies in its [`Listener`] for up to 40 ms.
+    /// A message that `can_wait` does not wake a busy receiver, and lies in its [`Listener`] for up to 36 ms.
     pub fn send(
         &self,
         to: Vec<ValidatorId>,
@@ -242,6 +245,11 @@ impl Sender {
     /// What the paths of at least half of this node's shards take.
     pub fn usual_mtu(&self) -> Mtu {
         self.0.paths.lock().usual_mtu(Instant::now())
+    }
+
+    /// Has such messages read as soon as the present deliveries are over, since one of those needs them.
+    pub fn end_rest(&self) {
+        self.0.ends_rest.store(true, Relaxed);
     }
 
     /// Says whether this node reads such messages as soon as others, from its next read on.
@@ -386,6 +394,9 @@ impl Shared {
             }
             if !deliveries.is_empty() {
                 deliver(deliveries);
+            }
+            if self.ends_rest.swap(false, Relaxed) {
+                listener.end_rest();
             }
         }
     }

@@ -88,6 +88,11 @@ impl Lanes {
         self.woken.notify_one();
     }
 
+    /// For the receiving thread, which has been handed a block that may wait for the shards in its sockets.
+    pub fn read_shards(&self) {
+        self.transport.get().into_iter().for_each(Sender::end_rest);
+    }
+
     /// Handles what is for the lanes among these, and says how many found no room.
     pub fn receive(self: &Arc<Self>, deliveries: &[Delivery]) -> usize {
         let open = |Delivery { from, message: bytes, .. }: &Delivery| {

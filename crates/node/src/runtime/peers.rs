@@ -146,6 +146,9 @@ impl Peers {
             let is_for_lanes =
                 |it: &mut Delivery| for_lanes.is_some() && Message::for_lanes(&it.message).is_some();
             let of_lanes = Vec::from_iter(batch.extract_if(.., is_for_lanes));
+            if batch.iter().any(|it| tessel_replica::inbox::may_cite(&it.message)) {
+                for_lanes.iter().for_each(|lanes| lanes.read_shards());
+            }
             // The votes go first, and the core is not woken for nothing.
             if !batch.is_empty() {
                 let inbox = if inbox.ignores(Senders::Validators) { &for_porter } else { &inbox };
