@@ -435,6 +435,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
 | [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
+| [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
+| [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 
@@ -1102,3 +1104,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
 | [B1563](560-a-strangers-trial-of-orders.md) | A chain that is founded after a fork pays orders again | Open |
+| [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
+| [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Open |
