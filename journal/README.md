@@ -430,6 +430,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
+| [540](540-from-the-cut-to-a-header.md) | How soon after the cut can a header leave? | In 2.6 µs a transfer, with helper threads, and 3.8 among 1,200. Priorities gain nothing | In part |
+| [541](541-without-avx-512.md) | What do signatures and hashes cost with AVX2 alone? | 15 µs for 24, and 75 ns for 280, in lanes of their own | Yes |
 | [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |

@@ -209,6 +209,8 @@ Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall
 - [A block after its signatures](445-a-block-after-its-signatures.md) (445)
 - [A block from its batches](480-a-block-from-batches.md) (480)
 - [Slabs for the tree, and a hundred million accounts](481-slabs-for-the-tree.md) (481)
+- [From the cut to a header](540-from-the-cut-to-a-header.md) (540)
+- [Signatures and hashes without AVX-512](541-without-avx-512.md) (541)
 - [Wallets' signatures, with lazy scalars](446-signatures-with-lazy-scalars.md) (446)
 - [One hash for a vote and its certificate](447-one-hash-for-a-vote-and-its-certificate.md) (447)
 - [Orders, accounts' settings and validators' pay](420-orders-settings-and-pay.md) (420)
