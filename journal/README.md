@@ -147,6 +147,7 @@ and [the last verdict on each promise](runs/promises.md).
 [53-300-sabotage-before.json](runs/reports/53-300-sabotage-before.json), [54-300-region-before.json](runs/reports/54-300-region-before.json), [55-300-sabotage-slow-hosts.json](runs/reports/55-300-sabotage-slow-hosts.json), [56-300-region-slow-hosts.json](runs/reports/56-300-region-slow-hosts.json), [57-300-loads.json](runs/reports/57-300-loads.json), [58-300-loads-before.json](runs/reports/58-300-loads-before.json), [59-300-sabotage.json](runs/reports/59-300-sabotage.json), [60-300-sabotage-before.json](runs/reports/60-300-sabotage-before.json), [61-region.json](runs/reports/61-region.json), [62-sabotage-905.json](runs/reports/62-sabotage-905.json), [63-twenty-thousand.json](runs/reports/63-twenty-thousand.json), [64-300-starved.json](runs/reports/64-300-starved.json), [65-300-starved-before.json](runs/reports/65-300-starved-before.json), [66-300-starved-sabotage.json](runs/reports/66-300-starved-sabotage.json), [67-300-starved-sabotage-before.json](runs/reports/67-300-starved-sabotage-before.json).
 [68-lanes-first.md](runs/reports/68-lanes-first.md), [69-lanes-second.md](runs/reports/69-lanes-second.md), [70-lanes-among-100.md](runs/reports/70-lanes-among-100.md),
 [71-lean-lanes-first.md](runs/reports/71-lean-lanes-first.md), [72-lean-lanes-second.md](runs/reports/72-lean-lanes-second.md), [73-slow-validators-decline.md](runs/reports/73-slow-validators-decline.md), [74-lanes-lose-a-region.md](runs/reports/74-lanes-lose-a-region.md),
+[75-slow-leaders-decline.md](runs/reports/75-slow-leaders-decline.md), [76-slow-leaders-lead.md](runs/reports/76-slow-leaders-lead.md), [77-sabotage-at-ten-thousand.md](runs/reports/77-sabotage-at-ten-thousand.md),
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
 </details>
