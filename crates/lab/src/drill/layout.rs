@@ -36,6 +36,8 @@ pub struct Layout {
     /// See [`crate::clock::set_back`].
     pub clock_behind_ms: u64,
     pub hosts: Vec<String>,
+    /// So many of the last hosts run all the clients, and no validator.
+    pub client_hosts: usize,
     pub base_port: u16,
     /// The machines' own network supplies the delays of the scenario's `network`.
     pub real_network: bool,
@@ -59,8 +61,13 @@ impl Layout {
         }
     }
 
+    fn validators_hosts(&self) -> usize {
+        self.hosts.len() - self.client_hosts
+    }
+
     fn range(&self, host: usize) -> Range<usize> {
-        let first = |host: usize| (host * self.validators).div_ceil(self.hosts.len());
+        let first =
+            |host: usize| (host * self.validators).div_ceil(self.validators_hosts()).min(self.validators);
         first(host)..first(host + 1)
     }
 
@@ -70,12 +77,12 @@ impl Layout {
     }
 
     pub fn host_of(&self, validator: ValidatorId) -> usize {
-        validator.index() * self.hosts.len() / self.validators
+        validator.index() * self.validators_hosts() / self.validators
     }
 
     /// How far apart the ports of a validator's twins are.
     pub fn twin_stride(&self) -> usize {
-        self.validators.div_ceil(self.hosts.len())
+        self.validators.div_ceil(self.validators_hosts())
     }
 
     /// The port for both datagrams and HTTP.
@@ -104,10 +111,13 @@ impl Layout {
         SocketAddr::new(own.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.port(instance))
     }
 
-    /// For each host, the host whose clients call its validators. That is the host itself, unless the
+    /// For each host, the host whose clients call its validators. If none is kept for clients, that is the host itself, unless the
     /// outside will cut its power or cut it off: its clients would go with it, and a busy wallet would
     /// then wait for nonces that nobody sends.
     pub fn client_hosts(&self, scenario: &Scenario) -> Vec<usize> {
+        if self.client_hosts > 0 {
+            return (self.validators_hosts()..self.hosts.len()).cycle().take(self.hosts.len()).collect();
+        }
         let mut exposed = BTreeSet::new();
         for fault in scenario.faults.iter().filter(|fault| fault.outside) {
             let mut groups: Vec<_> = fault.action.groups().iter().collect();
@@ -192,6 +202,7 @@ mod tests {
             genesis: Time(0),
             clock_behind_ms: 0,
             hosts: vec![String::new(); hosts],
+            client_hosts: 0,
             base_port: 0,
             real_network: false,
         };

@@ -67,6 +67,9 @@ pub struct Options {
     /// This host's place in the list, from 0
     #[arg(long, requires = "hosts", help_heading = "Many hosts")]
     host_index: Option<usize>,
+    /// So many of the last hosts run all the clients, and no validator. Otherwise clients share their nodes' processors
+    #[arg(long, default_value_t = 0, value_name = "COUNT", help_heading = "Many hosts")]
+    client_hosts: usize,
     /// When the load starts, in seconds since 1970. Leave the chain time to be live by then
     #[arg(long, value_name = "SECONDS", requires = "hosts", help_heading = "Many hosts")]
     start: Option<u32>,
@@ -137,6 +140,7 @@ impl Options {
         let hosts = if self.hosts.is_empty() { vec![own_loopback.to_string()] } else { self.hosts.clone() };
         let host = self.host_index.unwrap_or(0);
         ensure!(host < hosts.len(), "--host-index must be below {}", hosts.len());
+        ensure!(self.client_hosts < hosts.len(), "--client-hosts must leave a host for the validators");
         ensure!(scenario.limits == Default::default(), "real nodes cannot shrink their `limits`: use `sim`");
         let drawn = |start: Time| {
             u64::from(
@@ -153,6 +157,7 @@ impl Options {
             },
             clock_behind_ms: self.start().map_or(0, |start| start.since(NOMINAL_START)),
             hosts,
+            client_hosts: self.client_hosts,
             base_port: self.base_port,
             real_network: self.real_network,
         };
