@@ -6,13 +6,20 @@ import type { Chain } from "./chain.js";
 const MIN_SILENCE_MS = 500;
 const MIN_HURRIED_MS = 400;
 /** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
-const MAX_GROWTH = 4;
+export const MAX_GROWTH = 4;
 /**
  * A client that has seen prompt receipts expects them, and asks another node sooner. Each moves its patience down by the
  * first of these, and each late one up by the second, so that one transfer in ten at most is sent twice for that.
  */
 const HASTE_STEP_MS = 2;
 const CALM_STEP_MS = 9 * HASTE_STEP_MS;
+/**
+ * Each receipt that the home brings unaided earns it one, and each probe that is paid halves what it has. From the first
+ * of these it is trusted, so two rounds of probes expose any home.
+ */
+const TRUSTED_CREDIT = 8;
+const MOST_CREDIT = 64;
+const MOST_PROBES = 2;
 /** So many calls may be turned away by a node that is behind. Then any node must do, since all may be. */
 const CHOOSY_CALLS = 2;
 
@@ -44,6 +51,10 @@ export class Roster {
   #home = 0;
   /** How much less than its patience the first node to take a transfer gets. */
   hasteMs = 0;
+  /** A new home inherits it, or a client that moved while the chain was slow would never settle. */
+  #credit = 0;
+  /** How many of the home's transfers are being probed. */
+  #probes = 0;
 
   constructor(nodes: number) {
     this.#strikes = new Array<number>(nodes).fill(0);
@@ -60,6 +71,26 @@ export class Roster {
     if (node !== this.#home) return;
     this.#strikes[node]!++;
     this.#home = this.order()[1] ?? node;
+    this.#probes = 0;
+  }
+
+  /**
+   * What to do about a transfer that is late at the only node to have it. When the chain itself is slow, more calls only
+   * add load. So a home that has served well keeps most, and a few probes show whether it is at fault.
+   */
+  onLate(node: number): "leave" | "probe" | "bear" {
+    if (node !== this.#home || this.#credit < TRUSTED_CREDIT) return "leave";
+    if (this.#probes === MOST_PROBES) return "bear";
+    this.#probes++;
+    return "probe";
+  }
+
+  /** A transfer that this node took first has been paid. */
+  paid(node: number, how: "unaided" | "borne" | "probed"): void {
+    if (node !== this.#home) return;
+    if (how === "unaided") this.#credit = Math.min(this.#credit + 1, MOST_CREDIT);
+    else if (how === "borne") this.#credit = MOST_CREDIT;
+    else [this.#credit, this.#probes] = [this.#credit >> 1, Math.max(this.#probes - 1, 0)];
   }
 
   /** The first node to take a transfer has brought its receipt in time, or has not. */

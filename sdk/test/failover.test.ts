@@ -82,6 +82,20 @@ test("prompt receipts bring the second call forward, and late ones put it off ag
   assert.deepEqual(patience, [1750, 1000, 1750]);
 });
 
+test("a home that has served well keeps its late transfers, until two rounds of probes are paid without it", () => {
+  const roster = new Roster(4);
+  assert.equal(roster.onLate(0), "leave");
+  for (let payment = 0; payment < 100; payment++) roster.paid(0, "unaided");
+  for (let round = 0; round < 2; round++) {
+    assert.deepEqual(
+      [0, 0, 0, 1].map((node) => roster.onLate(node)),
+      ["probe", "probe", "bear", "leave"],
+    );
+    for (let probe = 0; probe < 2; probe++) roster.paid(0, "probed");
+  }
+  assert.equal(roster.onLate(0), "leave");
+});
+
 test("slow blocks do not keep bringing a client back to a dead node", () => {
   const [roster, homes] = [new Roster(4), [] as number[]];
   for (let slowBlock = 0; slowBlock < 20; slowBlock++) {

@@ -3,6 +3,10 @@
 //! A node can freeze, or say "pending" and do nothing, and neither is a lie that can be caught. Sending
 //! a transfer twice is harmless. So a client calls another node as soon as a working one would have
 //! answered, and goes on listening to the first. Nodes are numbered by their place in the client's list.
+//!
+//! When the chain itself is slow, more calls only add load and scatter a wallet's nonces. So a home that has served a
+//! client well keeps its late transfers for a while, and only a few *probes* go elsewhere. If those are paid and nothing
+//! else is, the home was at fault.
 
 use std::ops::RangeInclusive;
 
@@ -21,6 +25,11 @@ const HURRIED_PART: u64 = 4;
 /// first of these, and each late one up by the second, so that one transfer in ten at most is sent twice for that.
 const HASTE_STEP_MS: u64 = 2;
 const CALM_STEP_MS: u64 = 9 * HASTE_STEP_MS;
+/// Each receipt that the home brings unaided earns it one, and each probe that is paid halves what it has. From the first
+/// of these it is trusted, so two rounds of probes expose any home.
+const TRUSTED_CREDIT: u32 = 8;
+const MOST_CREDIT: u32 = 64;
+const MOST_PROBES: u32 = 2;
 /// So many calls may be turned away by a node that is behind. Then any node must do, since all may be.
 const CHOOSY_CALLS: usize = 2;
 
@@ -73,11 +82,15 @@ pub struct Roster {
     home: usize,
     /// How much less than [`Patience::pending_ms`] the first node to take a transfer gets.
     haste_ms: u64,
+    /// A new home inherits it, or a client that moved while the chain was slow would never settle.
+    credit: u32,
+    /// How many of the home's transfers are being probed.
+    probes: u32,
 }
 
 impl Roster {
     pub fn new(nodes: usize) -> Self {
-        Self { strikes: vec![0; nodes], home: 0, haste_ms: 0 }
+        Self { strikes: vec![0; nodes], home: 0, haste_ms: 0, credit: 0, probes: 0 }
     }
 
     pub fn home(&self) -> usize {
@@ -102,6 +115,7 @@ impl Roster {
         if node == self.home {
             self.strikes[node] = self.strikes[node].saturating_add(1);
             self.home = self.best(|other| other != node).unwrap_or(node);
+            self.probes = 0;
         }
     }
 }
@@ -128,9 +142,19 @@ pub struct Failover {
     /// How many calls have been answered with "pending", and whether the last is one.
     holders: u32,
     is_held: bool,
+    has_failed: bool,
     /// When the first of those has had all its time.
     overdue: Time,
     wake: Time,
+    lateness: Lateness,
+}
+
+/// What a client has done about a transfer that is late at a trusted home.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Lateness {
+    None,
+    Borne,
+    Probed { home: usize },
 }
 
 impl Failover {
@@ -143,8 +167,10 @@ impl Failover {
             extra_calls: 0,
             holders: 0,
             is_held: false,
+            has_failed: false,
             overdue: now,
             wake: now + patience.silent_ms,
+            lateness: Lateness::None,
         }
     }
 
@@ -157,7 +183,7 @@ impl Failover {
         self.extra_calls
     }
 
-    /// When it is time for [`Self::call_another`].
+    /// When it is time for [`Self::bears_with_home`], and then [`Self::call_another`].
     pub fn wake(&self) -> Time {
         self.wake
     }
@@ -165,8 +191,12 @@ impl Failover {
     /// Only the node that was called last counts. One that sat on a transfer can be the first with the
     /// receipt that another has earned.
     pub fn hear(&mut self, now: Time, node: usize, heard: Heard, patience: &Patience, roster: &mut Roster) {
+        if heard == Heard::Served && self.lateness == (Lateness::Probed { home: roster.home }) {
+            (roster.credit, roster.probes) = (roster.credit / 2, roster.probes.saturating_sub(1));
+        }
         match heard {
             _ if node != self.node => {}
+            Heard::Pending if self.is_held && self.lateness == Lateness::Borne => {}
             Heard::Pending => {
                 self.holders += u32::from(!std::mem::replace(&mut self.is_held, true));
                 let whole = self.called + patience.pending_ms * self.growth();
@@ -181,8 +211,14 @@ impl Failover {
             Heard::Served => {
                 roster.strikes[node] = 0;
                 if self.is_with_first_holder() {
+                    roster.credit = match self.lateness {
+                        _ if !self.is_at_home(roster) => roster.credit,
+                        // It was late, and needed no help.
+                        Lateness::Borne => MOST_CREDIT,
+                        _ => MOST_CREDIT.min(roster.credit + 1),
+                    };
                     // A caller that had no other node to call, or chose to call none, has waited too long all the same.
-                    roster.haste_ms = match now <= self.wake {
+                    roster.haste_ms = match now <= self.wake && self.lateness == Lateness::None {
                         true => (roster.haste_ms + HASTE_STEP_MS)
                             .min(patience.pending_ms.saturating_sub(patience.prompt_ms)),
                         false => roster.haste_ms.saturating_sub(CALM_STEP_MS),
@@ -191,9 +227,25 @@ impl Failover {
             }
             // If the first few choices all fail, every node may, so the client slows down.
             Heard::Failed => {
+                self.has_failed = true;
                 self.wake = now + (12 * ((1 << self.extra_calls.min(16)) - 1)).min(patience.pause_ms)
             }
         }
+    }
+
+    /// Whether to leave a late transfer with the home until the next [`Self::wake`]. No home keeps one for longer than
+    /// the greatest patience, however many others it serves.
+    pub fn bears_with_home(&mut self, now: Time, patience: &Patience, roster: &mut Roster) -> bool {
+        let until = self.called + patience.pending_ms * MAX_GROWTH;
+        if !(self.is_at_home(roster) && roster.credit >= TRUSTED_CREDIT && now < until) {
+            return false;
+        }
+        if roster.probes < MOST_PROBES {
+            (self.lateness, roster.probes) = (Lateness::Probed { home: self.node }, roster.probes + 1);
+            return false;
+        }
+        (self.lateness, self.wake) = (Lateness::Borne, until.min(now + patience.hurried_ms()));
+        true
     }
 
     /// The node to call now, if any is free: the best that was not called yet, or else the one called
@@ -205,7 +257,9 @@ impl Failover {
         patience: &Patience,
         roster: &mut Roster,
     ) -> Option<usize> {
-        roster.let_down(self.node);
+        if self.lateness != (Lateness::Probed { home: self.node }) {
+            roster.let_down(self.node);
+        }
         if self.is_with_first_holder() {
             roster.haste_ms = roster.haste_ms.saturating_sub(CALM_STEP_MS);
         }
@@ -217,6 +271,11 @@ impl Failover {
         (self.node, self.called, self.extra_calls) = (next, now, self.extra_calls.saturating_add(1));
         (self.wake, self.is_held) = (now + patience.silent_ms * self.growth(), false);
         Some(next)
+    }
+
+    /// The home holds it, and nobody else has been called.
+    fn is_at_home(&self, roster: &Roster) -> bool {
+        self.is_held && !self.has_failed && self.extra_calls == 0 && self.node == roster.home
     }
 
     fn is_with_first_holder(&self) -> bool {
@@ -311,6 +370,48 @@ mod tests {
         call.hear(Time(0), 0, Heard::Pending, &patience, &mut roster);
         call.hear(Time(1_200), 0, Heard::Served, &patience, &mut roster);
         assert_eq!(roster.haste_ms, 750 - CALM_STEP_MS);
+    }
+
+    /// A home serves a hundred payments, and then takes a hundred that are paid by `paid_at` or 0.7 s after a second node
+    /// has them. Returns how many calls those took beyond their first, when the last was paid, and the home.
+    fn late_payments(paid_at: u64) -> (u32, u64, usize) {
+        let (patience, mut roster) = (Patience::new(4_000, 4), Roster::new(4));
+        for _ in 0..100 {
+            let mut call = Failover::new(0, Time(0), &patience);
+            [Heard::Pending, Heard::Served]
+                .into_iter()
+                .for_each(|it| call.hear(Time(0), 0, it, &patience, &mut roster));
+        }
+        let mut open = vec![(Failover::new(0, Time(0), &patience), paid_at); 100];
+        open.iter_mut().for_each(|(call, _)| call.hear(Time(0), 0, Heard::Pending, &patience, &mut roster));
+        let (mut calls, mut now) = (0, Time(0));
+        while !open.is_empty() {
+            now = now + 1;
+            for (mut call, _) in open.extract_if(.., |(_, paid_at)| *paid_at <= now.0) {
+                call.hear(now, 0, Heard::Served, &patience, &mut roster);
+            }
+            for (call, paid) in open.iter_mut().filter(|(call, _)| call.wake() <= now) {
+                if !call.bears_with_home(now, &patience, &mut roster) {
+                    let node = call.call_another(now, |_| true, &patience, &mut roster).unwrap();
+                    call.hear(now, node, Heard::Pending, &patience, &mut roster);
+                    calls += 1;
+                    *paid = if paid_at == u64::MAX { (now.0 + 700).min(*paid) } else { paid_at };
+                }
+            }
+        }
+        (calls, now.0, roster.home())
+    }
+
+    #[test]
+    fn b1531_a_slow_chain_makes_a_busy_client_probe_and_not_move() {
+        assert_eq!(late_payments(6_000), (8, 6_000, 0));
+    }
+
+    #[test]
+    fn a_trusted_home_that_stops_working_is_left_after_two_rounds_of_probes() {
+        let (_, last_ms, home) = late_payments(u64::MAX);
+        assert!(last_ms < 4_500 && home != 0, "{last_ms} ms, {home}");
+        assert_ne!(late_payments(7_500).2, 0, "trust does not outlast the greatest patience");
     }
 
     #[test]

@@ -301,6 +301,9 @@ impl Nodes {
                     is_stuck &= worth == Worth::Pending;
                 }
                 () = sleep_until(wake.into()), if !is_stuck => {
+                    if failover.bears_with_home(now(), &patience, &mut self.roster()) {
+                        continue;
+                    }
                     // The roster is let go first, since a question may ask for the home node.
                     let called = failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster());
                     match called {

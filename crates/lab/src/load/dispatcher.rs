@@ -116,7 +116,7 @@ impl<'a> Dispatcher<'a> {
                 let (item, node) = (open.0, open.1.resend(now, &self.clients.directory));
                 self.wakes.extend(open.1.wake().map(|wake| Reverse((wake, row))));
                 let is_choosy = open.1.is_choosy(&self.clients.directory);
-                self.send(node, &item, is_choosy);
+                node.into_iter().for_each(|node| self.send(node, &item, is_choosy));
             }
         }
     }

@@ -138,8 +138,9 @@ impl Simulation<'_> {
         let now = self.now();
         let (call, alarm) = &mut self.clients.calls[row as usize];
         alarm.take_if(|alarm| *alarm <= now);
-        if call.wake().is_some_and(|wake| wake <= now) {
-            let node = call.resend(now, &self.clients.directory);
+        if call.wake().is_some_and(|wake| wake <= now)
+            && let Some(node) = call.resend(now, &self.clients.directory)
+        {
             self.call(row, node);
         }
         self.plan_waking(row);
