@@ -1,7 +1,6 @@
 //! The development wallets that a workload names by number.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use tessel_protocol::{Account, Address, Chain, Slot, Transfer, Wallet};
@@ -19,20 +18,6 @@ pub struct Wallets {
 impl Wallets {
     pub fn derive(funded: u32) -> Self {
         Self::new((0..funded).into_par_iter().map(|number| Wallet::dev(number).address()).collect())
-    }
-
-    /// As [`Self::derive`], for a process with many runs. Each address is derived once, and kept until the process ends.
-    pub fn recall(funded: u32) -> Self {
-        const PAGE: u32 = 256;
-        type Page = Arc<OnceLock<Vec<Address>>>;
-        static PAGES: Mutex<BTreeMap<u32, Page>> = Mutex::new(BTreeMap::new());
-        let pages = (0..funded.div_ceil(PAGE)).into_par_iter().flat_map_iter(|number| {
-            let page =
-                Arc::clone(PAGES.lock().unwrap_or_else(PoisonError::into_inner).entry(number).or_default());
-            let derive = || (0..PAGE).map(|at| Wallet::dev(number * PAGE + at).address()).collect();
-            page.get_or_init(derive).clone().into_iter().take((funded - number * PAGE) as usize)
-        });
-        Self::new(pages.collect())
     }
 
     /// Takes the addresses of the funded wallets, in order.
