@@ -72,4 +72,4 @@ No panic on a peer's input was found, and no memory without a bound, apart from 
 
 `explore` ran before the fixes, on 150 seeds from 8,820,000 with `--lanes` and 100 from 8,821,000 with `--seats`. One broke a promise.
 In seed 8,820,139 a validator that had lost power refused a transfer "for want of a setting that it had", at the instant when it resumed, 4 s after its start. Its trace shows that it started from its last reported block.
-Without that power loss the promise holds. The node was right. The transfer's spending key had been replaced in that very block, which was final and on its disk. The checker took the block before for the node's tip, since the record has no report of the later one by then. The checker is not yet mended.
+Without that power loss the promise holds. The node was right. The transfer's spending key had been replaced in that very block, which was final and on its disk. The checker took the block before for the node's tip, since the record has no report of the later one by then. [The checker is mended](530-tests-that-failed-by-chance.md).

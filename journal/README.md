@@ -83,7 +83,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed when bodies came in parts](changed-tests/parts.md)
 - [Tests that changed with the journal of payments](changed-tests/paying-once.md)
 - [Two planted bugs that showed only by chance](changed-tests/planted-by-chance.md)
-- [Tests of real processes that failed by chance](changed-tests/by-chance.md)
+- [Tests that failed by chance, or took too long](changed-tests/by-chance.md)
 - [Tests that changed with the API's readers](changed-tests/readers.md)
 - [Tests that changed with the fixes of B148, B706 and B1090](changed-tests/receipts-after-a-start.md)
 - [Tests that changed when nodes began to refuse early](changed-tests/refusing-early.md)
@@ -436,6 +436,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
+| [531](531-a-cheaper-simulator.md) | Why are the simulator's tests so dear? | No one spot. The test build, the allocator and the disk in memory | A quarter to a third less, with the same runs |
 | [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
@@ -1103,6 +1104,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
 | [B1530](545-a-validator-that-knows-it-is-slow.md) | A lagging validator checked the newest block's batches first, and never got to the next one's | Fixed |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |
+| [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
+| [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |

@@ -521,7 +521,7 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [Scripting the audits' attacks](39-scripting-the-audits.md) (39)
 - [An adversary that nobody scripted](41-unscripted-adversary.md) (41)
 - [The audits, and why the tests had missed what they found](46-audits.md) (46)
-- [Tests that failed by chance](530-tests-that-failed-by-chance.md) (530)
+- [Tests that failed by chance](530-tests-that-failed-by-chance.md) (530), and [a cheaper simulator](531-a-cheaper-simulator.md) (531)
 - [Followers and feeds in the simulator](49-exchanges-in-the-simulator.md) (49)
 - [What two audits of the rounds found](59-auditing-the-rounds.md) (59)
 - [A core thread that takes time](75-a-core-thread-that-takes-time.md) (75)

@@ -29,3 +29,7 @@ pub mod stores;
 pub mod wallets;
 pub mod watch;
 pub mod workload;
+
+/// Here, and not in the program, so that the tests have it too. The system's makes a simulation a tenth dearer.
+#[global_allocator]
+static ALLOCATOR: tessel_node::Allocator = tessel_node::Allocator;

@@ -9,9 +9,6 @@ use tessel_lab::{
     sim, workload,
 };
 
-#[global_allocator]
-static ALLOCATOR: tessel_node::Allocator = tessel_node::Allocator;
-
 /// Attacks a Tessel chain and checks every promise. Exits 0 only if everything held, 1 if
 /// something did not, and 2 if the run could not be made.
 #[derive(Parser)]

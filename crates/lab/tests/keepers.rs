@@ -212,8 +212,10 @@ fn known_b245_a_needed_validator_on_a_thin_link_is_late_after_a_stall_under_load
         outcome.assert_whole(3, 1);
         !outcome.report.violations.is_empty()
     };
+    // Three at a time, and all three to their end, so that the same seeds are played on any machine.
+    let has_late = |seeds: &[u64]| seeds.par_iter().filter(|&&seed| is_late(seed)).count() > 0;
     assert!(
-        (1..=30).any(is_late),
+        Vec::from_iter(1..=30).chunks(3).any(has_late),
         "B245 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
