@@ -104,6 +104,12 @@ pub async fn joining(node: &Node, program: &str, per_second: u32) -> Result<()> 
             }
             ensure!(took < LONGEST_JOIN, "the follower has not joined");
             if is_level {
+                let is_busy =
+                    f64::from(tip.0 - start.0) > took.as_secs_f64() * f64::from(BLOCKS_PER_SECOND - 1);
+                ensure!(
+                    is_busy,
+                    "the load did not last, so the run is void: give it more cores, or a lower RATE"
+                );
                 let (needed, memory) = (BYTE_TIME.mul_f64(bytes as f64), follower.peak_megabytes()?);
                 println!("it joined in {took:.0?}, with {memory} MB, and the link needed {needed:.0?}");
                 break;

@@ -221,7 +221,9 @@ impl Asking {
                     full.extend(Flow::of(want.source).filter(|_| want.avoided.is_empty()));
                     break;
                 };
-                self.pace.spend(want.bytes, fastest);
+                // Whole chunks come only on streams, whose round trips are long because they are full, and which lose nothing.
+                let is_streamed = matches!(want.source, Source::Chunks { .. });
+                self.pace.spend(want.bytes, if is_streamed { u64::MAX } else { fastest });
                 if let Some(flow) = Flow::of(want.source) {
                     self.windows.entry((peer, flow)).or_insert_with(|| Window::new(now)).on_sent(now);
                 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_ledger::{Chunk, Page};
@@ -159,4 +160,20 @@ fn colluders_cannot_pass_for_a_thin_link() {
         println!("among {peers}: {outcome:?}");
         assert!(outcome.ms < 6_000, "among {peers}: {outcome:?}");
     }
+}
+
+/// B1550. One slow answer made a follower take its stream for a slow link, and leave over half of it idle.
+#[test]
+fn whole_chunks_are_asked_for_at_the_full_pace_though_round_trips_seem_long() {
+    let (mut bench, mut asking) = (Bench::new(), Asking::new(false, 200));
+    (bench.cx.peers, asking.patience) = (Peers::new(1, None), Duration::from_millis(1_300));
+    let source = Source::Chunks { height: Height(1) };
+    let want = |number| Want { bytes: 200_000, ..Want::all(source, number, vec![number], 1) };
+    let (wants, start, mut asked) = (Vec::from_iter((0..64).map(want)), bench.cx.now, 0);
+    for ms in 0..400 {
+        bench.cx.now = start + ms;
+        asking.ask_for(&mut bench.cx, &bench.blocks, &wants);
+        asked += bench.effects().asked().len();
+    }
+    assert!((50..=52).contains(&asked), "{asked} requests, where the link carries 50");
 }
