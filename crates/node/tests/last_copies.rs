@@ -171,6 +171,7 @@ fn b921_a_node_whose_checkpoint_was_in_a_lost_pack_claims_no_fork() {
     let folder = tempfile::tempdir().unwrap();
     let validator = start(&found(folder.path()));
     until("it has an epoch", || validator.handle().chain().epoch().number > 0);
+    until("it has stored a checkpoint", || validator.handle().store().checkpoint().unwrap().is_some());
     let (checkpoint, file) =
         (validator.handle().store().checkpoint().unwrap().unwrap(), folder.path().join("trusted"));
     std::fs::write(&file, serde_json::to_vec(&checkpoint).unwrap()).unwrap();

@@ -31,8 +31,8 @@ fn b786_a_feed_credits_no_block_whose_rival_another_node_has() {
         private.run(async {
             let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
             let mut feed = nodes.feed(Cursor::genesis(&private.chain));
-            feed.next().await.unwrap();
-            assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+            crate::next_of(&mut feed).await.unwrap();
+            assert!(matches!(crate::next_of(&mut feed).await, Err(Error::Forked(_))));
             assert!(was_told(&public));
         });
     }
@@ -44,10 +44,10 @@ fn b786_a_feed_stops_once_a_slower_branch_has_a_rival_of_a_block_that_it_has_pas
     private.run(async {
         let nodes = Nodes::new(&[&private.url, &public.url], private.client.verifier()).unwrap();
         let mut feed = nodes.feed(Cursor::genesis(&private.chain));
-        while feed.next().await.unwrap().finality.header.height < Height(4) {}
+        while crate::next_of(&mut feed).await.unwrap().finality.header.height < Height(4) {}
         public.core().finalize();
         private.core().finalize();
-        assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+        assert!(matches!(crate::next_of(&mut feed).await, Err(Error::Forked(_))));
     });
 }
 

@@ -411,14 +411,14 @@ fn the_feed_resumes_with_no_gap_or_repeat() {
     stage.run(async {
         let (mut feed, mut seen) = (stage.client.feed(Cursor::genesis(&stage.chain)), Vec::new());
         for _ in 0..2 {
-            seen.extend(feed.next().await.unwrap().transfers);
+            seen.extend(crate::next_of(&mut feed).await.unwrap().transfers);
         }
         let mut feed = stage.client.feed(feed.cursor());
         for step in 0..4 {
             if step == 2 {
                 pay_each(&stage, transfers[4..].to_vec());
             }
-            seen.extend(feed.next().await.unwrap().transfers);
+            seen.extend(crate::next_of(&mut feed).await.unwrap().transfers);
         }
         assert_eq!(seen, transfers.iter().map(|signed| signed.transfer).collect::<Vec<_>>());
     });

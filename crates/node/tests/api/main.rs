@@ -72,3 +72,15 @@ async fn until_waiting(stage: &Stage, permits: usize) {
     let line = format!("\ntessel_api_waiting {permits}\n");
     until(async || raw(stage, "/metrics", None).await.1.contains(&line)).await;
 }
+
+/// On a starved machine a node may be busy or slow to answer, and a feed's reader then calls again.
+async fn next_of(feed: &mut tessel_client::Feed) -> Result<tessel_protocol::FeedBlock, tessel_client::Error> {
+    loop {
+        match feed.next().await {
+            Err(error) if error.is_passing() => {
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await
+            }
+            next => return next,
+        }
+    }
+}
