@@ -168,7 +168,7 @@ fn measure(chain: &Arc<Chain>, per_second: usize, mtu: Mtu) -> std::io::Result<(
     let [ns, wakes] = [0, 1].map(|it| (after[it] - before[it]) / SECONDS);
     let (datagrams, ms) = (frames.len() as u64 / SECONDS, ns as f64 / 1e6);
     println!(
-        "{per_second} a second, {mtu:?}: {datagrams} datagrams, {wakes} wake-ups and {ms:.1} ms a second, {whole} batches whole"
+        "{per_second} a second, {mtu:?}: {datagrams} datagrams, {wakes} wake-ups and {ms:.1} ms a second, {whole} batches reported whole"
     );
     Ok(())
 }

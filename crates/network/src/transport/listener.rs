@@ -31,6 +31,9 @@ const LEAST_REST: Duration = Duration::from_millis(16);
 /// Two rests are over before the lanes ask for a batch's missing shards.
 const MOST_REST: Duration = Duration::from_millis(36);
 
+/// What a header needs may be just behind it. So the next rest is this short, and each after that twice as long.
+const FIRST_REST: Duration = Duration::from_millis(6);
+
 /// One port's sockets.
 ///
 /// Nearly all datagrams are lanes' shards, which no round waits for, and on a virtual machine a wake-up costs as much as
@@ -56,6 +59,8 @@ pub struct Listener {
     is_eager: bool,
     is_hurried: bool,
     is_needed: bool,
+    /// When they were last needed.
+    needed: Option<Instant>,
 }
 
 impl Listener {
@@ -92,6 +97,7 @@ impl Listener {
             is_eager,
             is_hurried,
             is_needed,
+            needed: None,
         }
     }
 
@@ -115,7 +121,8 @@ impl Listener {
     }
 
     fn rest(&self) -> Duration {
-        if self.is_eager { GATHERING } else { self.rest }
+        let since_needed = self.streamed.zip(self.needed).map_or(MOST_REST, |(read, needed)| read - needed);
+        if self.is_eager { GATHERING } else { self.rest.min(FIRST_REST + since_needed) }
     }
 
     /// Says that the last read brought something urgent.
@@ -125,7 +132,7 @@ impl Listener {
 
     /// Says that the next read is to bring the datagrams that could wait.
     pub fn end_rest(&mut self) {
-        self.is_needed = true;
+        (self.is_needed, self.needed) = (true, Some(Instant::now()));
     }
 
     /// Says whether rests are cut down to the usual gathering.
@@ -153,7 +160,8 @@ impl Listener {
             let wanted = (since.min(MOST_REST) * RESTED_BYTES / rested_bytes).clamp(LEAST_REST, MOST_REST);
             let weight = since.div_duration_f32(self.rest).min(1.0);
             self.rest = self.rest.mul_f32(1.0 - weight) + wanted.mul_f32(weight);
-            (self.streamed, self.is_resting) = (Some(now), since < 2 * self.rest());
+            let is_dense = since < 2 * if self.is_eager { GATHERING } else { self.rest };
+            (self.streamed, self.is_resting) = (Some(now), is_dense);
         } else {
             self.is_resting &= since < self.rest();
         }
