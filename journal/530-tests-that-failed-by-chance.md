@@ -16,6 +16,7 @@ The suites of real processes were run on four cores, beside a compiler or simula
 |---|---|---|
 | Seven tests of the command line that begin at the first handover | 30 each | None |
 | `cli/user`, with 20 and with 40 tests at a time | 2 | One, B1502 |
+| The same with 32 at a time and nothing beside it, once that was mended | 1 | None |
 | The node's programs, with 24 at a time, and three of them with 64 | 1 and 1 | None |
 | `lab/drills` | 1 | None |
 | `node/api`, `node/cluster` and `node/last_copies`, at a load of about 40 for each core | 1 | Three, which are [mended](changed-tests/by-chance.md) |
