@@ -441,6 +441,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
 | [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
+| [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | It mends the recovery after a stall, and pays less on slow processors | No |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 
@@ -1106,6 +1107,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |
 | [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
 | [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
+| [B1540](550-judging-wallets-and-not-nodes.md) | An overload of wallets that call many nodes is not all paid | Open |
+| [B1541](550-judging-wallets-and-not-nodes.md) | Among 1,200, busy wallets stay behind after a lost round | Open |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
