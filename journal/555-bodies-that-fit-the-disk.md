@@ -43,3 +43,10 @@ With no room and every proof lost, nothing is pruned. After a power cut or a los
 - Only the disk of the eras is looked at. If that is a second one, the indexes on the first are not bounded.
 - Among few validators, a node is a keeper of most eras, so this saves little: a quarter among four.
 - A follower with a small disk gives statements for less than a day.
+
+## On a real disk
+
+A follower had a tmpfs of 125 MiB, on a chain with an era of about 30 MB every 80 s, and default settings. It reached 101 MiB and pruned to 84, and then 106 and 81.
+It was running after 1.5 million transfers, which would have taken about 143 MiB. That is one run. No real validator was run on a small disk.
+
+A first trial filled its disk of 24 MiB, though the node had pruned nearly everything. It had `era_blocks = 32`, and the store frees only its own folders of 4,096 blocks. So a disk needs room for several real eras.

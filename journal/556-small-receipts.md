@@ -24,6 +24,18 @@ The two libraries check them at each start, as they did those that they fetched.
 
 In the SDK a `Chain` of a later epoch could have meant the same. But programs may pass one already, and their receipts would have shrunk unasked. So `withCheckpoint` makes a chain of its own.
 
+## Measured
+
+One validator made 387 handovers. Times are the processor's, of three runs of `tessel verify` in turn, on three shared cores.
+
+| | Bytes | Seconds |
+|---|---|---|
+| A whole receipt, with 5990b580 | 1,101,684 | 0.70 to 0.78 |
+| The same, with a checkpoint | | 0.12 |
+| One saved with a checkpoint that was seven handovers old | 22,408 | 0.05 to 0.08 |
+
+The checkpoint has 1.1 MB, once.
+
 ## What is left
 
 The Python client has no such option. Saved pages of the feed stay whole.

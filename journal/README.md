@@ -444,6 +444,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | It mends the recovery after a stall, and pays less on slow processors | No |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
+| [557](557-joining-under-load.md) | Does a follower join from nothing at the peak? | Yes, in twice its link's time among 10 million accounts | Yes |
+| [558](558-what-one-node-serves.md) | Which targets for serving are met, and what do 500 million accounts need? | Those for readers and wallets, but not for bulk or capacity. About 39 GB | Yes |
 
 ## Bugs
 
@@ -1115,3 +1117,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1563](560-a-strangers-trial-of-orders.md) | A chain that is founded after a fork pays orders again | Open |
 | [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
 | [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Open |
+| [B1550](557-joining-under-load.md) | A follower paced a large snapshot as if its stream were a slow link | Fixed |
