@@ -434,6 +434,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [540](540-from-the-cut-to-a-header.md) | How soon after the cut can a header leave? | In 2.6 µs a transfer, with helper threads, and 3.8 among 1,200. Priorities gain nothing | In part |
 | [541](541-without-avx-512.md) | What do signatures and hashes cost with AVX2 alone? | 15 µs for 24, and 75 ns for 280, in lanes of their own | Yes |
 | [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
+| [546](546-late-because-the-chain-is.md) | What does a client do when the chain is slow, and not its node? | One that pays often sends two probes at a time, and stays at home | Yes |
 | [520](520-a-second-reading-of-the-lanes.md) | Does a second reader break the lanes? | No unchecked vote. Five faults, and a collapse after a stall on smaller slots | Three are mended, and the collapse is now a slow recovery |
 | [530](530-tests-that-failed-by-chance.md) | Why did a test of a validator's move fail now and then? | It raced a new chain's first handover, in 7 runs of 80 | It waits for blocks of its epoch |
 | [531](531-a-cheaper-simulator.md) | Why are the simulator's tests so dear? | No one spot. The test build, the allocator and the disk in memory | A quarter to a third less, with the same runs |
@@ -1106,6 +1107,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1498](520-a-second-reading-of-the-lanes.md) | One validator can have every transfer spread in every lane | Open |
 | [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
 | [B1530](545-a-validator-that-knows-it-is-slow.md) | A lagging validator checked the newest block's batches first, and never got to the next one's | Fixed |
+| [B1531](546-late-because-the-chain-is.md) | On a slow chain, clients send each transfer to five nodes | Partly fixed |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |
 | [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
 | [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
