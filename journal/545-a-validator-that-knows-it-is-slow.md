@@ -23,6 +23,9 @@ The rejected ones were not run. The bounds come from the fault `slow`, whose fac
 A slow validator says `behind`, tells a lag of at least 60 ms, which costs its lane 240, and fetches old bodies at 100 kB a second. A returner used to fetch its whole hole while it was still 80 blocks behind.
 Packing also left the checkers' threads for one of higher priority. Neither of those two was measured by itself.
 
+**A wrong guess:** that no liar could move this measure. A report was first timed from its finalize certificate, so a leader that withheld its body made honest validators slow. With 5 of 16 doing that, they were slow in 2,164 of 17,487 polls.
+Only the wait for the disk now counts, and it is 0 of 18,200, on one seed. That has no test yet, and the tables below are from before it. A validator that is slow only at executing is no longer noticed.
+
 ## B1530: the newest block went first
 
 Each outline moved its batches to the front of the checks. So a validator that lagged always worked for the newest block, and never finished the one that it needed next. Now only a block whose parent is executed is hurried.

@@ -54,7 +54,7 @@ pub struct View {
     pub is_leading: bool,
     /// Its head is well behind the chain's, so it neither packs nor relays.
     pub is_behind: bool,
-    /// How long after it knew of it this node reported its last final block.
+    /// How long this node's last final block, once executed, waited for the disk.
     pub late_ms: u64,
 }
 

@@ -1,7 +1,7 @@
 //! P8: how much this validator holds up what passes through it, and whether that is much more than others do.
 //!
-//! Three things count: its pauses, batches that wait for its checks, and final blocks that it reports late. Each is timed by
-//! its own clock, so neither a slow chain nor a liar makes it seem slow.
+//! Three things count: its pauses, batches that wait for its checks, and final blocks that wait for its disk. None is a wait
+//! for a peer, so neither a slow chain nor a withheld body makes it seem slow.
 
 use tessel_protocol::Time;
 
