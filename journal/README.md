@@ -431,6 +431,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
+| [535](535-a-leaner-wire.md) | Why do datagrams cost more than the skeleton's? | Short pieces, and packers' signatures. Paths are now probed, and shards rest for longer | In part |
 | [540](540-from-the-cut-to-a-header.md) | How soon after the cut can a header leave? | In 2.6 µs a transfer, with helper threads, and 3.8 among 1,200. Priorities gain nothing | In part |
 | [541](541-without-avx-512.md) | What do signatures and hashes cost with AVX2 alone? | 15 µs for 24, and 75 ns for 280, in lanes of their own | Yes |
 | [545](545-a-validator-that-knows-it-is-slow.md) | What does a slow validator do about it? | It compares its lag with the packers', turns choosy clients away, and does first what the next block needs | Yes |
