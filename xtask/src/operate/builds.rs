@@ -100,8 +100,8 @@ fn edits(writes: bool) -> [Edit; 5] {
         ),
         edit(
             "crates/network/src/transport/threads.rs",
-            "cut(priority, &message)",
-            &format!("cut(priority, &{})", backwards("crate::Versions::OWN.writes")),
+            "let is_shard =",
+            &format!("let message: Bytes = {}; let is_shard =", backwards("crate::Versions::OWN.writes")),
         ),
         edit(
             "crates/network/src/transport/intake.rs",
