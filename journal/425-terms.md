@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**No node runs these rules yet.** They are specified in [Terms.tla](../spec/Terms.tla) and model-checked. Every wait below is modelled, and none is measured.
+**No node runs these rules:** [entry 565](565-terms-as-built.md) has those that were built. These are specified in `spec/Terms.tla` of commit 012ce793, and were model-checked. Every wait below is modelled, and none is measured.
 They assume lanes: packers spread batches of transfers all the time, and a leader only cites them. An epoch's parameters are also called its *terms,* so the code needs two names.
 
 **[Entry 426](426-attacks-on-terms.md) attacked these rules, and changed T1 to T4 and T7.** The rules below are the mended ones. The figures are from before, and hold only against the tactics named here.
