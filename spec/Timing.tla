@@ -145,8 +145,11 @@ ProposedAt(s, view) ==
     IF s.seen_at = None \/ ~IsHurried(s) \/ Hop(s) <= TightHop \/ s.is_guarded THEN ProposedBy(s, view)
     ELSE Min(ProposedBy(s, view), Max(Max(Since(s.seen_at, Hop(s)), s.entered), NextBeat(s, view)))
 
+(* L18. How long an incumbent may take.                                     *)
+Patience(s) == Min(Max(12 * s.hop, Scaled(2560 + N)) + Strain(s), Scaled(6000)) + 2 * BeatLength
+
 (* Lean timers wait for the parent to be held, but only so long.            *)
-End(s, view) ==
+DrawnEnd(s, view) ==
     LET end    == ProposedAt(s, view) + HopsOfRound(s, view) * Hop(s)
                   + TimeForTheBody(view)
                   + (IF view.is_executing THEN SlotLength ELSE s.paused)
@@ -154,6 +157,9 @@ End(s, view) ==
     IN  IF ~IsLean(s) \/ s.justified_at > s.entered + (WaitHops + 1) * Hop(s) THEN end
         ELSE IF s.justified <= s.held THEN Min(Max(s.held_at + 2 * Hop(s), end), latest)
         ELSE latest
+
+(* Once its header has come, an incumbent's round may take the patience.    *)
+End(s, view) == IF s.term # None /\ s.seen_at # None THEN Max(DrawnEnd(s, view), s.entered + Patience(s)) ELSE DrawnEnd(s, view)
 
 CountPause(s, view) ==
     [s EXCEPT !.executing_since = IF view.is_executing THEN s.now ELSE None,

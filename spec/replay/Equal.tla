@@ -20,7 +20,8 @@ FoundedBytes == 2000000  \* A replay puts the genesis's in their place.
 OfEpoch(line, name, founded) == IF name \in DOMAIN line THEN line[name] ELSE founded
 SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes),
                                  OfEpoch(line, "members", [place \in 1 .. FoundedSize |-> place - 1]),
-                                 OfEpoch(line, "veterans", <<>>), OfEpoch(line, "veterans_lead_to", 0), OfEpoch(line, "sets", <<>>)>>)
+                                 OfEpoch(line, "veterans", <<>>), OfEpoch(line, "veterans_lead_to", 0), OfEpoch(line, "sets", <<>>),
+                                 OfEpoch(line, "incumbents", <<>>)>>)
 TracedBeats == TLCGet(9)[1]
 TracedBytes == TLCGet(9)[2]
 TracedSize  == Len(TLCGet(9)[3])
@@ -30,6 +31,7 @@ TracedSet   == Range(TLCGet(9)[3])
 (* epoch's first rounds. From version 7 it goes by all the sets so far.     *)
 TracedLeader(round) == LET among == TLCGet(9)[IF round <= TLCGet(9)[5] THEN 4 ELSE 3]
                        IN  among[TLCGet(3)[TLCGet(9)[6], Len(among)][round] + 1]
+TracedIncumbent(term) == (CHOOSE draw \in Range(TLCGet(9)[7]) : draw[1] = term)[2]
 TracedSample(beat)  == LET drawn == SampleAfter(TLCGet(9)[6], beat) IN [at \in DOMAIN drawn |-> TLCGet(9)[3][drawn[at] + 1]]
 
 (* A trace has no shares. Only the driver of random inputs knows which were *)

@@ -36,7 +36,7 @@ impl FoundingOptions {
         let paced = Parameters::paced(slot_ms, self.blocks_per_slot, self.slot_bytes);
         let usual = Parameters { fees: self.fees.or(Fees::DEFAULT), deposit, seats, ..paced };
         let founded = self.seats.founding(usual, self.epoch_slots, slot_ms)?;
-        Ok(if self.newest_rules { Parameters { rules: Rules::NEWEST, ..founded } } else { founded })
+        Ok(if self.newest_rules { Parameters { rules: Rules::USUAL, ..founded } } else { founded })
     }
 }
 

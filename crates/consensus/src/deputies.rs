@@ -37,7 +37,11 @@ impl Consensus {
     /// Whose block this validator takes in a round. For a coming round that is a forecast.
     pub fn leader(&self, round: Round) -> ValidatorId {
         let appointed = || self.deputies.appointed.get(&round).copied();
-        let deputy = if round > self.present.round { self.deputy(round) } else { appointed() };
+        let deputy = if round > self.present.round {
+            self.incumbent(round).or_else(|| self.deputy(round))
+        } else {
+            appointed()
+        };
         deputy.unwrap_or_else(|| self.roster.leader(round))
     }
 
@@ -45,9 +49,11 @@ impl Consensus {
         self.roster.leader(round)
     }
 
-    /// A deputy's block is not taken ahead of its round, since the leader may yet answer.
+    /// A deputy's block is not taken ahead of its round, since the leader may yet answer. Nor is any where an incumbent may yet lead.
     pub fn may_propose(&self, round: Round, proposer: ValidatorId) -> bool {
-        proposer == self.leader(round) && (round <= self.present.round || !self.has_deputy(round))
+        let is_settled =
+            || !self.has_deputy(round) && (!self.chain.has_incumbents() || self.links_are_slow());
+        proposer == self.leader(round) && (round <= self.present.round || is_settled())
     }
 
     pub(crate) fn has_deputy(&self, round: Round) -> bool {
@@ -68,7 +74,9 @@ impl Consensus {
 
     /// Settles who leads the present round.
     pub(crate) fn appoint(&mut self) {
-        let (round, deputy) = (self.present.round, self.deputy(self.present.round));
+        let (round, deputy) =
+            (self.present.round, self.seat_incumbent().or_else(|| self.deputy(self.present.round)));
+        self.begin_term();
         let Deputies { ready, pinged, appointed } = &mut self.deputies;
         appointed.retain(|&past, _| past != round && past + LONGEST_RUN >= round);
         appointed.extend(deputy.map(|deputy| (round, deputy)));
@@ -84,7 +92,10 @@ impl Consensus {
     pub(crate) fn reconsider(&mut self, claimant: ValidatorId) {
         let is_open = self.present.lead == Lead::Silent && self.present.seen_at.is_none();
         let round = self.present.round;
-        if is_open && self.deputy(round).unwrap_or_else(|| self.roster.leader(round)) == claimant {
+        let due = || {
+            self.incumbent(round).or_else(|| self.deputy(round)).unwrap_or_else(|| self.roster.leader(round))
+        };
+        if is_open && due() == claimant {
             self.appoint();
         }
     }

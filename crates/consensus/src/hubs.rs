@@ -47,7 +47,9 @@ impl Consensus {
             // The last of the drawn, since the first two are busy with their blocks.
             hubs.chain([self.roster.leader(round + COLLECTORS)]).collect()
         } else {
-            hubs.chain(self.roster.collectors(round)).collect()
+            // L17: an incumbent needs each certificate first.
+            let incumbent = self.term().map(|term| self.serving.incumbent(term));
+            hubs.chain(self.roster.collectors(round)).chain(incumbent).collect()
         }
     }
 
@@ -71,7 +73,7 @@ impl Consensus {
         let present = self.present.round;
         if let Some(ms) = quorum_ms
             && ((present - HEARD_ROUNDS).max(Round(1))..=present).contains(&round)
-            && from == self.leader(round)
+            && from == if self.serving.has_terms() { self.roster.leader(round) } else { self.leader(round) }
         {
             self.hubs.claims.retain(|&made, _| made + CLAIMED_ROUNDS + LONGEST_RUN >= present);
             self.hubs.claims.entry(round).or_insert((ms, from));

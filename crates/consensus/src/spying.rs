@@ -1,8 +1,9 @@
 //! What a simulated adversary may know of a validator's timers.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use tessel_protocol::{Round, Time};
+use tessel_protocol::{Round, Time, ValidatorId};
 
 use crate::{Consensus, View};
 
@@ -18,6 +19,17 @@ pub struct Timers {
 }
 
 impl Consensus {
+    /// The incumbent that leads a round. Of a past one it knows only that the leader was not the drawn one.
+    pub fn incumbent_in(&self, round: Round) -> Option<ValidatorId> {
+        match round.cmp(&self.present.round) {
+            Ordering::Less => {
+                Some(self.leader(round)).filter(|_| self.chain.has_incumbents() && self.has_deputy(round))
+            }
+            Ordering::Equal => self.term().map(|_| self.leader(round)),
+            Ordering::Greater => self.incumbent(round),
+        }
+    }
+
     pub fn timers(&self, view: &View) -> Timers {
         let end = self.end(view) - self.now.since(self.clock);
         Timers {

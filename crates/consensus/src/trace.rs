@@ -1,7 +1,7 @@
 //! One step of the rules, as `spec/Validator.tla` must reproduce it.
 
 use serde::Serialize;
-use tessel_protocol::{Round, Time, ValidatorId};
+use tessel_protocol::{Round, Term, Time, ValidatorId};
 
 use crate::{Action, Consensus, Input, LONGEST_RUN, Standing};
 
@@ -12,6 +12,8 @@ pub struct Handled {
     pub actions: Vec<Action>,
     deadline: Time,
     shown: Shown,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    incumbents: Vec<(Term, ValidatorId)>,
 }
 
 /// What the rules tell the other parts when asked.
@@ -36,7 +38,9 @@ struct Shown {
 impl Consensus {
     /// [`Self::handle`], for a trace.
     pub fn handle_traced(&mut self, clock: Time, input: Input) -> Handled {
+        let mut incumbents = self.serving.draws();
         let actions = self.handle(clock, input.clone());
+        incumbents.extend(self.serving.draws());
         let coming = (0..LONGEST_RUN).map(|ahead| self.round() + ahead);
         let shown = Shown {
             round: self.round(),
@@ -53,6 +57,6 @@ impl Consensus {
                 .map(|it| self.leader(it)),
             absent: coming.filter(|&round| self.is_absent(round)).collect(),
         };
-        Handled { input, actions, deadline: self.deadline(), shown }
+        Handled { input, actions, deadline: self.deadline(), shown, incumbents }
     }
 }

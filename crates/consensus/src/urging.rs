@@ -28,7 +28,12 @@ pub fn nearly_a_quorum(chain: &Chain) -> usize {
 impl Consensus {
     /// A vote to skip this round has been counted.
     pub(crate) fn urge(&mut self, round: Round) {
-        if round != self.present.round || self.present.urge == Urge::Counted || !self.is_lean() {
+        let is_complaint = round > self.present.round && Some(round) == self.ousting_round();
+        let is_due = match is_complaint {
+            true => self.complaint.urged < round,
+            false => round == self.present.round && self.present.urge != Urge::Counted && self.is_lean(),
+        };
+        if !is_due {
             return;
         }
         let (least, is_collector) =
@@ -45,19 +50,30 @@ impl Consensus {
             let to = self.others(self.chain.validators().filter(|&it| !votes.signers.contains(it)));
             self.act(Action::Tell { to, signal: Signal::Urge(votes.into()) });
         }
+        if is_complaint {
+            self.complaint.urged = round;
+            return self.join_complaint();
+        }
         self.present.urge = Urge::Counted;
         self.poll_at_once();
     }
 
     pub(crate) fn on_urge(&mut self, from: ValidatorId, votes: &SkipCertificate) {
-        if votes.round != self.present.round || self.present.is_skipping() || self.is_hurried() {
+        let is_complaint = votes.round > self.present.round && Some(votes.round) == self.ousting_round();
+        let is_news = match is_complaint {
+            true => !self.is_complaining(),
+            false => votes.round == self.present.round && !self.present.is_skipping() && !self.is_hurried(),
+        };
+        if !is_news {
             return;
         }
-        if votes.has_votes(&self.chain, nearly_a_quorum(&self.chain)) {
+        if !votes.has_votes(&self.chain, nearly_a_quorum(&self.chain)) {
+            self.act(Action::Distrust(from));
+        } else if is_complaint {
+            self.join_complaint();
+        } else {
             self.present.urge = Urge::Shown;
             self.poll_at_once();
-        } else {
-            self.act(Action::Distrust(from));
         }
     }
 }

@@ -78,7 +78,7 @@ fn strict_seven_at_most_announce_a_certificate_and_1200_would_stay_under_a_milli
 
 /// The longest time with nothing final in the minute after each recovery, among 16 on the slowest links.
 fn gaps_ms(faulty: Faulty) -> Vec<u64> {
-    let (adversary, rules) = (Behaviour::Sabotage, tessel_protocol::Rules::NEWEST.0);
+    let (adversary, rules) = (Behaviour::Sabotage, tessel_protocol::Rules::USUAL.0);
     let setting =
         Setting { validators: 16, per_second: 10.0, slow_ms: 1900.0, adversary, tactics: None, rules };
     let (row, funds) =

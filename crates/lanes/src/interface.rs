@@ -35,6 +35,11 @@ pub enum Input {
         /// Its parent is executed. Otherwise earlier blocks need the checkers more.
         is_next: bool,
     },
+    /// The incumbent is to be told of these.
+    Name {
+        batches: Vec<BatchId>,
+        to: ValidatorId,
+    },
     Done(Done),
 }
 
@@ -88,6 +93,8 @@ pub struct Report {
     pub gone: Vec<BatchId>,
     /// Transfers that were to be carried, each with the packer that took it.
     pub packed: Vec<(Ticket, ValidatorId)>,
+    /// These packers have signed two versions of a batch.
+    pub convicted: Vec<ValidatorId>,
     /// More waits in the lanes than the coming blocks will take.
     pub is_crowded: bool,
     /// Batches come faster than this validator checks them.

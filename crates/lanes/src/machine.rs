@@ -149,6 +149,7 @@ impl Seated {
                     self.survey.hasten(&self.cx);
                 }
             }
+            Input::Name { batches, to } => self.gathering.name(&mut self.cx, &batches, to),
             Input::Done(done) => self.on_done(done),
         }
         self.review();
@@ -220,6 +221,11 @@ impl Seated {
             }
             Message::Shard(shard) => gathering.on_shard(cx, from, shard, false),
             Message::Repair(shard) => gathering.on_shard(cx, from, shard, true),
+            Message::Named(names) => gathering.on_named(cx, from, &names),
+            Message::Rival(shard) => {
+                gathering.on_rival(cx, &shard);
+                true
+            }
             Message::Want { id, held } => {
                 gathering.answer(cx, from, id, held);
                 true
@@ -261,13 +267,16 @@ impl Seated {
     fn report(&mut self) {
         let is_slow = self.survey.lag.is_slow();
         let has_turned = std::mem::replace(&mut self.cx.is_slow, is_slow) != is_slow;
-        let Report { held, gone, packed, .. } = &self.cx.report;
+        let Report { held, gone, packed, convicted, .. } = &self.cx.report;
         let is_held_up = self.courier.is_held_up(&self.cx);
-        if has_turned || held.len() + gone.len() + packed.len() > 0 || self.cx.is_crowded != is_held_up {
+        if has_turned
+            || held.len() + gone.len() + packed.len() + convicted.len() > 0
+            || self.cx.is_crowded != is_held_up
+        {
             let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
             let is_crowded = is_crowded || is_held_up;
             let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
-            if has_turned || held.len() + gone.len() + packed.len() > 0 || has_changed {
+            if has_turned || held.len() + gone.len() + packed.len() + convicted.len() > 0 || has_changed {
                 let report =
                     Report { is_crowded, is_lagging, is_slow, ..std::mem::take(&mut self.cx.report) };
                 self.cx.outputs.push(Output::Report(report));

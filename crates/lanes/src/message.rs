@@ -7,9 +7,10 @@ use tessel_network::transport::{Mtu, Purpose};
 use tessel_protocol::{Address, Signers, ValidatorId, bounded_list};
 
 use crate::packers::MOST_LANES;
-use crate::shard::{BatchId, MOST_MESSAGE_BYTES, Shard};
+use crate::shard::{BatchId, MOST_MESSAGE_BYTES, Root, Shard};
 
 pub(crate) const MOST_SERIALS: usize = 128;
+pub(crate) const MOST_NAMES: usize = 44;
 pub(crate) const MOST_PARCEL_BYTES: usize = MOST_MESSAGE_BYTES - 20;
 const MOST_PACKERS: usize = 3 * MOST_LANES;
 
@@ -37,6 +38,10 @@ pub enum Message {
         held: u32,
     },
     Repair(Shard),
+    /// L18: the sender holds these, and the incumbent has yet to take them.
+    Named(#[borsh(deserialize_with = "bounded_list::<MOST_NAMES, _>")] Vec<(BatchId, Root)>),
+    /// The incumbent has this version of one of them.
+    Rival(Shard),
 }
 
 /// From a validator to each packer, twice in a slot.
@@ -83,7 +88,7 @@ pub struct Parcel {
 
 impl Message {
     pub fn shard(&self) -> Option<&Shard> {
-        if let Self::Deal(shard) | Self::Shard(shard) | Self::Repair(shard) = self {
+        if let Self::Deal(shard) | Self::Shard(shard) | Self::Repair(shard) | Self::Rival(shard) = self {
             Some(shard)
         } else {
             None
@@ -98,6 +103,7 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Hello(_) | Self::Welcome(_) | Self::Taken { .. } | Self::Want { .. } => Priority::Urgent,
+            Self::Named(_) | Self::Rival(_) => Priority::Block,
             Self::Parcel(_) | Self::Deal(_) | Self::Shard(_) | Self::Repair(_) => Priority::Block,
         }
     }
@@ -105,7 +111,7 @@ impl Message {
     pub fn purpose(&self) -> Purpose {
         match self {
             Self::Welcome(welcome) if welcome.hello.is_some() => Purpose::Answer,
-            Self::Repair(_) => Purpose::Answer,
+            Self::Repair(_) | Self::Rival(_) => Purpose::Answer,
             Self::Parcel(_) => Purpose::Forward,
             Self::Shard(shard) => {
                 Purpose::Relay { proposer: shard.label.id.packer, over: Default::default() }

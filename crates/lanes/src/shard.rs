@@ -128,8 +128,8 @@ impl Label {
 }
 
 /// The root that a shard leads to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Root(Node);
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Root(Node);
 
 impl Shard {
     pub(crate) fn among(self, dealt: u8) -> Self {

@@ -20,7 +20,7 @@ use tessel_protocol::{Transfer, TransferId, WalletSignature};
 
 use crate::checked::Claim;
 use crate::compact::{MIN_BYTES, read_bytes, read_number, write_number};
-use crate::{Addresses, PREFETCHED_TRANSFERS, State};
+use crate::{Addresses, Draft, PREFETCHED_TRANSFERS, State};
 
 const TAGGED: u8 = 1;
 const SENDER_SPELLED: u8 = 2;
@@ -253,6 +253,20 @@ impl Batch {
         let rows = Entry::write_rows(batches.iter().flat_map(Self::entries), most_bytes);
         let mut entries = batches.into_iter().flat_map(|batch| batch.0);
         rows.into_iter().map(|(row, count)| (row, Self(entries.by_ref().take(count).collect()))).collect()
+    }
+
+    /// Whether one and the same entry could be the first transfer of a block of this slot, after either state.
+    pub fn runs_on_both(&self, states: [&State; 2], chain: &Chain, slot: Slot) -> bool {
+        let runs = |Entry { signed, .. }: &Entry, state: &State| {
+            let from = state.number_of(&signed.transfer.from);
+            from.and_then(|from| {
+                Draft::new(state, chain, slot).include(from, signed, &mut Vec::new(), usize::MAX)
+            })
+            .is_some()
+        };
+        self.0.iter().any(|entry| {
+            !entry.is_spent(states[0], slot - 1) && states.iter().all(|state| runs(entry, state))
+        })
     }
 
     /// Keeps those of these places whose entries are not [spent](Entry::is_spent).

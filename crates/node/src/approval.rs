@@ -52,7 +52,7 @@ impl ApprovalFile {
     /// then changes to the newest in the first blocks. See journal/420.
     pub fn approve_newest_rules(&self, genesis: &Chain) -> Result<()> {
         let from = *genesis.parameters();
-        let to = Parameters { rules: Rules::NEWEST, ..from };
+        let to = Parameters { rules: Rules::USUAL, ..from };
         let change = Change { from, to, earliest: Slot(0), deadline: Some(Slot(0)), share: None };
         if from == to || self.exists()? { Ok(()) } else { self.write(change, genesis) }
     }

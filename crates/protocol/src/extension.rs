@@ -17,7 +17,7 @@ pub struct Extension {
     /// The validators whom the proposer says that it has heard from lately.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub heard: Option<Signers>,
-    /// Commits to whatever later rules add. It is hashed, and no verifier reads it.
+    /// From version 10 of the rules, it names the term. It is hashed, and no verifier reads it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reserved: Option<Hash>,
 }
@@ -63,7 +63,8 @@ impl Chain {
     /// Under rules 3, only the blocks that end the epoch have one.
     pub fn extension_in(&self, role: Role) -> Option<Box<Extension>> {
         let is_extended = self.rules() != Rules::V3 || role != Role::Plain {};
-        is_extended.then(|| Extension { role, ..Extension::plain(self.epoch().number) }.into())
+        let reserved = self.has_incumbents().then_some(Hash::ZERO);
+        is_extended.then(|| Extension { role, reserved, ..Extension::plain(self.epoch().number) }.into())
     }
 
     /// To its epoch the origin is as the genesis is to the first: it has no header, no certificate and no role.
@@ -89,6 +90,12 @@ impl Header {
     /// The hash of the registry after this block.
     pub fn registry(&self) -> Hash {
         self.extension.as_ref().map_or(Hash::ZERO, |extension| extension.registry)
+    }
+
+    /// Whether it has this extension, whichever term it names. Only voters judge that.
+    pub fn has_extension(&self, due: Option<&Extension>) -> bool {
+        let masked = |it: &Extension| Extension { reserved: it.reserved.map(|_| Hash::ZERO), ..it.clone() };
+        self.extension.as_deref().map(masked) == due.map(masked)
     }
 
     pub fn is_trailing(&self) -> bool {

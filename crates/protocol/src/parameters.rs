@@ -23,8 +23,14 @@ impl Rules {
     pub const V8: Self = Self(8);
     /// An account can take orders, require tags and name a spending key, and validators are paid.
     pub const V9: Self = Self(9);
+    /// An incumbent leads every round of its term, which each header names.
+    pub const V10: Self = Self(10);
     /// The latest that this release can validate under. Verifiers follow any.
-    pub const NEWEST: Self = Self::V9;
+    pub const NEWEST: Self = Self::V10;
+    /// Those that a new chain comes to, and that the lab runs unless it is told otherwise.
+    // Version 10 halves the wait while a third lie. It is off, since most of the lab's suite has yet to run under it, and a
+    // lone liar or a flooded leader costs more for minutes. Approve it on a chain that is under attack. See journal/565.
+    pub const USUAL: Self = Self::V9;
 
     /// Whether a leader spreads every body whole, since validators without lanes may be on the chain.
     pub fn pushes_bodies(self) -> bool {

@@ -31,6 +31,15 @@ impl Shelf {
         self.bytes
     }
 
+    pub fn batches(&self) -> impl Iterator<Item = &Held> {
+        self.batches.values()
+    }
+
+    /// Those that blocks which are not final yet have emptied.
+    pub fn emptied(&self) -> BTreeSet<BatchId> {
+        self.emptied.values().flat_map(|ids| ids.iter().copied()).collect()
+    }
+
     pub fn update(&mut self, Report { whole, held, gone, .. }: Report) {
         self.unchecked.extend(whole);
         held.iter().map(|held| &held.id).chain(&gone).for_each(|id| _ = self.unchecked.remove(id));

@@ -149,9 +149,11 @@ fn constants(genesis: &Genesis, batch: &[&Trace], start: &str) -> String {
     let is_reseated = batch.iter().flat_map(|trace| trace.events()).any(|it| traced_size(it).is_some());
     let members = match is_reseated {
         true => format!(
-            "N <- TracedSize Validators <- TracedSet Leader <- TracedLeader Sample <- TracedSample FoundedSize = {size}"
+            "N <- TracedSize Validators <- TracedSet Leader <- TracedLeader Sample <- TracedSample Incumbent <- TracedIncumbent FoundedSize = {size}"
         ),
-        false => format!("N = {size} Leader <- DrawnLeader Sample <- DrawnSample"),
+        false => {
+            format!("N = {size} Leader <- DrawnLeader Sample <- DrawnSample Incumbent <- TracedIncumbent")
+        }
     };
     format!("{members} Epoch = {start} SlotLength = {} {calendar}", genesis.slot_ms)
 }

@@ -19,7 +19,7 @@ const DRIVER: &str = "debug/examples/random_inputs";
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// How many seeds. Each gives 19,500 inputs, on chains of five shapes, and about 350 epochs of operations on seats.
+    /// How many seeds. Each gives 28,500 inputs, on chains of seven shapes, and about 350 epochs of operations on seats.
     #[arg(long, default_value_t = Self::USUAL.seeds)]
     seeds: u64,
     #[arg(long, default_value_t = Self::USUAL.first_seed)]

@@ -54,7 +54,7 @@ pub fn found_under_old_rules(shell: &Shell, addresses: &[SocketAddr], options: &
 #[test]
 fn early_and_late_founders_bring_the_newest_rules_at_once_unless_the_genesis_has_them() {
     for (starts_in_s, options, in_genesis, epoch) in
-        [(8, "", 7, 1), (-5, "--epoch-slots 0", 4, 1), (-5, "--newest-rules", Rules::NEWEST.0, 0)]
+        [(8, "", 7, 1), (-5, "--epoch-slots 0", 4, 1), (-5, "--newest-rules", Rules::USUAL.0, 0)]
     {
         let (shell, addresses) = (Shell::new(), free_addresses(4).unwrap());
         found_with(&shell, &addresses, starts_in_s, &format!("--slot-ms 1000 {options}"));
@@ -65,7 +65,7 @@ fn early_and_late_founders_bring_the_newest_rules_at_once_unless_the_genesis_has
         let url = format!("http://{}", addresses[0]);
         nodes[0].wait_until(|| {
             let (code, status) = shell.status(&url);
-            code == 0 && status["upgrades"]["parameters"]["rules"] == Rules::NEWEST.0
+            code == 0 && status["upgrades"]["parameters"]["rules"] == Rules::USUAL.0
         });
         assert_eq!(shell.status(&url).1["epoch"], epoch);
     }

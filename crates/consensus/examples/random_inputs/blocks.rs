@@ -58,7 +58,7 @@ impl Driver {
                 self.wait();
             }
             self.view.waiting_bytes = self.pick(&[0, 75, 75]);
-            self.view.is_slow = round.0 % 3 == 0;
+            self.view.is_slow = round.0.is_multiple_of(3);
             let called = round - self.pick(&[0, 0, 0, 1, 2, 3]);
             if self.rules.leader(called) != self.me {
                 self.call_by(self.rules.leader(called), called);

@@ -83,6 +83,8 @@ impl Driver {
             waiting_bytes: 0,
             is_executing: false,
             is_slow: false,
+            offices: None,
+            is_owed: false,
         };
         Self {
             rules: Consensus::new(Arc::clone(&chain), me, clock, Highest::default()),
@@ -181,6 +183,7 @@ impl Driver {
     }
 
     pub fn poll(&mut self) {
+        self.show_offices();
         self.give(Input::Poll(self.view.clone()));
     }
 
@@ -214,6 +217,7 @@ impl Driver {
     }
 
     pub fn certified(&mut self, vote: Vote) {
+        self.note_office(vote.target().round);
         let Highest { justified, finalized, source, .. } = &mut self.highest;
         *source = vote.source().round.max(*source);
         let highest = if vote.is_finalize() { finalized } else { justified };

@@ -9,6 +9,7 @@
 
 mod blocks;
 mod driver;
+mod offices;
 mod peers;
 
 use std::error::Error;
@@ -17,14 +18,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tessel_protocol::{Address, Chain, Genesis, Scheme, Share, Signature, Signers, Time, TransferId};
-use tessel_protocol::{WalletSignature, fixture};
+use tessel_protocol::{Parameters, Rules, WalletSignature, fixture};
 
 use crate::driver::Driver;
 
 /// Validators, milliseconds in a slot, and beats in a slot. Each has a folder, and as many seeds as its last number
 /// says, for each that is asked for. The odd ones make rounding matter, and the largest is more than a sample.
-const CHAINS: [(u16, u32, u8, u64); 5] =
-    [(1, 4_000, 4, 1), (4, 4_000, 20, 4), (6, 1_001, 7, 4), (10, 400, 1, 3), (44, 4_000, 2, 1)];
+const CHAINS: [(u16, u32, u8, u64); 7] = [
+    (5, 4_000, 20, 3),
+    (13, 1_001, 7, 3),
+    (1, 4_000, 4, 1),
+    (4, 4_000, 20, 4),
+    (6, 1_001, 7, 4),
+    (10, 400, 1, 3),
+    (44, 4_000, 2, 1),
+];
+/// The chains of these sizes have terms.
+const WITH_TERMS: [u16; 2] = [5, 13];
 
 /// A share is good if it is all zeros.
 struct Zeros;
@@ -51,7 +61,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (first, seeds, inputs): (u64, u64, usize) = (first.parse()?, seeds.parse()?, inputs.parse()?);
     for (validators, slot_ms, blocks_per_slot, share) in CHAINS {
         let start = Time(1_700_000_000_000);
-        let genesis = Genesis { start, slot_ms, blocks_per_slot, ..fixture::genesis(validators) };
+        let founded = match WITH_TERMS.contains(&validators) {
+            true => {
+                fixture::genesis_with(validators, Parameters { rules: Rules::V10, ..fixture::PARAMETERS })
+            }
+            false => fixture::genesis(validators),
+        };
+        let genesis = Genesis { start, slot_ms, blocks_per_slot, ..founded };
         let folder = PathBuf::from(out).join(format!("{validators}-validators"));
         fs::create_dir_all(folder.join("traces"))?;
         fs::write(folder.join("genesis.json"), serde_json::to_vec(&genesis)?)?;

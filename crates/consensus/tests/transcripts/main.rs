@@ -8,6 +8,7 @@
 //! After changing a rule, `TESSEL_REWRITE=1` writes the files anew. Read the difference, and mend the comments.
 
 mod node;
+mod offices;
 mod script;
 mod stage;
 mod words;

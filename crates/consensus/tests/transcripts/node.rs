@@ -27,6 +27,7 @@ pub struct Node {
     pub waiting_bytes: usize,
     pub is_executing: bool,
     pub is_slow: bool,
+    pub is_owed: bool,
     /// While this is set, nothing more is synced.
     pub is_disk_slow: bool,
     synced_round: Round,
@@ -53,6 +54,7 @@ impl Node {
             waiting_bytes: 0,
             is_executing: false,
             is_slow: false,
+            is_owed: false,
             is_disk_slow: false,
             synced_round: checkpoint.round + 1,
         }
@@ -99,6 +101,8 @@ impl Node {
             waiting_bytes: self.waiting_bytes,
             is_executing: self.is_executing,
             is_slow: self.is_slow,
+            offices: None,
+            is_owed: self.is_owed,
         }
     }
 

@@ -2,7 +2,9 @@
 
 use tessel_consensus::{Input, LONGEST_RUN, Proposed, Signal, Standing};
 use tessel_protocol::fixture::{self, checkpoint, finalize, justify};
-use tessel_protocol::{Parameters, Round, Rules, Share, Signature, SkipCertificate, Time, ValidatorId};
+use tessel_protocol::{
+    Incumbency, Parameters, Round, Rules, Share, Signature, SkipCertificate, Time, ValidatorId,
+};
 
 use crate::node::{FIRST, Node};
 use crate::stage::{Stage, ZERO};
@@ -48,6 +50,14 @@ impl Stage {
                 let parameters = Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, ..Parameters::V3 };
                 *genesis = fixture::genesis_with(1_200, Parameters { rules: Rules::V4, ..parameters });
             }),
+            ["the", "chain", "has", "terms"] => self.refound(|genesis| {
+                *genesis =
+                    fixture::genesis_with(1_200, Parameters { rules: Rules::V10, ..Parameters::DEFAULT });
+            }),
+            ["it", "holds", "term", count] => self.me = self.incumbent(number(count)),
+            ["the", "incumbent", "of", "term", count, "is", "dead"] => {
+                _ = self.links.dead.insert(self.incumbent(number(count)))
+            }
             ["there", "are", count, "validators"] => {
                 self.refound(|it| it.validators.truncate(number(count) as usize))
             }
@@ -121,6 +131,12 @@ impl Stage {
                 self.give(Input::SetAhead { by_ms: ms(seconds) });
             }
             ["the", "disk", "is", state @ ("slow" | "synced")] => self.node.is_disk_slow = state == "slow",
+            ["a", "transfer", "is", state @ ("overdue" | "paid")] => self.node.is_owed = state == "overdue",
+            ["block", round, "resigns"] => {
+                self.offices
+                    .entry(Round(number(round)))
+                    .and_modify(|it| it.incumbency = Incumbency::Resigning);
+            }
             ["execution", state @ ("starts" | "ends")] => self.node.is_executing = state == "starts",
             ["the", "record", "is", "found", "to", "be", "old"] => {
                 self.node.marks = None;
@@ -216,6 +232,13 @@ impl Stage {
                     self.give(Input::Signal { from: self.roster.leader(round), signal });
                 }
             }
+            ["the", "incumbent", "calls"] => {
+                let (round, quorum_ms) = (self.rules.round(), None);
+                self.give(Input::Signal {
+                    from: self.rules.leader(round),
+                    signal: Signal::Call { round, quorum_ms },
+                });
+            }
             ["the", "leader", "of", leads, "votes"] => {
                 let signal = Signal::Vote { vote: finalize(FIRST.0, 0), share: SHARE, again: false };
                 self.give(Input::Signal { from: self.leader(leads), signal });
@@ -287,6 +310,7 @@ impl Stage {
     fn look(&mut self, words: &[&str]) -> bool {
         let seen = match *words {
             ["its", "round?"] => format!("round {}", self.rules.round()),
+            ["whose", "round", "is", "it?"] => self.office_holder(),
             ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
             ["whose", "block", "is", "taken", "in", round] => {
                 let round = Round(number(round.trim_end_matches('?')));

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use tessel_consensus::{Action, Consensus, Highest, Input, Proposed, Roster, Signal};
+use tessel_consensus::{Action, Consensus, Highest, Input, Proposed, Roster, Signal, View};
 use tessel_protocol::fixture::{self, Credulous, checkpoint};
-use tessel_protocol::{Chain, Genesis, Round, Signature, Signers, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Genesis, Office, Round, Signature, Signers, Time, ValidatorId, Vote};
 use tessel_protocol::{EntryCertificate, KeepCertificate};
 
 use crate::node::{FIRST, Node};
@@ -41,6 +41,7 @@ pub struct Stage {
     pub rules: Consensus,
     pub node: Node,
     pub links: Links,
+    pub offices: BTreeMap<Round, Office>,
     /// The true time, and how far the validator's clock is ahead of it.
     pub now: Time,
     pub skew_ms: i64,
@@ -69,6 +70,7 @@ impl Stage {
             rules,
             node,
             links,
+            offices: BTreeMap::new(),
             now: ZERO,
             skew_ms,
             pongs,
@@ -116,7 +118,7 @@ impl Stage {
     }
 
     pub fn poll(&mut self) {
-        let view = self.node.view(self.rules.round());
+        let view = View { offices: self.shown_offices(), ..self.node.view(self.rules.round()) };
         self.give(Input::Poll(view));
         let keeps = std::mem::take(&mut self.keeps);
         keeps.iter().for_each(|&round| self.show_held(round, self.chain.quorum()));
@@ -167,6 +169,7 @@ impl Stage {
     pub fn certify(&mut self, vote: Vote) {
         let round = vote.target().round;
         self.hold(round);
+        self.note_office(round);
         if vote.is_finalize() {
             self.node.finalized = self.node.finalized.max(round);
         }

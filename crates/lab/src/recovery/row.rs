@@ -76,7 +76,7 @@ pub struct Setting {
     #[arg(long)]
     pub tactics: Option<Tactics>,
     /// The version of the chain's rules. Each draws other leaders for the same seed
-    #[arg(long, default_value_t = Rules::NEWEST.0, value_parser = clap::value_parser!(u32).range(3..=i64::from(Rules::NEWEST.0)))]
+    #[arg(long, default_value_t = Rules::USUAL.0, value_parser = clap::value_parser!(u32).range(3..=i64::from(Rules::NEWEST.0)))]
     pub rules: u32,
 }
 
@@ -88,7 +88,7 @@ impl Row {
         let mut scenario = Scenario {
             validators,
             network: Network::World,
-            rules: Some(Rules(setting.rules)).filter(|&it| it < Rules::NEWEST),
+            rules: Some(Rules(setting.rules)).filter(|&it| it != Rules::USUAL),
             ..Scenario::default()
         };
         let mut order: Vec<_> = scenario.ids().collect();

@@ -17,7 +17,7 @@ const ENOUGH_BYTES: usize = 48_000;
 const PATIENCE: Duration = Duration::from_millis(100);
 const MOST_BYTES: usize = 2 * ENOUGH_BYTES;
 /// P7: as long as a packer's turn.
-const CLOSED_SLOTS: u32 = 64;
+pub(super) const CLOSED_SLOTS: u32 = 64;
 const MOST_JOBS: usize = 3;
 /// With every job under way and a batch waiting for so long, batches come faster than they are checked.
 const LAG: Duration = Duration::from_millis(200);

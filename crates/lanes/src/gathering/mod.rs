@@ -7,6 +7,7 @@
 //! `receiving` takes shards and relays them, `checking` hands whole batches to workers, and `repairing` asks for what is lost.
 
 mod checking;
+mod naming;
 mod receiving;
 mod repairing;
 

@@ -90,7 +90,7 @@ impl Node {
     /// On a chain with orders.
     pub fn newest(wallets: u32, balance: u64, limit: usize) -> Self {
         let parameters =
-            Parameters { rules: Rules::NEWEST, blocks_per_slot: 1, fees: LEAST_FEES, ..PARAMETERS };
+            Parameters { rules: Rules::USUAL, blocks_per_slot: 1, fees: LEAST_FEES, ..PARAMETERS };
         Self::under(parameters, 16, wallets, balance, limit)
     }
 

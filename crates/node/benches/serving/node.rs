@@ -54,7 +54,7 @@ impl Node {
         let account = |number| Account { address: address(number), balance: 1_000_000_000, nonce: 0 };
         let (start, slot_ms) = (tessel_node::now(), 4_000);
         let parameters =
-            Parameters { rules: Rules::NEWEST, ..Parameters::paced(slot_ms, None, Some(40_000_000)) };
+            Parameters { rules: Rules::USUAL, ..Parameters::paced(slot_ms, None, Some(40_000_000)) };
         let plan = Plan { seed: 1, validators: 1, wallets: 0, start, slot_ms, parameters };
         let devnet = Devnet::with_accounts(plan, (0..accounts).into_par_iter().map(account).collect())?;
 

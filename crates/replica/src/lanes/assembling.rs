@@ -73,7 +73,11 @@ impl Assembling {
         let (round, present, is_leaders) = (outline.round, blocks.round(), from == leader);
         let is_near = (present - KEPT_ROUNDS..=present + LONGEST_RUN).contains(&round);
         let is_news = match self.rounds.get(&round) {
-            Some(known) => is_leaders && !known.is_leaders && known.outline != *outline,
+            Some(known) => {
+                // An incumbent that was expected to lead a coming round may have lost its term since.
+                let was_mistaken = cx.chain.has_incumbents() && known.leader != leader;
+                is_leaders && (!known.is_leaders || was_mistaken) && known.outline != *outline
+            }
             None => is_leaders || blocks.of_round(round).any(|block| outline.suits(&block.header)),
         };
         let is_in_reach = blocks.certificates().finalized_round() <= blocks.head().round + KEPT_ROUNDS;

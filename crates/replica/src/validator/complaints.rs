@@ -44,6 +44,10 @@ impl Complaints {
         self.excused_until = cx.now + cx.chain.slot_duration();
     }
 
+    pub fn is_excused(&self, cx: &Context) -> bool {
+        (cx.now..cx.now + cx.chain.slot_duration() + 1).contains(&self.excused_until)
+    }
+
     /// The present round's leader has cited these, which are not here.
     pub fn on_lacking(&mut self, cx: &Context, batches: Vec<BatchId>) {
         self.missing.push_back((cx.now + PATIENCE_MS, batches));
@@ -62,7 +66,7 @@ impl Complaints {
     /// The batches here did not make this round's block.
     pub fn on_failure(&mut self, cx: &Context, round: Round) {
         let (last, weight) = self.failures;
-        if round > last && !(cx.now..cx.now + cx.chain.slot_duration() + 1).contains(&self.excused_until) {
+        if round > last && !self.is_excused(cx) {
             let weight = 1.0 + weight * FADING.powf((round.0 - last.0) as f32);
             self.failures = (round, weight);
             self.until = self.until.max(round + (ROUNDS * weight * weight).min(MOST_ROUNDS) as u32);

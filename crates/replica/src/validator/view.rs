@@ -1,11 +1,12 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
+use tessel_protocol::{Header, Incumbents, Office};
 use tessel_signer::{Assurance, Loss, Signatory};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
-pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> View {
+pub(super) fn of(blocks: &Blocks, signer: &Signatory, incumbents: &Incumbents, waiting_bytes: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
@@ -21,12 +22,23 @@ pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> V
     // Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
     let mut justified: Vec<_> = valid.take(NEWEST_BLOCKS).map(describe).collect();
     justified.reverse();
-    let proposed = blocks.of_round(blocks.round()).find(|block| block.proposed).map(|block| Proposed {
+    let (chain, candidate) = (signer.chain(), blocks.of_round(blocks.round()).find(|block| block.proposed));
+    let names_its_term = |header: &Header| {
+        !chain.has_incumbents() || Office::of(chain, blocks.header(header.parent)).admits(incumbents, header)
+    };
+    let offices = chain.has_incumbents().then(|| {
+        let highest =
+            blocks.certificates().best().justified.as_ref().and_then(|it| blocks.header(it.vote.target()));
+        (Office::of(chain, highest.or(header)), candidate.map(|block| Office::of(chain, Some(&block.header))))
+    });
+    let proposed = candidate.map(|block| Proposed {
         checkpoint: block.checkpoint,
         parent: block.header.parent,
         beat: block.header.beat,
         bytes: block.header.body.size(),
-        is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
+        is_valid: block.executed().is_some()
+            && blocks.is_kept(block.header.parent)
+            && names_its_term(&block.header),
     });
     // While the disk holds execution up, the head may be about to rise just the same.
     // Hours of blocks below the head may be executed again, only to be reported, or to get to a branch that S5 has left behind.
@@ -56,5 +68,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signatory, waiting_bytes: usize) -> V
         waiting_bytes,
         is_executing,
         is_slow: false,
+        offices,
+        is_owed: false,
     }
 }

@@ -49,7 +49,7 @@ struct Site {
 impl Site {
     fn new(slot_ms: u32, epoch_slots: u32) -> Self {
         let parameters = Parameters::paced(slot_ms, None, None).with_seats(epoch_slots, 100, 5);
-        let parameters = Parameters { rules: Rules::NEWEST, ..parameters };
+        let parameters = Parameters { rules: Rules::USUAL, ..parameters };
         let wallets = 5 + if slot_ms < 4_000 { 100 } else { LOAD_WALLETS };
         let plan = Plan { seed: rand::random(), validators: 4, wallets, start: now(), slot_ms, parameters };
         let (shell, devnet, spare) =

@@ -20,7 +20,7 @@ pub use self::citing::{Cite, outline_in};
 pub use self::flooding::{FloodParcels, FloodRepairs};
 pub use self::holding::{Beckon, Dawdle, Keep};
 pub use self::relaying::{BadRelay, CryLoss};
-pub use self::splitting::{Show, SplitBatches};
+pub use self::splitting::SplitBatches;
 pub use self::stuffing::{Stuff, Stuffing};
 use super::{Hand, sent};
 

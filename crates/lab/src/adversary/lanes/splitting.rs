@@ -9,19 +9,10 @@ use tessel_replica::{Message, Output};
 
 use super::{JUNK_BYTES, forged, junk, needed, own_shard, said};
 use crate::adversary::{Hand, Tactic, instead};
+use crate::scenario::tactics::Show;
 
 /// The leaders of so many rounds count as coming.
 const COMING_ROUNDS: u32 = 3;
-
-#[derive(Clone, Copy)]
-pub enum Show {
-    /// Half of the honest get another batch under the same name.
-    Halves,
-    /// Only the coming leaders get the batch.
-    Leaders,
-    /// The others get it with a false signature on a transfer.
-    ForgedToVoters,
-}
 
 pub struct SplitBatches {
     show: Show,
@@ -41,12 +32,13 @@ impl SplitBatches {
         let is_favoured = |(place, peer): &(usize, ValidatorId)| match self.show {
             Show::Halves => place % 2 == 0,
             Show::Leaders | Show::ForgedToVoters => leaders.contains(peer),
+            Show::Voters | Show::RivalToLeaders => !leaders.contains(peer),
         };
         let (favoured, others) = hand.honest().into_iter().enumerate().partition::<Vec<_>, _>(is_favoured);
         let [favoured, others] = [favoured, others].map(|all| all.into_iter().map(|(_, peer)| peer));
         let rival = match self.show {
-            Show::Halves => junk(hand, JUNK_BYTES),
-            Show::Leaders => None,
+            Show::Halves | Show::RivalToLeaders => junk(hand, JUNK_BYTES),
+            Show::Leaders | Show::Voters => None,
             Show::ForgedToVoters => Some(forged(row.clone())),
         };
         self.send(hand, favoured.chain(hand.allies()).collect(), label, &row);

@@ -124,7 +124,8 @@ impl Inventor<'_> {
                 packed.iter_mut().chain(queued).for_each(|serial| *serial = self.dice.near(*serial));
                 *backlog_ms = self.short(*backlog_ms);
             }
-            Lane::Deal(shard) | Lane::Shard(shard) | Lane::Repair(shard) => {
+            Lane::Named(names) => names.reverse(),
+            Lane::Deal(shard) | Lane::Shard(shard) | Lane::Repair(shard) | Lane::Rival(shard) => {
                 self.disturb_shard(shard);
                 let send = self.dice.pick(&[Lane::Shard, Lane::Deal, Lane::Repair]);
                 *message = send(shard.clone());

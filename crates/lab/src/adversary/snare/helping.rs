@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tessel_protocol::{Header, Round, ValidatorId, Vote};
 use tessel_replica::{Message, Output, Recipients};
 
+use super::reigning::is_served;
 use super::{holders, tactics};
 use crate::adversary::{Hand, Tactic};
 use crate::scenario::tactics::{Keeps, Reveal};
@@ -17,7 +18,7 @@ pub struct Help {
 impl Tactic for Help {
     fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
         match message {
-            _ if !hand.is_ally(from) => {}
+            _ if !hand.is_ally(from) || is_served(hand, hand.round()) => {}
             Message::Proposal { proposal, .. } if proposal.header.proposer == from => {
                 vote(hand, &proposal.header)
             }

@@ -9,6 +9,7 @@ use tessel_network::shards;
 use tessel_protocol::{BodyRef, Checkpoint, Hash, Header, Round, Time, ValidatorId};
 use tessel_replica::{Message, Output};
 
+use super::reigning::is_served;
 use super::{MARGIN_MS, helping, holders, tactics};
 use crate::adversary::hand::unrelayed;
 use crate::adversary::purse::{self, Order};
@@ -59,7 +60,7 @@ impl Tactic for Lead {
     fn tick(&mut self, hand: &mut Hand) -> Time {
         let round = hand.round();
         let stands_in = self.called == round && tactics(hand, round).stand_in;
-        if (hand.leader(round) == hand.me || stands_in) && self.round != round {
+        if (hand.leader(round) == hand.me || stands_in) && self.round != round && !is_served(hand, round) {
             let mut tactics = tactics(hand, round);
             let follows_skip = hand.replica.status().justified.round + 1 < round;
             if tactics.lull && follows_skip && hand.colludes(hand.leader(round + 1)) {

@@ -7,15 +7,17 @@ mod helping;
 mod hiding;
 mod leading;
 mod misleading;
+mod packing;
 mod pleading;
+mod reigning;
 mod steering;
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_protocol::{Hash, Round, ValidatorId};
 
 pub use self::{
-    confiding::Confide, helping::Help, hiding::Hide, leading::Lead, misleading::Mislead, pleading::Plead,
-    steering::Steer,
+    confiding::Confide, helping::Help, hiding::Hide, leading::Lead, misleading::Mislead, packing::Pack,
+    pleading::Plead, reigning::Reign, steering::Steer,
 };
 use super::Hand;
 use crate::scenario::tactics::Holders;

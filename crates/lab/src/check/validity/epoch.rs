@@ -78,7 +78,8 @@ impl Epoch {
             *self = Self { keys, number: terms.epoch, origin, began: slot, parameters };
         }
         let registry = if has_seats { block.registry() } else { Hash::ZERO };
-        let extension = Extension { epoch: number, registry, role, heard: None, reserved: None };
+        let reserved = (old.rules >= Rules::V10).then_some(Hash::ZERO);
+        let extension = Extension { epoch: number, registry, role, heard: None, reserved };
         (old.rules != Rules::V3 || role != Role::Plain {}).then_some(extension)
     }
 }

@@ -1,0 +1,79 @@
+//! An honest incumbent keeps its term against hostile packers, and one that wrongs payers loses it (L17, L18).
+
+use serde_json::{Value, json};
+use tessel_lab::scenario::Scenario;
+use tessel_lab::sim::{Funds, Simulation};
+use tessel_protocol::{Incumbents, Term, ValidatorId};
+use tessel_replica::{Event, Output};
+
+const VALIDATORS: u16 = 10;
+/// The chain has long had its first incumbent by then.
+const TURN_S: u64 = 6;
+
+/// The runs of proposers that an honest validator sees, once the colluders have turned. Every promise must hold.
+fn proposers(
+    seed: u64,
+    changes: impl Fn(ValidatorId, [ValidatorId; 3]) -> Value,
+) -> (ValidatorId, Vec<ValidatorId>) {
+    let mut story = json!({"validators": VALIDATORS, "duration_s": 30, "drain_s": 24, "network": "world", "rules": 10,
+        "epoch_slots": 1000, "load": {"per_second": 40, "wallets": 1000, "traffic": "scattered"}});
+    let calm: Scenario = serde_json::from_value(story.clone()).unwrap();
+    let funds = Funds::new(calm.funded_wallets()).unwrap();
+    let chain = Simulation::new(&calm, seed, &funds, None).unwrap().finish().unwrap().chain;
+    // Everyone sits out the first opening.
+    let incumbent = Incumbents::of(&chain).draw(Term { period: 0, count: 1 });
+    let after = |ahead| ValidatorId((incumbent.0 + ahead) % VALIDATORS);
+    story
+        .as_object_mut()
+        .unwrap()
+        .extend(changes(incumbent, [1, 4, 7].map(after)).as_object().unwrap().clone());
+
+    let scenario: Scenario = serde_json::from_value(story).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let (mut seen, mut simulation) = (Vec::new(), Simulation::new(&scenario, seed, &funds, None).unwrap());
+    simulation.listen(|_, by, output| {
+        if let Output::Event(Event::Seen { proposer, checkpoint, .. }) = output
+            && by == after(2)
+            && checkpoint.round.0 >= 17
+        {
+            seen.push(*proposer);
+        }
+    });
+    simulation.run_until(scenario.end_ms());
+    assert_eq!(simulation.finish().unwrap().check().violations, []);
+    seen.dedup();
+    (incumbent, seen)
+}
+
+fn colluding(validators: &[ValidatorId], tactics: Value) -> Value {
+    json!({"byzantine": [{"validators": validators, "behaviour": "snare", "from_s": TURN_S}], "tactics": tactics})
+}
+
+#[test]
+fn packers_that_show_the_incumbent_no_batches_or_others_do_not_end_its_term() {
+    for (seed, batches) in [(1, "voters"), (2, "rival_to_leaders")] {
+        let tactics = json!({"rush": "skips", "batches": batches, "tenure": {"backed": "all"}});
+        let (incumbent, seen) = proposers(seed, |_, others| colluding(&others, tactics.clone()));
+        assert_eq!(seen, [incumbent], "{batches}");
+    }
+}
+
+#[test]
+fn an_incumbent_that_drags_or_censors_loses_its_term_and_a_prompt_one_does_not() {
+    for (tenure, stays) in [
+        (json!({"backed": "allies"}), true),
+        (json!({"backed": "allies", "drag_ms": 2_200}), false),
+        (json!({"backed": "allies", "censored_percent": 3}), false),
+    ] {
+        let (incumbent, seen) =
+            proposers(3, |incumbent, _| colluding(&[incumbent], json!({"tenure": tenure})));
+        assert_eq!((seen[0], seen.len() == 1), (incumbent, stays), "{tenure}: {seen:?}");
+    }
+}
+
+#[test]
+fn a_dead_incumbent_has_a_successor() {
+    let kill = |incumbent, _| json!({"faults": [{"at_s": TURN_S, "do": "kill", "validators": [incumbent]}]});
+    let (incumbent, seen) = proposers(4, kill);
+    assert!(seen[0] == incumbent && (2..=17).contains(&seen.len()), "{seen:?}");
+}

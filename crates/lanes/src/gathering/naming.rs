@@ -1,0 +1,57 @@
+//! L18: naming batches to the incumbent before it is blamed for them, since a packer may have shown it none, or others.
+//!
+//! The incumbent fetches what it lacks. Where it has another version it answers with a shard, which convicts the packer.
+
+use tessel_protocol::ValidatorId;
+
+use super::checking::CLOSED_SLOTS;
+use super::{Gathering, Place, Stage};
+use crate::context::Context;
+use crate::message::{MOST_NAMES, Message};
+use crate::shard::{BatchId, Root, Shard};
+
+impl Place {
+    /// A packer's own batches have no root noted.
+    fn version(&self) -> Option<Root> {
+        self.root.or_else(|| self.shards.first()?.root())
+    }
+}
+
+impl Gathering {
+    pub fn name(&self, cx: &mut Context, batches: &[BatchId], to: ValidatorId) {
+        let names =
+            Vec::from_iter(batches.iter().filter_map(|id| Some((*id, self.places.get(id)?.version()?))));
+        names.chunks(MOST_NAMES).for_each(|names| cx.send(to, Message::Named(names.to_vec())));
+    }
+
+    /// Says whether their lanes' keys are all known.
+    pub fn on_named(&mut self, cx: &mut Context, from: ValidatorId, names: &[(BatchId, Root)]) -> bool {
+        let (mut lacking, mut rival) = (Vec::new(), None);
+        for &(id, root) in names.iter().filter(|_| cx.view.is_leading) {
+            match self.places.get(&id) {
+                Some(place) if place.root.is_some_and(|own| own != root) => {
+                    rival = place.shards.first().cloned()
+                }
+                Some(Place { stage: Stage::Gathering(wait), .. }) if !wait.is_cited() => lacking.push(id),
+                Some(_) => {}
+                None => lacking.push(id),
+            }
+        }
+        rival.into_iter().for_each(|shard| cx.send(from, Message::Rival(shard)));
+        lacking.is_empty() || self.want(cx, &lacking, from, false)
+    }
+
+    /// P7: two signed versions of one batch close its lane.
+    pub fn on_rival(&mut self, cx: &mut Context, shard: &Shard) {
+        let id = shard.label.id;
+        if let Some((own, root)) = self.places.get(&id).and_then(|place| place.root).zip(shard.root())
+            && own != root
+            && let Some(lane) = self.lanes.get_mut(&id.packer)
+            && let Some(run) = lane.run(id.run)
+            && cx.view.chain.scheme().verify_transfers(&[shard.claim(root, run.key, &cx.view.chain)])
+        {
+            lane.closed_until = cx.now + CLOSED_SLOTS * cx.view.chain.slot_duration();
+            cx.report.convicted.push(id.packer);
+        }
+    }
+}
