@@ -91,7 +91,7 @@ fn edits(writes: bool) -> [Edit; 5] {
     };
     let (version, name) = if writes { (6, "\"next-writer\"") } else { (5, "\"next-reader\"") };
     [
-        edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V9", "NEWEST: Self = Self(10)"),
+        edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V10", "NEWEST: Self = Self(11)"),
         edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
         edit(
             "crates/network/src/version.rs",
