@@ -169,6 +169,7 @@ test("a queue goes on across handovers that change the beats in a slot and the f
     chain: { id: chain.id, genesis: chain.genesis, epoch, beatMs: 1, beatNow: () => 0 },
     chainOf: (header: any) => ({
       epoch: epochs[header?.extension.epoch] ?? epoch,
+      atGenesis: { epoch: epochs[0] },
       handovers: ["handed over"],
     }),
     whole: async (finality: unknown) => finality,
