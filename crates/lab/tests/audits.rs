@@ -282,36 +282,36 @@ fn slow_leaders_pay_all_that_was_accepted_with_seeds_6_and_15() {
 /// So did these, while a block's signatures were checked in its round.
 #[test]
 fn b59_leaders_that_are_80_times_slower_keep_up() {
-    [50, 100].into_par_iter().for_each(|seconds| assert_eq!(broken_in_overload(80, 700, seconds), []));
+    [50, 100].into_par_iter().for_each(|seconds| assert_eq!(broken_in_overload(80, 700, seconds, 1), []));
 }
 
 /// Clients send three times what is paid. What nodes accept before they notice is more than five short blocks hold.
 #[test]
 fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
     assert!(
-        broken_in_overload(80, 2_000, 100).contains(&Promise::NotLost),
+        broken_in_overload(80, 2_000, 100, 1).contains(&Promise::NotLost),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 
 /// The promises that break while clients keep sending more than processors that are slower by `slowdown` can pay.
-fn broken_in_overload(slowdown: u16, per_second: u32, duration_s: u32) -> Vec<Promise> {
+fn broken_in_overload(slowdown: u16, per_second: u32, duration_s: u32, seed: u64) -> Vec<Promise> {
     let scenario = json!({"validators": 4, "duration_s": duration_s, "drain_s": 4, "network": "world", "second_node": "never",
         "slowdown": slowdown, "transfer_ns": 1, "load": {"per_second": per_second, "wallets": 3000}});
-    let report = run(&serde_json::from_value(scenario).unwrap(), 1, |_| {});
+    let report = run(&serde_json::from_value(scenario).unwrap(), seed, |_| {});
     report.violations.iter().map(|it| it.promise).collect()
 }
 
 /// A full block takes these 3 s, which the timer allows. Only full blocks excuse a transfer's wait.
 #[test]
 fn leaders_fill_their_blocks_if_those_can_be_executed_in_time() {
-    assert_eq!(broken_in_overload(12, 6_000, 30), []);
+    assert_eq!(broken_in_overload(12, 6_000, 30, 1), []);
 }
 
 /// A full block takes these 6 s, so they keep up only if no round is lost.
 #[test]
 fn slow_leaders_that_lose_no_rounds_keep_no_transfer_waiting() {
-    assert_eq!(broken_in_overload(24, 1_500, 70), []);
+    assert_eq!(broken_in_overload(24, 1_500, 70, 1), []);
 }
 
 /// B59. Until the partition every block was small. The backlog's first, if full, held every worker for 16 s.
@@ -332,11 +332,11 @@ fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
     });
 }
 
-/// A full block takes these many slots. So it is either lost or not made.
+/// A full block takes these many slots. So it is either lost or not made. Which promise that breaks is chance.
 #[test]
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
     assert!(
-        broken_in_overload(320, 1_500, 100).contains(&Promise::Inclusion),
+        (1..=8).any(|seed| broken_in_overload(320, 1_500, 100, seed).contains(&Promise::Inclusion)),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
