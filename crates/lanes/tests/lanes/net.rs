@@ -33,6 +33,8 @@ pub struct Net {
     pub late: BTreeSet<ValidatorId>,
     /// This one's jobs wait here.
     pub stalled: Option<(ValidatorId, VecDeque<Job>)>,
+    /// The widest that any has found.
+    mtu: Mtu,
 }
 
 impl Net {
@@ -49,7 +51,7 @@ impl Net {
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();
         let lanes = (0..validators).map(|number| Lanes::new([number as u8; 32])).collect();
         let held = vec![Vec::new(); validators.into()];
-        let (mail, unchecked, slow, late, stalled) = Default::default();
+        let (mail, unchecked, slow, late, stalled, mtu) = Default::default();
         let mut net = Self {
             chain,
             state,
@@ -62,6 +64,7 @@ impl Net {
             slow,
             late,
             stalled,
+            mtu,
         };
         net.show();
         net.run(3_000, |_| true);
@@ -103,6 +106,7 @@ impl Net {
 
     /// So many validators find that their paths take such packets, and greet the packers again.
     pub fn find_mtu(&mut self, mtu: Mtu, validators: usize) {
+        self.mtu = mtu;
         self.lanes.iter_mut().take(validators).for_each(|lanes| lanes.set_mtu(mtu));
         self.run(3_000, |_| true);
     }
@@ -142,7 +146,7 @@ impl Net {
     }
 
     pub fn post(&mut self, from: ValidatorId, to: ValidatorId, message: Message) {
-        assert!(encode(&message).len() < message.most_bytes(), "{message:?}");
+        assert!(encode(&message).len() < message.most_bytes().min(self.mtu.message_bytes()), "{message:?}");
         self.mail.push(Letter { from, to, message });
     }
 
