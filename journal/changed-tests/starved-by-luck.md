@@ -12,3 +12,7 @@ Its scenario was then run on seeds 1 to 12. Finality stopped for over five slots
 The load, the limits and the scenario are unchanged.
 
 `known_b1030_…` shows an open bug by a hold of over 6 s, also on seed 1. With this change and those beside it, the hold there is 5.9 s. It now looks at seeds 1 to 8, and fails if none shows the bug. Its bound on a node with room is unchanged.
+
+**A second reader finds `known_b828_…` honest, but not as strict.** A claim that was false on half of all seeds cannot be kept, and the light load is now checked on four seeds.
+But the heavy load passes with 1 sound seed of 12, where about half are today, so the test would notice only a complete collapse. The reader did not repeat the runs at 5990b580.
+`known_b1030_…` is fair: it needs only to show that the bug is still there.

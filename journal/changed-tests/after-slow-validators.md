@@ -1,0 +1,18 @@
+# Tests that failed after slow validators, wider shards and terms
+
+The whole suite was run at a4eaa37b. These changes have had no second reader.
+
+| Test | Cause | Now |
+|---|---|---|
+| `known_b59_transfers_wait_for_over_15_slots…` | It showed an open bug on seed 1, where the overload now breaks only `not_lost`. Of seeds 1 to 8, five broke `inclusion` shortly before that commit | It looks at those eight, and fails if none shows the bug. The scenario is the same |
+| The SDK's `a queue goes on across handovers…` | Its stand-in for a chain lacked `atGenesis`, which a receipt now needs to find a kept checkpoint | The stand-in has it. The assertions are the same |
+| `the_next_releases_still_fit_the_source` | The made-up next release quoted version 9 as the newest rules | It quotes 10, and has 11 |
+
+## The length of a lane's messages
+
+With wider shards, two checks came to allow a shard the MTU of its own label, where they had allowed every message 1,197 bytes. This is their second reading.
+
+| Check | Verdict |
+|---|---|
+| The fuzz target `lanes`, of a repair | Fair. A repair passes on another's shard, so its label is the only bound that can hold |
+| `Net::post` in `lanes/tests/lanes/net.rs`, of every message | Weaker than it had to be: a packer that widened its shards unasked would have passed in all tests but one. A message must now also fit the MTU that the test has let validators find. With none, that is 1,197 bytes again |
