@@ -16,3 +16,9 @@ With wider shards, two checks came to allow a shard the MTU of its own label, wh
 |---|---|
 | The fuzz target `lanes`, of a repair | Fair. A repair passes on another's shard, so its label is the only bound that can hold |
 | `Net::post` in `lanes/tests/lanes/net.rs`, of every message | Weaker than it had to be: a packer that widened its shards unasked would have passed in all tests but one. A message must now also fit the MTU that the test has let validators find. With none, that is 1,197 bytes again |
+
+## The code for AVX2
+
+A second reader found no wrong answer in the signatures (96aad5ce) or the hashing (05a439de), and worked the limbs' bounds out again: a column stays below 2^63, and 19 times a limb below 2^32.
+The tests run that code on a processor that has AVX-512 too. With 18 for 19 in the product, three of the curve's tests and two differential ones failed. With a wrong rotation, the hashing's test for AVX2 failed.
+On such a processor no test reaches the lines that choose AVX2, in `verify_all` and `hashes!`. They were only read.
