@@ -1,6 +1,7 @@
 //! An honest incumbent keeps its term against hostile packers, and one that wrongs payers loses it (L17, L18).
 
 use serde_json::{Value, json};
+use tessel_lab::check::Promise;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{Funds, Simulation};
 use tessel_protocol::{Incumbents, Term, ValidatorId};
@@ -76,4 +77,21 @@ fn a_dead_incumbent_has_a_successor() {
     let kill = |incumbent, _| json!({"faults": [{"at_s": TURN_S, "do": "kill", "validators": [incumbent]}]});
     let (incumbent, seen) = proposers(4, kill);
     assert!(seen[0] == incumbent && (2..=17).contains(&seen.len()), "{seen:?}");
+}
+
+/// Validator 2 has the first term, and 9 the second. The complaints of its opening pass over the drawn leaders.
+#[test]
+fn known_b1590_a_successor_that_sends_no_body_gets_opening_after_opening() {
+    let story = json!({"validators": VALIDATORS, "duration_s": 45, "drain_s": 10, "network": "world", "rules": 10,
+        "epoch_slots": 1000, "load": {"per_second": 0, "wallets": 100, "traffic": "scattered"},
+        "byzantine": [{"validators": [9], "behaviour": "snare", "from_s": TURN_S}], "tactics": {"block": "phantom"},
+        "faults": [{"at_s": 10, "do": "kill", "validators": [2]}]});
+    let scenario: Scenario = serde_json::from_value(story).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let violations = tessel_lab::sim::run(&scenario, 1, &funds, None).unwrap().check().violations;
+    assert_eq!(
+        Vec::from_iter(violations.iter().map(|it| it.promise)),
+        [Promise::Recovery],
+        "B1590 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
 }
