@@ -446,6 +446,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | It mends the recovery after a stall, and pays less on slow processors | No |
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
+| [570](570-attacks-on-terms-as-built.md) | Can terms, or the declining of turns, be broken? | Not their safety. But one liar can stop the chain for 25 s, and one packer can end any term | One hole is mended, and five are open |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 | [557](557-joining-under-load.md) | Does a follower join from nothing at the peak? | Yes, in twice its link's time among 10 million accounts | Yes |
@@ -1126,3 +1127,9 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1580](565-terms-as-built.md) | A dragging incumbent keeps some transfers waiting for 10 s | Open |
 | [B1581](565-terms-as-built.md) | Hostile lanes keep some transfers from an honest incumbent for 20 s | Open |
 | [B1582](565-terms-as-built.md) | A packer can still frame an incumbent | Open |
+| [B1590](570-attacks-on-terms-as-built.md) | A successor that sends no body gets opening after opening | Open |
+| [B1591](570-attacks-on-terms-as-built.md) | A successor's debts outlive its skipped opening | Open |
+| [B1592](570-attacks-on-terms-as-built.md) | Leaders that withheld their blocks made honest validators slow | Fixed |
+| [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Open |
+| [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Open |
+| [B1595](570-attacks-on-terms-as-built.md) | An incumbent can hold a wallet to one transfer at a time | Open |

@@ -49,6 +49,7 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 - [Terms: one leader until enough validators complain](425-terms.md) (425)
 - [Attacks on terms](426-attacks-on-terms.md) (426)
 - [Terms as built, and measured beside a leader in each round](565-terms-as-built.md) (565), with B1580 to B1582
+- [Attacks on terms as built, and on declining](570-attacks-on-terms-as-built.md) (570), with B1590 to B1595
 
 Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [B54](B54-late-with-nobody-byzantine.md),
 [B55](B55-one-restart-on-slow-links.md), [B56](B56-over-three-slots.md), [B61](B61-colluders-on-slow-links.md),
