@@ -1,11 +1,12 @@
 //! An honest incumbent keeps its term against hostile packers, and one that wrongs payers loses it (L17, L18).
 
 use serde_json::{Value, json};
-use tessel_lab::check::Promise;
 use tessel_lab::scenario::Scenario;
+use tessel_lab::scenario::tactics::Names;
 use tessel_lab::sim::{Funds, Simulation};
+use tessel_lanes::Message as Lane;
 use tessel_protocol::{Incumbents, Term, ValidatorId};
-use tessel_replica::{Event, Output};
+use tessel_replica::{Event, Message, Output};
 
 const VALIDATORS: u16 = 10;
 /// The chain has long had its first incumbent by then.
@@ -15,6 +16,15 @@ const TURN_S: u64 = 6;
 fn proposers(
     seed: u64,
     changes: impl Fn(ValidatorId, [ValidatorId; 3]) -> Value,
+) -> (ValidatorId, Vec<ValidatorId>) {
+    watch(seed, changes, |_| {})
+}
+
+/// The same, and `hears` is given each lane message that the incumbent sends.
+fn watch(
+    seed: u64,
+    changes: impl Fn(ValidatorId, [ValidatorId; 3]) -> Value,
+    mut hears: impl FnMut(&Lane),
 ) -> (ValidatorId, Vec<ValidatorId>) {
     let mut story = json!({"validators": VALIDATORS, "duration_s": 30, "drain_s": 24, "network": "world", "rules": 10,
         "epoch_slots": 1000, "load": {"per_second": 40, "wallets": 1000, "traffic": "scattered"}});
@@ -39,6 +49,12 @@ fn proposers(
         {
             seen.push(*proposer);
         }
+        if let Output::Send { message, .. } = output
+            && let Message::Lane(message) = &**message
+            && by == incumbent
+        {
+            hears(message);
+        }
     });
     simulation.run_until(scenario.end_ms());
     assert_eq!(simulation.finish().unwrap().check().violations, []);
@@ -48,6 +64,15 @@ fn proposers(
 
 fn colluding(validators: &[ValidatorId], tactics: Value) -> Value {
     json!({"byzantine": [{"validators": validators, "behaviour": "snare", "from_s": TURN_S}], "tactics": tactics})
+}
+
+/// A packer's false key is believed only if it is in its first welcome.
+fn packing(validators: &[ValidatorId], tactics: Value) -> Value {
+    json!({"byzantine": [{"validators": validators, "behaviour": "snare"}], "tactics": tactics})
+}
+
+fn is_made_up(message: &Lane) -> bool {
+    matches!(message, Lane::Want { id, .. } if id.number >= Names::FIRST_NUMBER)
 }
 
 #[test]
@@ -79,19 +104,20 @@ fn a_dead_incumbent_has_a_successor() {
     assert!(seen[0] == incumbent && (2..=17).contains(&seen.len()), "{seen:?}");
 }
 
-/// Validator 2 has the first term, and 9 the second. The complaints of its opening pass over the drawn leaders.
 #[test]
-fn known_b1590_a_successor_that_sends_no_body_gets_opening_after_opening() {
-    let story = json!({"validators": VALIDATORS, "duration_s": 45, "drain_s": 10, "network": "world", "rules": 10,
-        "epoch_slots": 1000, "load": {"per_second": 0, "wallets": 100, "traffic": "scattered"},
-        "byzantine": [{"validators": [9], "behaviour": "snare", "from_s": TURN_S}], "tactics": {"block": "phantom"},
-        "faults": [{"at_s": 10, "do": "kill", "validators": [2]}]});
-    let scenario: Scenario = serde_json::from_value(story).unwrap();
-    let funds = Funds::new(scenario.funded_wallets()).unwrap();
-    let violations = tessel_lab::sim::run(&scenario, 1, &funds, None).unwrap().check().violations;
-    assert_eq!(
-        Vec::from_iter(violations.iter().map(|it| it.promise)),
-        [Promise::Recovery],
-        "B1590 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+fn b1594_a_flood_of_names_costs_a_leader_little_and_nothing_without_terms() {
+    let asked = |rules: u8| {
+        let tactics = json!({"batches": "voters", "names": "flood", "tenure": {"backed": "all"}});
+        let flood = |_, others: [ValidatorId; 3]| {
+            let mut story = packing(&others, tactics.clone());
+            story["rules"] = rules.into();
+            story
+        };
+        let mut asked = 0;
+        watch(1, flood, |message| asked += usize::from(is_made_up(message)));
+        asked
+    };
+    // Three liars, 52 names a second for the rest of the run and four seconds more, and six tries for each.
+    let (before, with_terms) = (asked(9), asked(10));
+    assert!(before == 0 && (1..=3 * 52 * (48 + 4) * 6).contains(&with_terms), "{before} and {with_terms}");
 }

@@ -10,11 +10,12 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tessel_protocol::{Time, ValidatorId};
 
+use super::naming::fetching;
 use super::{Gathering, Place, Stage};
 use crate::bounds::{Allowance, Pace};
 use crate::context::Context;
 use crate::message::Message;
-use crate::shard::{BatchId, MOST_BATCH_BYTES};
+use crate::shard::{BatchId, MOST_BATCH_BYTES, Shard};
 
 /// A batch is asked for so long after it was first heard of, or after a leader cited it. It may be just behind its outline.
 const FIRST_WAIT: Duration = Duration::from_millis(80);
@@ -62,6 +63,8 @@ pub(super) struct Repairs {
     /// Each peer's allowance, and what is assured of it.
     answered: BTreeMap<ValidatorId, [Allowance; 2]>,
     all_answered: Allowance,
+    /// The fetches that each peer's names have started (L18).
+    pub named: BTreeMap<ValidatorId, Allowance>,
 }
 
 fn answering(cx: &Context) -> Pace {
@@ -88,6 +91,16 @@ impl Repairs {
     pub fn on_final(&mut self, cx: &Context) {
         let is_used = |(it, pace): (&Allowance, Pace)| it.left(pace, cx.now) < pace.burst;
         self.answered.retain(|_, both| both.iter().zip([answering(cx), ASSURED]).any(is_used));
+        self.named.retain(|_, it| is_used((it, fetching(cx))));
+    }
+
+    /// Charges the peer for this shard, and says whether it may be sent.
+    pub fn may_answer(&mut self, cx: &Context, to: ValidatorId, shard: &Shard) -> bool {
+        let cost = shard.piece.len().max(256);
+        let [own, assured] = self.answered.entry(to).or_default();
+        own.try_spend(cost, answering(cx), cx.now)
+            && (self.all_answered.try_spend(cost, ALL_ANSWERS, cx.now)
+                || assured.try_spend(cost, ASSURED, cx.now))
     }
 }
 
@@ -162,12 +175,7 @@ impl Gathering {
         };
         let short = shards[0].label.needed().saturating_sub(held.count_ones() as usize);
         for shard in shards.iter().filter(|shard| held >> shard.index & 1 == 0).take(short) {
-            let cost = shard.piece.len().max(256);
-            let [own, assured] = self.repairs.answered.entry(to).or_default();
-            if own.try_spend(cost, answering(cx), cx.now)
-                && (self.repairs.all_answered.try_spend(cost, ALL_ANSWERS, cx.now)
-                    || assured.try_spend(cost, ASSURED, cx.now))
-            {
+            if self.repairs.may_answer(cx, to, shard) {
                 cx.send(to, Message::Repair(shard.clone()));
             }
         }

@@ -17,6 +17,8 @@ const COMING_ROUNDS: u32 = 3;
 pub struct SplitBatches {
     show: Show,
     key: Wallet,
+    /// That of its last welcome.
+    pub run: Option<u32>,
     /// The batch that the replica deals, and its first pieces.
     label: Option<Label>,
     pieces: Vec<bytes::Bytes>,
@@ -24,7 +26,7 @@ pub struct SplitBatches {
 
 impl SplitBatches {
     pub fn new(show: Show) -> Self {
-        Self { show, key: Wallet::from_seed(&[1; 32]), label: None, pieces: Vec::new() }
+        Self { show, key: Wallet::from_seed(&[1; 32]), run: None, label: None, pieces: Vec::new() }
     }
 
     fn spread(&self, hand: &mut Hand, label: Label, row: Vec<u8>) {
@@ -47,7 +49,7 @@ impl SplitBatches {
         }
     }
 
-    fn send(&self, hand: &mut Hand, to: Vec<ValidatorId>, label: Label, row: &[u8]) {
+    pub fn send(&self, hand: &mut Hand, to: Vec<ValidatorId>, label: Label, row: &[u8]) {
         let label = Label {
             bytes: row.len() as u16,
             shards: needed(row.len()) as u8 + 1,
@@ -63,6 +65,7 @@ impl SplitBatches {
 impl Tactic for SplitBatches {
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
         if let Some(Lane::Welcome(welcome)) = said(&output) {
+            self.run = Some(welcome.run);
             let welcome = Welcome { key: self.key.address(), ..*welcome.clone() };
             return instead(output, Message::Lane(Lane::Welcome(welcome.into())));
         }
