@@ -44,16 +44,22 @@ impl Consensus {
         links.min(most) + PATIENT_BEATS * self.chain.beat_duration()
     }
 
+    /// The present term, and when this validator entered it. A successor that gets a second opening begins afresh.
+    pub fn tenure(&self) -> Option<(Term, Time)> {
+        self.term().and(self.complaint.term)
+    }
+
     /// L8. A lost round would end an honest term, so once its header has come an incumbent's round may take the patience.
     pub(crate) fn incumbents_end(&self) -> Time {
         let has_begun = self.term().is_some() && self.present.seen_at.is_some();
         if has_begun { self.present.entered + self.patience() } else { Time(0) }
     }
 
-    /// The round whose skip would end the present term.
+    /// The round whose skip would end the present term. An opening has none: until a block is justified the next opening
+    /// is the same successor's, so a complaint would only pass over the drawn leaders, who are to replace it.
     pub(crate) fn ousting_round(&self) -> Option<Round> {
         let round = self.present.round;
-        (self.term().is_some() || round <= self.complaint.vacant_until).then(|| round.next_opening() - 1)
+        (self.incumbent_goes_on() || round <= self.complaint.vacant_until).then(|| round.next_opening() - 1)
     }
 
     /// Colluders who hold both certificates of each round could keep some voters with the incumbent for ever.

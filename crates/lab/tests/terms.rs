@@ -121,3 +121,26 @@ fn b1594_a_flood_of_names_costs_a_leader_little_and_nothing_without_terms() {
     let (before, with_terms) = (asked(9), asked(10));
     assert!(before == 0 && (1..=3 * 52 * (48 + 4) * 6).contains(&with_terms), "{before} and {with_terms}");
 }
+
+#[test]
+fn b1590_a_successor_that_loses_its_opening_leaves_the_next_rounds_to_the_drawn() {
+    for per_second in [0, 2] {
+        let story = json!({"validators": VALIDATORS, "duration_s": 50, "drain_s": 10, "network": "world", "rules": 10,
+            "epoch_slots": 1000, "load": {"per_second": per_second, "wallets": 100, "traffic": "scattered"}});
+        let run = |story: Value| {
+            let scenario: Scenario = serde_json::from_value(story).unwrap();
+            let funds = Funds::new(scenario.funded_wallets()).unwrap();
+            let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+            simulation.run_until(scenario.end_ms());
+            let run = simulation.finish().unwrap();
+            (Incumbents::of(&run.chain), run.check().violations)
+        };
+        let (incumbents, _) = run(story.clone());
+        let [incumbent, successor] = [1, 2].map(|count| incumbents.draw(Term { period: 0, count }));
+        assert_ne!(incumbent, successor);
+        let mut attacked = colluding(&[successor], json!({"block": "phantom"}));
+        attacked["faults"] = json!([{"at_s": 10, "do": "kill", "validators": [incumbent]}]);
+        attacked.as_object_mut().unwrap().extend(story.as_object().unwrap().clone());
+        assert_eq!(run(attacked).1, [], "{per_second} a second");
+    }
+}

@@ -28,7 +28,7 @@ const BUSY_PART: u128 = 5;
 
 #[derive(Default)]
 pub struct Debts {
-    term: Option<Term>,
+    tenure: Option<(Term, Time)>,
     unpaid: BTreeMap<BatchId, Held>,
     /// Oldest first. Some may be paid.
     unnamed: VecDeque<Debt>,
@@ -67,7 +67,7 @@ impl Debts {
         let life = Bounds::of(&cx.chain).lifetime;
         let early = life / EARLY_PART;
         let is_early = |held: &&Held| held.height <= head + AHEAD_BLOCKS && head <= held.height + early;
-        for held in batches.filter(|_| self.term.is_some()).filter(is_early) {
+        for held in batches.filter(|_| self.tenure.is_some()).filter(is_early) {
             self.unpaid.insert(held.id, held.clone());
             self.unnamed.push_back(Debt { id: held.id, since: cx.now, due_height: head + (life - early) });
         }
@@ -80,9 +80,9 @@ impl Debts {
 
     /// `is_excused` says that this validator is behind, or short of processors, as the incumbent may be too.
     pub fn review(&mut self, cx: &mut Context, blocks: &Blocks, rules: &Consensus, is_excused: bool) {
-        let (term, patience) = (rules.term().filter(|_| !is_excused), rules.patience());
-        if term != self.term {
-            *self = Self { term, paid: std::mem::take(&mut self.paid), ..Self::default() };
+        let (tenure, patience) = (rules.tenure().filter(|_| !is_excused), rules.patience());
+        if tenure != self.tenure {
+            *self = Self { tenure, paid: std::mem::take(&mut self.paid), ..Self::default() };
             self.add(cx, blocks, cx.shelf.batches());
         }
         self.name(cx, blocks, rules, patience / NAMING_PART);
