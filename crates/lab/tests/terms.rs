@@ -144,3 +144,13 @@ fn b1590_a_successor_that_loses_its_opening_leaves_the_next_rounds_to_the_drawn(
         assert_eq!(run(attacked).1, [], "{per_second} a second");
     }
 }
+
+#[test]
+fn b1593_a_packer_that_names_its_batch_early_does_not_end_a_term() {
+    let tactics = json!({"batches": "voters", "names": "early", "tenure": {"backed": "all"}});
+    let mut asked = 0;
+    let hears = |message: &Lane| asked += usize::from(is_made_up(message));
+    let (incumbent, seen) = watch(1, |_, others| packing(&others[..1], tactics.clone()), hears);
+    assert_eq!(seen, [incumbent]);
+    assert!(asked > 0, "the attack did not bite");
+}

@@ -43,7 +43,7 @@ impl Gathering {
                 Some(place) if place.root.is_some_and(|own| own != root) => {
                     rival = place.shards.first().cloned()
                 }
-                Some(Place { stage: Stage::Gathering(wait), .. }) if !wait.is_cited() => lacking.push(id),
+                Some(Place { stage: Stage::Gathering(wait), .. }) if !wait.is_fresh() => lacking.push(id),
                 Some(_) => {}
                 None => lacking.push(id),
             }
@@ -52,6 +52,12 @@ impl Gathering {
             cx.send(from, Message::Rival(shard));
         }
         lacking.retain(|_| self.repairs.named.entry(from).or_default().try_spend(1, fetching(cx), cx.now));
+        // Or a place that a packer had made by an early name could expire just as the fetch begins.
+        for id in &lacking {
+            if let Some(place) = self.places.get_mut(id).filter(|place| place.root.is_none()) {
+                place.height = place.height.max(cx.view.head);
+            }
+        }
         lacking.is_empty() || self.want(cx, &lacking, from, false)
     }
 

@@ -55,6 +55,11 @@ impl Wait {
     pub fn is_cited(&self) -> bool {
         self.leader.is_some()
     }
+
+    /// Whether it is cited, and has half of its tries left. The others may have been spent before the batch existed.
+    pub fn is_fresh(&self) -> bool {
+        self.is_cited() && self.tries <= MOST_TRIES / 2
+    }
 }
 
 #[derive(Default)]
