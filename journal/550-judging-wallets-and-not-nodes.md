@@ -1,6 +1,7 @@
 # 550. Judging wallets and not nodes
 
-2027-01-10. **Not taken.** The code is on the branch `junk`. It mends the slow recovery, and pays less when processors are too slow for the load.
+2027-01-10. It mends the slow recovery, and pays less when processors are far too slow for the load. The simulator's figures below spoke against it, and [real processes](407-terms-and-a-lost-region-among-1200.md#a-stall-on-one-machine) then decided for it.
+*The branch* is the design as it is now.
 
 ## The problem
 
@@ -69,9 +70,9 @@ With slow processors single runs differ widely, so these have several seeds, and
 | Seven, `slowdown` 30, `transfer_ns` 8,500, 6,000 a second for 16 s and 30 s to drain: thousands paid of 96, seeds 71 to 73 | 94, 96, 89 | **76, 78, 75,** and `NotLost` breaks in each |
 | The same, scattered | 76, 94, 96 | **72, 65, 65,** and `NotLost` breaks in two |
 
-The last two rows decided it, since slow hosts are what limits a chain of 1,200. The source is also 59 lines longer, and not shorter.
+The last two rows kept it out at first, since slow hosts are what limits a chain of 1,200. The source is also 59 lines longer, and not shorter.
 
-Most of that loss is rule 1's. Where checks lag, lanes count as crowded though blocks have room, and a nonce that is sent ahead seems to take scarce checks from one that can run. The branch's second commit has switches for these trials.
+Most of that loss is rule 1's. Where checks lag, lanes count as crowded though blocks have room, and a nonce that is sent ahead seems to take scarce checks from one that can run.
 
 | Thousands paid, seeds 72 and 73 | Each wallet at one node | Scattered |
 |---|---|---|
@@ -82,7 +83,7 @@ Most of that loss is rule 1's. Where checks lag, lanes count as crowded though b
 
 The last keeps most of the gain: the first table's columns are 17.5, 18.1, 6.3 and 30.8. The second is the one to go on from. It was not run on the rest of the table.
 
-Before the branch lands, its lints and the lab's whole suite must run, and someone must read its changed tests. Those of B1496, B1498, B1499 and a node with no room now count by wallet.
+Some tests changed with it. Those of B1496, B1498, B1499 and a node with no room now count by wallet.
 Two tests of the pool that had a nonce one behind a gap wait in crowded lanes now use one that is five ahead.
 
 ## What is left
@@ -96,4 +97,4 @@ Two tests of the pool that had a nonce one behind a gap wait in crowded lanes no
 So busy wallets are held up. Clients also sent 2.1 million copies of 1.2 million transfers. No simulated run showed the same, so the cause is a guess: a wallet's parcels wait at packers whose checks lag, and a crowded pool's pace shrinks whenever packing takes over half a second.
 A lagging packer also states its backlog by its whole quota, though it keeps to a sixteenth.
 
-B1485 and B1490 were not worked on. A transfer that reaches three packers at once is spread three times in both designs.
+B1485 and B1490 were not worked on. **B1542:** a liar can fill honest lanes with junk until they turn strict, which is about three seconds in thirty. A transfer that reaches three packers at once is spread three times in both designs.

@@ -444,7 +444,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
 | [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
-| [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | It mends the recovery after a stall, and pays less on slow processors | No |
+| [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | Yes. It mends the recovery after a stall, and pays less on very slow processors | Yes |
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
 | [570](570-attacks-on-terms-as-built.md) | Can terms, or the declining of turns, be broken? | Not their safety. But one liar can stop the chain for 25 s, and one packer can end any term | One hole is mended, and five are open |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
@@ -1108,15 +1108,16 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1495](520-a-second-reading-of-the-lanes.md) | One packer could silence every complaint | Fixed |
 | [B1496](520-a-second-reading-of-the-lanes.md) | A stranger's signing took an honest node's room in a lane | Fixed |
 | [B1497](520-a-second-reading-of-the-lanes.md) | A transfer that was handed over twice went round until it was spent | Fixed |
-| [B1498](520-a-second-reading-of-the-lanes.md) | One validator can have every transfer spread in every lane | Open |
-| [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Open |
+| [B1498](520-a-second-reading-of-the-lanes.md) | One validator can have every transfer spread in every lane | Fixed |
+| [B1499](520-a-second-reading-of-the-lanes.md) | Orders pass a strict lane without limit | Fixed |
 | [B1530](545-a-validator-that-knows-it-is-slow.md) | A lagging validator checked the newest block's batches first, and never got to the next one's | Fixed |
 | [B1531](546-late-because-the-chain-is.md) | On a slow chain, clients send each transfer to five nodes | Partly fixed |
 | [B1490](513-what-the-whole-suite-found-in-lanes.md) | Lanes cannot do without repair | Open |
 | [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
 | [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
-| [B1540](550-judging-wallets-and-not-nodes.md) | An overload of wallets that call many nodes is not all paid | Open |
+| [B1540](550-judging-wallets-and-not-nodes.md) | An overload of wallets that call many nodes is not all paid | Fixed |
 | [B1541](550-judging-wallets-and-not-nodes.md) | Among 1,200, busy wallets stay behind after a lost round | Open |
+| [B1542](550-judging-wallets-and-not-nodes.md) | Junk fills a lane until that turns strict | Open |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |

@@ -7,7 +7,7 @@ use serde_json::json;
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{Funds, Simulation};
-use tessel_lanes::{BatchId, Message as Lane, Shard};
+use tessel_lanes::{Answer, BatchId, Message as Lane, Shard};
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Carriage, Message, Outline, Output, Recipients};
 
@@ -105,7 +105,7 @@ impl Talk {
     /// When liars answered honest nodes that parcels were packed, or else queued.
     fn answers(&self, are_packed: bool) -> impl Iterator<Item = &Said> {
         let is_such = move |message: &Lane| match message {
-            Lane::Taken { packed, queued, .. } => !if are_packed { packed } else { queued }.is_empty(),
+            Lane::Taken { answer, .. } => *answer == if are_packed { Answer::Packed } else { Answer::Queued },
             _ => false,
         };
         self.of(true).filter(move |(said, it)| is_such(it) && !lies(said.to[0])).map(|(said, _)| said)

@@ -98,6 +98,26 @@ fn blocks_stay_full_when_more_is_offered_than_they_hold() {
     assert!(paid > 64_000, "{paid} of 72,000");
 }
 
+/// Blocks hold about 1,600 transfers a second, so they need 45 s for these.
+#[test]
+fn b1401_an_overload_of_wallets_that_call_every_node_is_all_paid() {
+    let load = json!({"per_second": 3_000, "wallets": 2_000, "traffic": "scattered"});
+    let fields = json!({"validators": 7, "duration_s": 24, "drain_s": 40, "slot_bytes": 500_000, "load": load,
+        "second_node": "soon"});
+    assert_eq!(run(fields).figures.transfers.finalized, 72_000);
+}
+
+#[test]
+fn b1401_wallets_that_call_every_node_catch_up_soon_after_a_partition_of_14_s() {
+    let load = json!({"per_second": 1_500, "wallets": 60, "traffic": "scattered"});
+    let faults =
+        json!([{"at_s": 6, "do": "partition", "sides": [["0-2"], ["3-6"]]}, {"at_s": 20, "do": "heal"}]);
+    let fields = json!({"validators": 7, "duration_s": 30, "drain_s": 20, "slot_bytes": 1_000_000, "load": load,
+        "faults": faults});
+    let waits = run(fields).figures.wait_ms;
+    assert!(waits.count == 45_000 && waits.max < 23_000, "{waits:?}");
+}
+
 #[test]
 fn transfers_go_round_packers_that_die_and_those_that_censor() {
     let third = Vec::from_iter((0..27).step_by(3));

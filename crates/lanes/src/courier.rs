@@ -1,7 +1,7 @@
 //! P2: getting this node's clients' transfers into a lane.
 //!
 //! Invariant: every transfer that it is given is reported once, when a packer has said that it is packed, when the final
-//! state shows that it can no longer be paid, or when a doubtful one has found no room. Whether a block then pays it is
+//! state shows that it can no longer be paid, or when a packer has found it early. Whether a block then pays it is
 //! for the pool to watch. But a packer's word is not the end: a parcel goes again until this node holds a batch with
 //! each of its transfers.
 //!
@@ -16,7 +16,7 @@ use tessel_protocol::{AccountNumber, Time, ValidatorId};
 
 use crate::context::Context;
 use crate::gathering::Gathering;
-use crate::message::{MOST_PARCEL_BYTES, Message, Parcel};
+use crate::message::{Answer, MOST_PARCEL_BYTES, Message, Parcel};
 use crate::survey::{Fault, Survey};
 
 /// Accounts are named by number once they have been final for so many blocks, when nearly everyone knows them.
@@ -35,8 +35,9 @@ const MOST_MOVES: u32 = 3;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
-/// The lower serial numbers are for transfers that go again.
-const FIRST_FRESH: u32 = 1 << 31;
+/// A packer takes the lowest serial numbers first. There are so many for transfers that go again, then for fresh ones,
+/// and then for those that are not expected to run.
+const SERIALS: u32 = 1 << 30;
 
 struct Flight {
     parcel: Parcel,
@@ -106,16 +107,17 @@ impl Courier {
     pub fn carry(&mut self, cx: &Context, released: &[Released]) {
         let (state, numbered) = (&cx.view.state, self.accounts.front().copied().unwrap_or(0));
         // Among many fees few parcels would be full, so each goes by the least of a range.
-        let kind = |it: &Released| (it.ticket.bid().map(u64::checked_ilog2), it.is_again);
+        let kind =
+            |it: &Released| (it.ticket.bid().map(u64::checked_ilog2), it.is_again, it.ticket.is_rationed());
         for alike in released.chunk_by(|one, next| kind(one) == kind(next)) {
             let entries = Entry::all(alike.iter().map(|it| &it.signed), state, numbered);
             let rows = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES);
             let mut all = alike.iter().map(|it| Some(it.ticket)).zip(entries);
             for (row, count) in rows {
-                // A packer takes the lowest numbers first.
-                let serial = self.next_serial % FIRST_FRESH + if alike[0].is_again { 0 } else { FIRST_FRESH };
                 let unseen = Vec::from_iter(all.by_ref().take(count));
                 let bid = unseen.iter().map(|(ticket, _)| ticket.and_then(|it| it.bid())).min().flatten();
+                let range = bid.map_or(2, |_| u32::from(!alike[0].is_again));
+                let serial = range * SERIALS + self.next_serial % SERIALS;
                 let parcel = Parcel { serial, bid, is_again: alike[0].is_again, entries: row.into() };
                 self.unseen.extend(unseen.iter().map(|(_, entry)| (entry.fingerprint(), serial)));
                 self.next_serial = self.next_serial.wrapping_add(1);
@@ -188,11 +190,8 @@ impl Courier {
                 ticket.is_some() || self.unseen.get(&entry.fingerprint()) == Some(&serial)
             });
             let is_spent = |(_, entry): &(_, Entry)| entry.is_spent(&cx.view.state, cx.view.closed);
-            let is_doubtful = flight.parcel.bid.is_none();
             match flight.packer {
                 Some(_) if flight.unseen.iter().all(is_spent) => self.end(cx, flight),
-                // It may be due by now, and hold up those that fill the lanes.
-                Some((_, Word::Queued(_))) if is_doubtful => self.end(cx, flight),
                 // This node could not tell.
                 Some((_, Word::Packed)) if cx.view.is_behind => self.end(cx, flight),
                 Some((_, Word::Packed)) if gathering.is_lagging(cx) => {
@@ -275,30 +274,37 @@ impl Courier {
         cx: &mut Context,
         survey: &mut Survey,
         from: ValidatorId,
-        packed: &[u32],
-        queued: &[u32],
+        answer: Answer,
+        serials: &[u32],
     ) {
         let (own_lag_ms, now) = (survey.own_pauses_ms(cx), cx.now);
         let Some(link) = survey.links.get_mut(&from) else { return };
-        let words =
-            queued.iter().map(|it| (it, Word::Queued(now))).chain(packed.iter().map(|it| (it, Word::Packed)));
-        for (&serial, word) in words {
+        let mut is_at_fault = false;
+        for &serial in serials {
             let is_news = self.flights.get(&serial).and_then(|it| it.packer).is_some_and(|(packer, said)| {
-                packer == from && (said == Word::Nothing || (word == Word::Packed && said != word))
+                packer == from
+                    && (said == Word::Nothing || (answer != Answer::Queued && said != Word::Packed))
             });
             let Some(mut flight) = is_news.then(|| self.take(serial)).flatten() else { continue };
-            flight.packer = Some((from, word));
             link.answered.add(1.0, now);
-            flight.due = match word {
-                Word::Packed => {
+            (flight.packer, flight.due) = match answer {
+                Answer::Packed => {
                     flight.report(cx, from);
-                    now + backed_off(cx, link.patience_ms() + own_lag_ms + SEEING_MS, flight.tries)
+                    let seeing_ms = link.patience_ms() + own_lag_ms + SEEING_MS;
+                    (Some((from, Word::Packed)), now + backed_off(cx, seeing_ms, flight.tries))
                 }
-                _ if flight.parcel.bid.is_none() => now + 2 * cx.bounds.period,
-                _ => now + MOVING_MS,
+                Answer::Queued => (Some((from, Word::Queued(now))), now + MOVING_MS),
+                Answer::Early => {
+                    is_at_fault |=
+                        flight.unseen.iter().all(|(ticket, _)| ticket.is_some_and(|it| it.is_rationed()));
+                    cx.report.early.extend(flight.unseen.iter_mut().filter_map(|(ticket, _)| ticket.take()));
+                    self.end(cx, flight);
+                    continue;
+                }
             };
             self.file(flight);
         }
+        survey.blame(cx, is_at_fault.then_some(&from).into_iter(), Fault::Unseen);
     }
 }
 

@@ -93,6 +93,8 @@ pub struct Report {
     pub gone: Vec<BatchId>,
     /// Transfers that were to be carried, each with the packer that took it.
     pub packed: Vec<(Ticket, ValidatorId)>,
+    /// Those that a packer has found early.
+    pub early: Vec<Ticket>,
     /// These packers have signed two versions of a batch.
     pub convicted: Vec<ValidatorId>,
     /// More waits in the lanes than the coming blocks will take.

@@ -34,7 +34,7 @@ mod work;
 pub use bounds::Bounds;
 pub use interface::{Held, Input, Output, Report, View};
 pub use machine::Lanes;
-pub use message::{Hello, Message, Parcel, Welcome};
+pub use message::{Answer, Hello, Message, Parcel, Welcome};
 pub use packers::packers;
 pub use shard::{BatchId, Label, MOST_MESSAGE_BYTES, Shard};
 pub use tessel_network::transport::Mtu;

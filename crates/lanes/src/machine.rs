@@ -141,7 +141,7 @@ impl Seated {
                 self.paid.0.add(transfers.body_bytes() as f32, now);
                 self.paid.1.add(transfers.body_bytes() as f32, now);
                 self.gathering.on_emptied(&mut self.cx, &emptied);
-                self.packer.iter_mut().for_each(|packer| packer.on_paid(&self.cx, &transfers));
+                self.packer.iter_mut().for_each(|packer| packer.on_paid(&transfers));
             }
             Input::Blame(packers) => self.survey.blame(&self.cx, packers.iter(), Fault::Unpaid),
             Input::Want { batches, leader, is_next } => {
@@ -210,8 +210,8 @@ impl Seated {
                 !(gathering.on_welcome(cx, from, *welcome) && is_unasked)
             }
             Message::Welcome(_) => true,
-            Message::Taken { packed, queued, backlog_ms } => {
-                courier.on_taken(cx, survey, from, &packed, &queued);
+            Message::Taken { answer, serials, backlog_ms } => {
+                courier.on_taken(cx, survey, from, answer, &serials);
                 survey.links.entry(from).and_modify(|link| link.hear_of_backlog(backlog_ms, cx.now));
                 true
             }
@@ -249,7 +249,7 @@ impl Seated {
         }
         for held in cx.report.held.clone() {
             self.courier.on_held(cx, held.id.packer, &held.batch);
-            self.packer.iter_mut().for_each(|packer| packer.on_held(cx.view.me, &held));
+            self.packer.iter_mut().for_each(|packer| packer.on_held(cx, &held));
         }
     }
 
@@ -267,16 +267,15 @@ impl Seated {
     fn report(&mut self) {
         let is_slow = self.survey.lag.is_slow();
         let has_turned = std::mem::replace(&mut self.cx.is_slow, is_slow) != is_slow;
-        let Report { held, gone, packed, convicted, .. } = &self.cx.report;
+        let Report { held, gone, packed, early, convicted, .. } = &self.cx.report;
+        let has_news =
+            has_turned || held.len() + gone.len() + packed.len() + early.len() + convicted.len() > 0;
         let is_held_up = self.courier.is_held_up(&self.cx);
-        if has_turned
-            || held.len() + gone.len() + packed.len() + convicted.len() > 0
-            || self.cx.is_crowded != is_held_up
-        {
+        if has_news || self.cx.is_crowded != is_held_up {
             let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
             let is_crowded = is_crowded || is_held_up;
             let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
-            if has_turned || held.len() + gone.len() + packed.len() + convicted.len() > 0 || has_changed {
+            if has_news || has_changed {
                 let report =
                     Report { is_crowded, is_lagging, is_slow, ..std::mem::take(&mut self.cx.report) };
                 self.cx.outputs.push(Output::Report(report));

@@ -21,12 +21,9 @@ pub enum Message {
     Parcel(Parcel),
     /// A packer's answer to parcels, by their serial numbers.
     Taken {
-        /// Whatever of these can still be paid is in a batch.
+        answer: Answer,
         #[borsh(deserialize_with = "bounded_list::<MOST_SERIALS, _>")]
-        packed: Vec<u32>,
-        /// These have come, and wait for room.
-        #[borsh(deserialize_with = "bounded_list::<MOST_SERIALS, _>")]
-        queued: Vec<u32>,
+        serials: Vec<u32>,
         backlog_ms: u16,
     },
     /// From a packer to a relay, which is to pass it on.
@@ -42,6 +39,16 @@ pub enum Message {
     Named(#[borsh(deserialize_with = "bounded_list::<MOST_NAMES, _>")] Vec<(BatchId, Root)>),
     /// The incumbent has this version of one of them.
     Rival(Shard),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// Whatever of them can still be paid is in a batch.
+    Packed,
+    /// They have come, and wait for room.
+    Queued,
+    /// Some of their transfers get no room until their wallets have paid more.
+    Early,
 }
 
 /// From a validator to each packer, twice in a slot.

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tessel_lanes::{Answer, View, Welcome};
 use tessel_lanes::{BatchId, Hello, Input, Label, Lanes, Message, Output, Parcel};
-use tessel_lanes::{View, Welcome};
 use tessel_ledger::{Batch, Draft, Entry};
 use tessel_protocol::{Height, MAX_BODY_BYTES, Slot, Time, ValidatorId, Wallet, encode};
 
@@ -94,7 +94,7 @@ pub fn lane_seeds() -> Vec<Vec<u8>> {
     let kinds = [Message::Deal, Message::Shard, Message::Repair].into_iter().cycle();
     let spread =
         [Message::Welcome(welcome.into())].into_iter().chain(kinds.zip(shards).map(|(kind, it)| kind(it)));
-    let taken = Message::Taken { packed: vec![1], queued: vec![2], backlog_ms: 5 };
+    let taken = Message::Taken { answer: Answer::Early, serials: vec![1, 2], backlog_ms: 5 };
     let gathered = spread.chain([Message::Want { id, held: 2 }, taken]);
     let parcel = Parcel { serial: 1, bid: Some(1), is_again: false, entries: rows(400).remove(0).into() };
     let packed = [hello.clone(), hello.clone(), Message::Parcel(parcel), hello];

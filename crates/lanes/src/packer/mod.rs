@@ -1,48 +1,38 @@
 //! P3: this validator's own lane.
 //!
 //! Invariant: it packs only transfers whose signatures it has checked, and within its quota and its window (P5).
-//! `queue` says which parcel is next, `sources` whose are junk, `seen` which transfers are needless, and `groups` who relays each shard.
+//! `queue` says which parcel is next, `screen` which transfers may be junk, `seen` which are needless, and `groups` who relays each shard.
 
 mod groups;
 mod queue;
+mod screen;
 mod seen;
-mod sources;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_ledger::{Batch, Entry, Transfers, Unreadable};
-use tessel_protocol::{Serial, Signers, Time, ValidatorId, Wallet};
+use tessel_protocol::{Signers, Time, ValidatorId, Wallet};
 
 use self::groups::Groups;
 pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
 use self::queue::{Name, Queue};
+use self::screen::Screen;
 use self::seen::Seen;
-use self::sources::Sources;
 use crate::bounds::{Allowance, Pace};
 use crate::context::Context;
 use crate::gathering::Pressure;
 use crate::interface::Held;
-use crate::message::{Hello, MOST_PARCEL_BYTES, MOST_SERIALS, Message, Parcel, Welcome};
+use crate::message::{Answer, Hello, MOST_PARCEL_BYTES, MOST_SERIALS, Message, Parcel, Welcome};
 use crate::shard::{BatchId, Label, MOST_BATCH_BYTES, Shard};
 use crate::work::Task;
 
 /// One job takes no more, so that the first of a burst leave while the rest are checked.
 const MOST_SEALED_BYTES: usize = 3 * MOST_BATCH_BYTES;
-/// Transfers that are not expected to run may cost their senders nothing. They come last, and while many are left
-/// over they get this part of the quota.
-const DOUBTFUL_PART: usize = 16;
 /// While its own checks lag, as everyone's then may, a lane carries this part of its quota.
 const LAGGING_PART: usize = 16;
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
-
-/// Parcels that wait, and their part of the quota.
-#[derive(Default)]
-struct Line {
-    queue: Queue,
-    quota: Allowance,
-}
 
 pub(crate) struct Packer {
     key: Arc<Wallet>,
@@ -51,8 +41,8 @@ pub(crate) struct Packer {
     regroup_at: Time,
     /// As it last told everyone.
     is_open: Option<bool>,
-    due: Line,
-    doubtful: Line,
+    queue: Queue,
+    quota: Allowance,
     lagging: Allowance,
     /// Parcels whose senders have had no word of them, oldest first.
     untold: VecDeque<(Time, Name)>,
@@ -62,7 +52,7 @@ pub(crate) struct Packer {
     /// It last found no room, and so looks again only after a tick.
     is_held_back: bool,
     seen: Seen,
-    sources: Sources,
+    screen: Screen,
     /// They have sent a false signature, or bytes that spell no transfer.
     liars: BTreeSet<ValidatorId>,
 }
@@ -75,15 +65,15 @@ impl Packer {
             groups: Groups::default(),
             regroup_at: cx.now,
             is_open: None,
-            due: Line::default(),
-            doubtful: Line::default(),
+            queue: Queue::default(),
+            quota: Allowance::default(),
             lagging: Allowance::default(),
             untold: VecDeque::new(),
             sealing: None,
             sealed_at: Time(0),
             is_held_back: false,
             seen: Seen::default(),
-            sources: Sources::default(),
+            screen: Screen::default(),
             liars: BTreeSet::new(),
         }
     }
@@ -99,8 +89,8 @@ impl Packer {
     }
 
     fn backlog_ms(&self, cx: &Context) -> u16 {
-        let waited_ms = self.due.queue.since().map_or(0, |since| cx.now.since(since + cx.bounds.tick));
-        waited_ms.max(cx.bounds.time_us(self.due.queue.bytes()) / 1_000).try_into().unwrap_or(u16::MAX)
+        let waited_ms = self.queue.since().map_or(0, |since| cx.now.since(since + cx.bounds.tick));
+        waited_ms.max(cx.bounds.time_us(self.queue.bytes()) / 1_000).try_into().unwrap_or(u16::MAX)
     }
 
     fn welcome(&self, cx: &Context, hello: Option<u64>, group: Option<&Signers>, lag_ms: u16) -> Message {
@@ -122,64 +112,46 @@ impl Packer {
         }
     }
 
-    pub fn on_parcel(&mut self, cx: &Context, from: ValidatorId, mut parcel: Parcel) {
+    pub fn on_parcel(&mut self, cx: &mut Context, from: ValidatorId, mut parcel: Parcel) {
         if !self.takes_parcels(cx) || self.liars.contains(&from) || parcel.entries.len() > MOST_PARCEL_BYTES {
             return;
         }
-        let waiting = self.due.queue.bytes_of(from);
-        if parcel.bid.is_some() && !self.sources.has_room(cx, Some(from), waiting) {
-            match self.next_in_line(cx, &parcel).filter(|_| waiting < MOST_BATCH_BYTES) {
-                Some(row) => parcel.entries = row.into(),
-                None => return,
+        let name = (from, parcel.serial);
+        if self.screen.is_strict(cx) && !self.queue.contains(&name) {
+            let Some(mut entries) = self.read(cx, from, &parcel) else { return };
+            let offered = entries.len();
+            entries.retain(|it| {
+                self.seen.find(cx, it).is_some() || self.screen.draw(cx, it) || self.screen.spare(cx, from)
+            });
+            if entries.len() < offered {
+                self.answer(cx, vec![name], Answer::Early);
+                let Some((row, _)) = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES).pop() else {
+                    return;
+                };
+                parcel.entries = row.into();
             }
         }
-        let (name, line) =
-            ((from, parcel.serial), if parcel.bid.is_some() { &mut self.due } else { &mut self.doubtful });
-        if line.queue.push(from, parcel, cx.now) {
+        if self.queue.push(from, parcel, cx.now) {
             self.untold.push_back((cx.now, name));
         }
     }
 
-    /// Those of a parcel's transfers that the final state can pay in this order, and that have no rival in a lane.
-    fn next_in_line(&self, cx: &Context, parcel: &Parcel) -> Option<Vec<u8>> {
-        let (chain, state) = (&cx.view.chain, &cx.view.state);
-        let mut entries = Entry::read_row(&parcel.entries, chain.id(), state.as_ref()).ok()?;
-        let mut accounts = BTreeMap::new();
-        entries.retain(|entry| {
-            let transfer = &entry.signed().transfer;
-            let account =
-                accounts.entry(transfer.from).or_insert_with(|| Some(state.find(&transfer.from)?.1));
-            let is_plain = matches!(transfer.serial(), Serial::Plain(_));
-            let left = account.zip(transfer.cost()).and_then(|(it, cost)| it.balance.checked_sub(cost));
-            let Some((account, left)) = account.as_mut().zip(left) else { return false };
-            let runs = (!is_plain || transfer.nonce == account.nonce)
-                && transfer.fee >= chain.fees().least
-                && state.check_settings(chain, entry.signed()).is_ok()
-                && !self.seen.has_rival(cx, entry);
-            if runs {
-                (account.balance, account.nonce) = (left, account.nonce + u64::from(is_plain));
-            }
-            runs
-        });
-        Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES).pop().map(|(row, _)| row)
+    pub fn on_held(&mut self, cx: &Context, held: &Held) {
+        self.seen.on_held(cx, held);
     }
 
-    pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
-        self.seen.on_held(me, held);
-    }
-
-    pub fn on_paid(&mut self, cx: &Context, transfers: &Transfers) {
-        self.sources.on_paid(cx, transfers);
+    pub fn on_paid(&mut self, transfers: &Transfers) {
+        self.screen.on_paid(transfers);
     }
 
     pub fn on_final(&mut self, cx: &Context) {
         self.seen.on_final(cx);
-        self.sources.on_final(cx);
+        self.screen.on_final(cx);
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {
-        let has_parcels = self.due.queue.bytes() + self.doubtful.queue.bytes() > 0;
-        let seal = (has_parcels && self.sealing.is_none()).then_some(self.sealed_at + cx.bounds.tick);
+        let seal =
+            (self.queue.bytes() > 0 && self.sealing.is_none()).then_some(self.sealed_at + cx.bounds.tick);
         let tell = self.untold.front().map(|&(came, _)| came + 3 * cx.bounds.tick / 2);
         seal.into_iter().chain(tell).fold(self.regroup_at, Time::min)
     }
@@ -194,11 +166,11 @@ impl Packer {
         if self.regroup_at <= cx.now {
             self.regroup(cx, lag_ms(cx));
         }
-        let waiting = self.due.queue.bytes();
+        let waiting = self.queue.bytes();
         let is_full = !self.is_held_back
             && waiting >= MOST_BATCH_BYTES
-            && self.due.quota.left(quota(cx, 1), cx.now) >= MOST_BATCH_BYTES;
-        let is_time = waiting + self.doubtful.queue.bytes() > 0 && self.sealed_at + cx.bounds.tick <= cx.now;
+            && self.quota.left(quota(cx, 1), cx.now) >= MOST_BATCH_BYTES;
+        let is_time = waiting > 0 && self.sealed_at + cx.bounds.tick <= cx.now;
         if self.sealing.is_none() && (is_time || is_full) {
             self.seal(cx, pressure(cx));
         }
@@ -206,10 +178,10 @@ impl Packer {
         while let Some((_, name)) =
             self.untold.pop_front_if(|(came, _)| *came + 3 * cx.bounds.tick / 2 <= cx.now)
         {
-            let is_here = self.due.queue.contains(&name) || self.doubtful.queue.contains(&name);
+            let is_here = self.queue.contains(&name);
             queued.extend((is_here || self.sealing.iter().flatten().any(|it| *it == name)).then_some(name));
         }
-        self.answer(cx, queued, false);
+        self.answer(cx, queued, Answer::Queued);
     }
 
     fn regroup(&mut self, cx: &mut Context, lag_ms: u16) {
@@ -234,26 +206,21 @@ impl Packer {
     fn seal(&mut self, cx: &mut Context, Pressure { unpaid, is_crowded, is_lagging }: Pressure) {
         self.sealed_at = cx.now;
         // Their senders are about to turn to another lane.
-        let stale = cx.now - 3 * cx.bounds.period / 2;
-        [&mut self.due, &mut self.doubtful].into_iter().for_each(|line| line.queue.drop_before(stale));
-        let window = if is_crowded { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
+        self.queue.drop_before(cx.now - 3 * cx.bounds.period / 2);
+        // If the last block had room, what the lanes hold may be waiting for a nonce that is queued here.
+        let is_short = is_lagging || (is_crowded && cx.roomy < cx.view.height);
+        let window = if is_short { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
         let room = if self.takes_parcels(cx) { window.saturating_sub(unpaid) } else { 0 };
-        let mut room = room.min(self.due.quota.left(quota(cx, 1), cx.now)).min(MOST_SEALED_BYTES);
+        let mut room = room.min(self.quota.left(quota(cx, 1), cx.now)).min(MOST_SEALED_BYTES);
         if is_lagging {
             room = room.min(self.lagging.left(quota(cx, LAGGING_PART), cx.now));
         }
         self.is_held_back = room == 0;
         let (mut names, mut parcels, mut needless) = (Vec::new(), Vec::new(), Vec::new());
-        while room > 0 {
-            let has_room = self.sources.has_room(cx, None, 0);
-            let may_doubt =
-                !is_crowded && (has_room || self.doubtful.quota.left(quota(cx, DOUBTFUL_PART), cx.now) > 0);
-            let doubtful = || may_doubt.then(|| self.doubtful.queue.pop()).flatten();
-            let Some((from, parcel)) = self.due.queue.pop().or_else(doubtful) else { break };
+        while room > 0
+            && let Some((from, parcel)) = self.queue.pop()
+        {
             room = room.saturating_sub(parcel.entries.len());
-            if parcel.bid.is_none() && !has_room {
-                self.doubtful.quota.spend(parcel.entries.len(), quota(cx, DOUBTFUL_PART), cx.now);
-            }
             if is_lagging {
                 self.lagging.spend(parcel.entries.len(), quota(cx, LAGGING_PART), cx.now);
             }
@@ -263,7 +230,7 @@ impl Packer {
                 None => {}
             }
         }
-        self.answer(cx, needless, true);
+        self.answer(cx, needless, Answer::Packed);
         if !parcels.is_empty() {
             let height =
                 parcels.iter().flatten().map(|it| self.seen.height_for(cx, it)).fold(cx.view.head, Ord::min);
@@ -273,16 +240,28 @@ impl Packer {
         }
     }
 
-    /// Those of a parcel's transfers that are worth a place. `None` if it gets no answer.
-    fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
+    /// Those of a parcel's transfers that can still be paid. `None` if it gets no answer.
+    fn read(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
         let view = &cx.view;
         let read = Entry::read_row(&parcel.entries, view.chain.id(), view.state.as_ref());
         self.liars.extend(matches!(read, Err(Unreadable::Malformed)).then_some(from));
         let mut entries = read.ok().filter(|_| !self.liars.contains(&from))?;
         Entry::prefetch_senders(entries.iter(), &view.state);
-        entries
-            .retain(|it| !self.seen.has(cx, it, parcel.is_again) && !it.is_spent(&view.state, view.closed));
-        self.sources.on_packing(cx, parcel.bid.and(Some(from)), &entries);
+        entries.retain(|it| !it.is_spent(&view.state, view.closed));
+        Some(entries)
+    }
+
+    /// Those that are worth a place. A batch that blocks have passed over may be missing at their leaders.
+    /// But anyone can say that another lane has failed it, so that is believed of few.
+    fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
+        let mut entries = self.read(cx, from, parcel)?;
+        entries.retain(|it| {
+            self.seen.find(cx, it).is_none_or(|seen| {
+                parcel.is_again
+                    && (cx.has_passed_over(seen.height) || (!seen.is_own && self.screen.spare(cx, from)))
+            })
+        });
+        self.screen.on_packing(cx, from, &entries);
         Some(entries)
     }
 
@@ -292,11 +271,11 @@ impl Packer {
         let (packed, false_ones): (Vec<_>, Vec<_>) = names.partition(|(_, is_signed)| **is_signed);
         self.liars.extend(false_ones.into_iter().map(|((from, _), _)| from));
         for (_, shards) in batches {
-            self.due.quota.spend(cx.bounds.charge(shards[0].label.bytes.into()), quota(cx, 1), cx.now);
+            self.quota.spend(cx.bounds.charge(shards[0].label.bytes.into()), quota(cx, 1), cx.now);
             self.next.number += 1;
             self.deal(cx, shards);
         }
-        self.answer(cx, packed.into_iter().map(|(name, _)| name).collect(), true);
+        self.answer(cx, packed.into_iter().map(|(name, _)| name).collect(), Answer::Packed);
     }
 
     fn deal(&mut self, cx: &mut Context, shards: &[Shard]) {
@@ -320,13 +299,12 @@ impl Packer {
         }
     }
 
-    fn answer(&self, cx: &mut Context, mut names: Vec<Name>, are_packed: bool) {
+    fn answer(&self, cx: &mut Context, mut names: Vec<Name>, answer: Answer) {
         names.sort_unstable();
         for part in names.chunk_by(|one, next| one.0 == next.0).flat_map(|of_one| of_one.chunks(MOST_SERIALS))
         {
             let serials = part.iter().map(|&(_, serial)| serial).collect();
-            let (packed, queued) = if are_packed { (serials, Vec::new()) } else { (Vec::new(), serials) };
-            cx.send(part[0].0, Message::Taken { packed, queued, backlog_ms: self.backlog_ms(cx) });
+            cx.send(part[0].0, Message::Taken { answer, serials, backlog_ms: self.backlog_ms(cx) });
         }
     }
 }

@@ -54,10 +54,6 @@ impl Queue {
         self.bytes
     }
 
-    pub fn bytes_of(&self, sender: ValidatorId) -> usize {
-        self.senders.get(&sender).map_or(0, |it| it.bytes)
-    }
-
     pub fn contains(&self, name: &Name) -> bool {
         self.parcels.contains_key(name)
     }

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use tessel_ledger::Entry;
-use tessel_protocol::{Height, ValidatorId};
+use tessel_protocol::Height;
 
 use crate::context::Context;
 use crate::interface::Held;
@@ -11,12 +11,12 @@ use crate::interface::Held;
 const MOST_BACKDATED: u32 = 2;
 
 #[derive(Clone, Copy)]
-struct Sighting {
+pub(super) struct Sighting {
     fingerprint: u64,
     fee: u64,
     /// Of its batch.
-    height: Height,
-    is_own: bool,
+    pub height: Height,
+    pub is_own: bool,
 }
 
 #[derive(Default)]
@@ -34,10 +34,11 @@ fn place(entry: &Entry) -> u64 {
 }
 
 impl Seen {
-    pub fn on_held(&mut self, me: ValidatorId, held: &Held) {
+    pub fn on_held(&mut self, cx: &Context, held: &Held) {
         for entry in held.batch.entries() {
             let (fingerprint, fee) = (entry.fingerprint(), entry.signed().transfer.fee);
-            let new = Sighting { fingerprint, fee, height: held.height, is_own: held.id.packer == me };
+            let new =
+                Sighting { fingerprint, fee, height: held.height, is_own: held.id.packer == cx.view.me };
             let best = self.best.entry(place(entry)).or_insert(new);
             if best.fingerprint != fingerprint
                 && (best.fee < fee || best.height + MOST_BACKDATED < new.height)
@@ -50,7 +51,8 @@ impl Seen {
             } else {
                 self.others.entry(fingerprint).or_insert(new)
             };
-            if new.is_own || !same.is_own {
+            // A packer that shows it here again and again, and to no leader, must not keep it out for good.
+            if new.is_own || same.height + cx.bounds.lifetime <= new.height {
                 *same = new;
             }
         }
@@ -65,16 +67,11 @@ impl Seen {
         }
     }
 
-    /// One that is sent `again` counts only in this lane. A batch that is about to expire may not be cited in time.
-    pub fn has(&self, cx: &Context, entry: &Entry, is_again: bool) -> bool {
+    /// A batch that is about to expire may not be cited in time, and does not count.
+    pub fn find(&self, cx: &Context, entry: &Entry) -> Option<&Sighting> {
         let best = self.best.get(&place(entry)).filter(|it| it.fingerprint == entry.fingerprint());
         best.or_else(|| self.others.get(&entry.fingerprint()))
-            .is_some_and(|it| it.height + cx.bounds.lifetime / 2 > cx.view.head && (it.is_own || !is_again))
-    }
-
-    pub fn has_rival(&self, cx: &Context, entry: &Entry) -> bool {
-        let rival = self.best.get(&place(entry)).filter(|it| it.fingerprint != entry.fingerprint());
-        rival.is_some_and(|it| it.height + cx.bounds.lifetime > cx.view.head)
+            .filter(|it| it.height + cx.bounds.lifetime / 2 > cx.view.head)
     }
 
     /// The height of a batch in which this runs before a cheaper rival (C2).

@@ -1,7 +1,7 @@
 //! A node's courier, and packers that say one thing and do another (P2).
 
-use tessel_lanes::{Message, packers};
-use tessel_protocol::{Slot, ValidatorId};
+use tessel_lanes::{Answer, Message, packers};
+use tessel_protocol::{Slot, Time, ValidatorId};
 
 use crate::net::{Letter, Net};
 
@@ -28,8 +28,8 @@ fn run_with_a_liar(net: &mut Net, ms: u64, answer: fn(u32) -> Message, sent: &mu
 
 #[test]
 fn a_parcel_that_a_packer_swallows_or_detains_is_in_another_lane_within_a_second_and_the_next_avoids_it() {
-    let swallow = |serial| Message::Taken { packed: vec![serial], queued: Vec::new(), backlog_ms: 0 };
-    let detain = |serial| Message::Taken { packed: Vec::new(), queued: vec![serial], backlog_ms: 0 };
+    let swallow = |serial| Message::Taken { answer: Answer::Packed, serials: vec![serial], backlog_ms: 0 };
+    let detain = |serial| Message::Taken { answer: Answer::Queued, serials: vec![serial], backlog_ms: 0 };
     for answer in [swallow, detain] {
         let ((mut net, node), mut sent) = (with_a_node(), Vec::new());
         let transfers = net.transfers(0..6);
@@ -43,6 +43,22 @@ fn a_parcel_that_a_packer_swallows_or_detains_is_in_another_lane_within_a_second
         net.expect_all_to_hold(&transfers);
         assert!(sent.len() == 3 && !sent[1..].contains(&sent[0]), "{sent:?}");
     }
+}
+
+#[test]
+fn a_packer_that_calls_a_wallets_next_transfer_early_twice_is_avoided() {
+    let ((mut net, node), mut sent) = (with_a_node(), Vec::new());
+    let refuse = |serial| Message::Taken { answer: Answer::Early, serials: vec![serial], backlog_ms: 0 };
+    let transfers = net.transfers(0..1);
+    let mut pool = net.carry(node, &transfers);
+    for _ in 0..3 {
+        run_with_a_liar(&mut net, 400, refuse, &mut sent);
+        pool.on_early(&std::mem::take(&mut net.early));
+        pool.review_packed(Time(0), true, 15);
+        net.release(node, &mut pool);
+    }
+    net.expect_all_to_hold(&transfers);
+    assert!(sent.len() == 3 && sent[1] == sent[0], "{sent:?}");
 }
 
 #[test]
@@ -64,7 +80,7 @@ fn a_transfer_that_another_node_has_got_into_a_lane_is_not_spread_again() {
 fn b1497_a_transfer_that_is_handed_over_again_before_it_is_seen_does_not_go_round_for_ever() {
     let (mut net, node) = with_a_node();
     let (transfers, mut parcels) = (net.transfers(0..5), 0);
-    (0..2).for_each(|_| net.carry(node, &transfers));
+    (0..2).for_each(|_| _ = net.carry(node, &transfers));
     net.run(10_000, |letter| {
         parcels += usize::from(matches!(letter.message, Message::Parcel(_)));
         true

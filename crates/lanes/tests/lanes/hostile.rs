@@ -117,104 +117,91 @@ fn a_batch_with_a_false_signature_is_not_held_and_closes_its_lane() {
     assert_eq!(net.holdings(VICTIM), transfers[..1], "a new key does not open it again");
 }
 
-#[test]
-fn a_node_whose_transfers_are_left_over_gets_no_more_room_and_others_keep_theirs() {
-    let mut net = Net::new(4);
-    let (junk, mut next) = (net.transfers_of(2, 1, 10..8_010), 0);
-    let count = |net: &Net, wallet| {
-        let from = Wallet::dev(wallet).address();
-        net.holdings(VICTIM).iter().filter(|it| it.transfer.from == from).count()
-    };
-    let mut block = |net: &mut Net| {
+/// More than a node's allowance can have come back to, once its junk has used that up.
+const MANY: u64 = 1_000;
+const ALLOWED: usize = 300;
+
+/// Has the packer's lane fill with junk until it is strict. Meanwhile wallet 0 pays its first 400 transfers through it.
+fn make_strict(net: &mut Net) {
+    net.offer(LIAR, &net.transfers_of(2, 1, 10..10_010));
+    for next in (0..400).step_by(20) {
         let honest = net.transfers(next..next + 20);
         net.offer(ValidatorId(2), &honest);
         net.run(200, |_| true);
         net.finalize(&honest);
-        next += 20;
-    };
-    net.offer(LIAR, &junk);
-    (0..20).for_each(|_| block(&mut net));
-    net.offer(LIAR, &net.transfers_of(2, 1, 9_000..9_100));
-    (0..2).for_each(|_| block(&mut net));
-    assert_eq!((count(&net, 2), count(&net, 0)), (junk.len(), 440));
-
-    net.offer(LIAR, &net.transfers_of(2, 1, 0..5));
-    block(&mut net);
-    assert_eq!(count(&net, 2), junk.len() + 5, "those that are next in line always have room");
-}
-
-/// Has the packer's lane fill with one node's junk until it is strict. Meanwhile `meddle` is shown each block's transfers,
-/// which another node has had packed. Returns the next nonce of those.
-fn make_strict(
-    net: &mut Net,
-    junk_from: ValidatorId,
-    mut meddle: impl FnMut(&mut Net, &[SignedTransfer]),
-) -> u64 {
-    net.offer(junk_from, &net.transfers_of(2, 1, 10..8_010));
-    for next in (0..400).step_by(20) {
-        let honest = net.transfers(next..next + 20);
-        net.offer(ValidatorId(2), &honest);
-        net.run(100, |_| true);
-        meddle(net, &honest);
-        net.run(100, |_| true);
-        net.finalize(&honest);
     }
-    400
+    assert_eq!(net.holdings(VICTIM).len(), 10_400);
 }
 
-/// How many of these the packer takes from that node.
-fn room_for(net: &mut Net, from: ValidatorId, transfers: &[SignedTransfer]) -> usize {
-    let before = net.holdings(VICTIM).len();
-    net.offer(from, transfers);
-    net.run(100, |_| true);
-    net.holdings(VICTIM).len() - before
+/// Those of these that the packer takes from the liar.
+fn taken(net: &mut Net, transfers: &[SignedTransfer], is_again: bool) -> Vec<SignedTransfer> {
+    let before = net.held[VICTIM.index()].len();
+    net.offer_as(LIAR, transfers, is_again);
+    net.run(600, |_| true);
+    let entries = net.held[VICTIM.index()][before..].iter().flat_map(|held| held.batch.entries());
+    entries.map(|entry| *entry.signed()).collect()
+}
+
+/// Has the liar send junk, which uses its allowance up, and then these. Returns how many of these are taken.
+fn taken_after_junk(net: &mut Net, transfers: &[SignedTransfer]) -> usize {
+    let taken = taken(net, &[&net.transfers_of(2, 1, 20_000..20_000 + MANY), transfers].concat(), false);
+    let count = transfers.iter().filter(|it| taken.contains(it)).count();
+    assert!(taken.len() - count < ALLOWED, "{}", taken.len());
+    count
 }
 
 #[test]
-fn b1496_a_strangers_signing_of_a_packed_transfer_takes_no_room_from_its_node() {
+fn a_strict_lane_takes_each_wallets_next_transfer_and_three_for_each_that_it_has_paid() {
     let mut net = Net::new(4);
-    let next = make_strict(&mut net, ValidatorId(1), |net, honest| {
-        net.offer(LIAR, &Vec::from_iter(honest.iter().map(|it| Wallet::dev(9).sign_for(it.transfer))));
-    });
-    let [ahead, junk] = [net.transfers(next + 1..next + 11), net.transfers_of(3, 1, 10..20)];
-    assert_eq!([room_for(&mut net, ValidatorId(2), &ahead), room_for(&mut net, LIAR, &junk)], [10, 0]);
+    make_strict(&mut net);
+    let [busy, new] = [net.transfers(400..2_000), net.transfers_of(3, 1, 0..10)];
+    // The lane was strict for the last four blocks, whose transfers drew on the same credit.
+    assert_eq!(taken_after_junk(&mut net, &[busy, new].concat()), (2 + 3 * 400 - 4 * 20) + 1);
 }
 
-/// The liar only repeats what another lane has, and should have no room by the end.
 #[test]
-fn known_b1498_copies_of_another_lanes_transfers_are_spread_again_and_earn_room() {
+fn a_wallet_whose_transfers_were_left_over_has_room_for_the_one_that_they_wait_for() {
     let mut net = Net::new(4);
-    net.offer(ValidatorId(1), &net.transfers_of(2, 1, 10..8_010));
-    for next in (0..400).step_by(20) {
-        let honest = net.transfers(next..next + 20);
-        net.carry(ValidatorId(2), &honest);
-        net.run(100, |_| true);
-        net.offer_as(LIAR, &honest, true);
-        net.run(100, |_| true);
-        net.finalize(&honest);
-    }
-    assert_eq!(net.holdings(VICTIM).len(), 8_000 + 2 * 400);
-    let junk = net.transfers_of(3, 1, 10..110);
-    assert_eq!([ValidatorId(1), LIAR].map(|from| room_for(&mut net, from, &junk)), [0, 100]);
+    make_strict(&mut net);
+    let first = net.transfers_of(2, 1, 0..1);
+    assert_eq!(taken_after_junk(&mut net, &first), 1);
 }
 
-/// Each order would empty the account, so at most one of them is paid.
 #[test]
-fn known_b1499_a_node_with_no_room_has_any_number_of_orders_packed() {
+fn b1496_a_strangers_signing_of_a_transfer_takes_nothing_of_its_wallets_credit() {
+    let mut net = Net::new(4);
+    make_strict(&mut net);
+    let honest = net.transfers(400..1_400);
+    let false_ones = Vec::from_iter(honest.iter().map(|it| Wallet::dev(9).sign_for(it.transfer)));
+    assert_eq!(taken_after_junk(&mut net, &[false_ones, honest.clone()].concat()), honest.len());
+    assert!(net.holdings(VICTIM).contains(&honest[999]));
+}
+
+#[test]
+fn b1498_a_node_has_few_copies_of_another_lanes_transfers_spread_again() {
+    let mut net = Net::new(16);
+    let honest = net.transfers(0..MANY);
+    net.post_parcels(ValidatorId(2), ValidatorId(1), &honest, false);
+    net.run(600, |_| true);
+    assert_eq!(net.holdings(VICTIM), honest);
+    let copies = taken(&mut net, &honest, true).len();
+    assert!((1..450).contains(&copies), "{copies}");
+}
+
+/// Each order would empty the account, so at most one of them is paid. The account has paid one transfer.
+#[test]
+fn b1499_orders_pass_a_strict_lane_only_within_their_wallets_credit() {
     let (mut net, wallet) = (Net::under(Rules::V9, 4), Wallet::dev(3));
     let choice = Choice { takes_orders: true, ..Choice::default() };
     let change = choice.transfer(net.chain.id(), wallet.address(), 0, 100, Slot(100)).unwrap();
     net.finalize(&[wallet.sign(change)]);
-    make_strict(&mut net, LIAR, |_, _| {});
-    let plain = net.transfers_of(3, 100, 1..101);
-    assert_eq!(room_for(&mut net, LIAR, &plain), 0);
-
+    make_strict(&mut net);
     let order = |it: &SignedTransfer| {
         let nonce = Serial::Order(it.transfer.nonce).nonce().unwrap();
-        wallet.sign(Transfer { nonce, amount: 700, ..it.transfer })
+        wallet.sign(Transfer { nonce, amount: 7_000, ..it.transfer })
     };
-    let orders = Vec::from_iter(plain.iter().map(order));
-    assert_eq!(orders.chunks(1).map(|one| room_for(&mut net, LIAR, one)).sum::<usize>(), 100);
+    let orders = Vec::from_iter(net.transfers_of(3, 100, 1..101).iter().map(order));
+    assert_eq!(taken_after_junk(&mut net, &orders), 2 + 3);
 }
 
 /// A voter does not complain of a batch that awaits its own checks (C4).

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tessel_lanes::{BatchId, Held, Input, Job, Lanes, Message, Mtu, Output, Parcel, View, packers};
-use tessel_ledger::{Draft, Entry, Pool, State};
+use tessel_ledger::{Draft, Entry, Pool, State, Ticket};
 use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
 
@@ -35,6 +35,7 @@ pub struct Net {
     pub stalled: Option<(ValidatorId, VecDeque<Job>)>,
     /// The widest that any has found.
     mtu: Mtu,
+    pub early: Vec<Ticket>,
 }
 
 impl Net {
@@ -47,11 +48,11 @@ impl Net {
         let parameters =
             Parameters { rules, blocks_per_slot: 20, slot_bytes: 8_000_000, ..fixture::PARAMETERS };
         let chain = Arc::new(Chain::new(fixture::genesis_with(validators, parameters)).unwrap());
-        let account = |wallet| Account { address: Wallet::dev(wallet).address(), balance: 1_000, nonce: 0 };
+        let account = |wallet| Account { address: Wallet::dev(wallet).address(), balance: 10_000, nonce: 0 };
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();
         let lanes = (0..validators).map(|number| Lanes::new([number as u8; 32])).collect();
         let held = vec![Vec::new(); validators.into()];
-        let (mail, unchecked, slow, late, stalled, mtu) = Default::default();
+        let (mail, unchecked, slow, late, stalled, mtu, early) = Default::default();
         let mut net = Self {
             chain,
             state,
@@ -65,6 +66,7 @@ impl Net {
             late,
             stalled,
             mtu,
+            early,
         };
         net.show();
         net.run(3_000, |_| true);
@@ -98,9 +100,14 @@ impl Net {
     }
 
     /// This node's clients send these, and its courier chooses the lane.
-    pub fn carry(&mut self, me: ValidatorId, transfers: &[SignedTransfer]) {
+    pub fn carry(&mut self, me: ValidatorId, transfers: &[SignedTransfer]) -> Pool {
         let mut pool = Pool::new(&self.chain, Pool::DEFAULT_LIMIT, self.state.clone(), Slot(0));
         transfers.iter().for_each(|it| pool.admit(it.verify(&self.chain).unwrap(), self.now).unwrap());
+        self.release(me, &mut pool);
+        pool
+    }
+
+    pub fn release(&mut self, me: ValidatorId, pool: &mut Pool) {
         self.handle(me, Input::Carry(pool.release(self.now)));
     }
 
@@ -139,9 +146,19 @@ impl Net {
     }
 
     pub fn offer_as(&mut self, from: ValidatorId, transfers: &[SignedTransfer], is_again: bool) {
+        self.post_parcels(from, self.packer(), transfers, is_again);
+    }
+
+    pub fn post_parcels(
+        &mut self,
+        from: ValidatorId,
+        to: ValidatorId,
+        transfers: &[SignedTransfer],
+        is_again: bool,
+    ) {
         for (serial, row) in (self.now.0 as u32 * 1_000..).zip(self.rows(transfers, 1_000)) {
             let parcel = Parcel { serial, bid: Some(1), is_again, entries: row.into() };
-            self.post(from, self.packer(), Message::Parcel(parcel));
+            self.post(from, to, Message::Parcel(parcel));
         }
     }
 
@@ -185,6 +202,7 @@ impl Net {
                     for id in report.held.iter().map(|held| held.id).chain(report.gone) {
                         self.unchecked.remove(&(me, id));
                     }
+                    self.early.extend(report.early);
                     self.held[me.index()].extend(report.held);
                 }
             }

@@ -72,6 +72,31 @@ impl Credits {
     }
 }
 
+/// How many nonces a wallet has paid in about the time that one takes from the pool to a final block. Unlike its
+/// credit, this follows the pace of the last second.
+pub(super) struct Stride {
+    /// Its account's nonce when so many blocks were final.
+    nonce: u64,
+    blocks: u32,
+    paid: f32,
+}
+
+impl Stride {
+    pub fn new(nonce: u64, blocks: u32) -> Self {
+        Self { nonce, blocks, paid: 0.0 }
+    }
+
+    /// That time is `flight` blocks.
+    pub fn at(&mut self, nonce: u64, blocks: u32, flight: f32) -> u64 {
+        if blocks > self.blocks {
+            let flights = (blocks - self.blocks) as f32 / flight;
+            let (kept, lately) = ((-flights).exp(), nonce.saturating_sub(self.nonce) as f32 / flights);
+            *self = Self { nonce, blocks, paid: kept * self.paid + (1.0 - kept) * lately };
+        }
+        self.paid as u64
+    }
+}
+
 impl Pool {
     /// Whether a transfer that is not held yet is within its sender's credit, and no rival has used that.
     pub fn is_earned(&self, sender: AccountNumber, gap: u64, transfer: &Transfer) -> bool {

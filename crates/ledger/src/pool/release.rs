@@ -1,18 +1,19 @@
 //! P2: when a client's transfer goes to the lanes, and when it goes again.
 //!
 //! Each goes once, best first. While the lanes are crowded, a node has only as many on their way as it lately had packed
-//! in half a second, so the rest wait here, where a higher fee can pass them. A transfer then also waits until the nonce before it
-//! is paid or on its way, since it would only take room from those that can run.
+//! in half a second, so the rest wait here, where a higher fee can pass them. If the nonce before one is at another node,
+//! it then goes only within twice its wallet's [`Stride`]. So no node runs far ahead of the others that have the same wallet.
 //!
-//! A transfer that was packed goes again only if blocks have left it out although it could run, or if its batch has
-//! expired and its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
+//! A transfer that was packed goes again once its batch has expired or a block with room has left it out, if it can run or
+//! its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, ValidatorId};
 
+use super::credit::Stride;
 use super::rank::{Means, Rank, SENDERS_PART, Sender};
 use super::{Entry, Key, Pool, is_numbered};
 use crate::Refusal;
@@ -27,8 +28,8 @@ const PACE_MS: u64 = 500;
 const WARY_MS: u64 = 4_000;
 /// A wallet's nonces go only as far ahead as the chain pays in this and a beat, which is what all lanes may hold (P5).
 const FLIGHT_MS: u64 = 1_000;
-/// How many nonces beyond its credit a wallet in trouble may have in the lanes.
-const LEAST_AHEAD: u64 = 32;
+/// However short its stride, a wallet's nonces may be so far ahead of its account's.
+const LEAST_AHEAD: u64 = 4;
 /// So many blocks may have been cut before a batch reached their leaders.
 const UNAWARE_BLOCKS: u32 = 3;
 
@@ -37,12 +38,18 @@ const UNAWARE_BLOCKS: u32 = 3;
 pub struct Ticket {
     key: Key,
     bid: Option<u64>,
+    is_rationed: bool,
 }
 
 impl Ticket {
     /// The fee that the pool believes. `None` if it does not expect the transfer to run.
     pub fn bid(&self) -> Option<u64> {
         self.bid
+    }
+
+    /// Its wallet has been found early, and this is within its credit. So an honest packer takes it now.
+    pub fn is_rationed(&self) -> bool {
+        self.is_rationed
     }
 }
 
@@ -80,6 +87,7 @@ pub(super) struct Release {
     carried: BTreeMap<Option<u64>, usize>,
     /// Each sender's first nonce that is neither paid nor on its way, unless that is its account's.
     fronts: HashMap<AccountNumber, u64>,
+    strides: HashMap<AccountNumber, Stride>,
     /// When tickets lately came back, and how many.
     pace: VecDeque<(Time, usize)>,
     is_crowded: bool,
@@ -87,15 +95,16 @@ pub(super) struct Release {
     /// Those that are not overdue yet, and then those whose batches have yet to expire. The oldest are first.
     packed: VecDeque<Packed>,
     expiring: VecDeque<Packed>,
-    /// Those that wait for their senders' accounts to change from these.
+    /// Those that wait for their senders' accounts to change from these, or with `None` only for the next block.
     parked: BTreeMap<Key, bool>,
-    parked_at: BTreeMap<AccountNumber, Means>,
+    parked_at: BTreeMap<AccountNumber, Option<Means>>,
+    /// A packer has found a transfer of these senders early. They keep within their credit while any of theirs is parked.
+    rationed: HashSet<AccountNumber>,
     /// How many blocks have become final, and the time of the last.
     blocks: u32,
     time: Time,
-    /// How many had when the last one came that had room for more, and the last that had none.
+    /// How many had when the last one came that had room for more.
     roomy_blocks: u32,
-    full_blocks: u32,
 }
 
 impl Release {
@@ -130,7 +139,21 @@ impl Release {
 
     fn park(&mut self, key: Key, is_again: bool, account: Means) {
         self.parked.insert(key, is_again);
-        self.parked_at.entry(key.sender).or_insert(account);
+        self.parked_at.entry(key.sender).or_insert(Some(account));
+    }
+
+    fn land(&mut self, bid: Option<u64>) {
+        if let Some(count) = self.carried.remove(&class(bid)).filter(|&count| count > 1) {
+            self.carried.insert(class(bid), count - 1);
+        }
+    }
+
+    /// Whether it would lie in a lane for long before the nonces that it waits for are paid.
+    fn is_beyond_stride(&mut self, key: Key, sender: &Sender, chain: &Chain) -> bool {
+        let (nonce, blocks) = (sender.account.nonce, self.blocks);
+        let stride = self.strides.entry(key.sender).or_insert(Stride::new(nonce, blocks));
+        let flight = 1.0 + FLIGHT_MS as f32 / chain.beat_duration().as_millis() as f32;
+        sender.account.is_beyond(key.nonce, LEAST_AHEAD.max(2 * stride.at(nonce, blocks, flight)))
     }
 }
 
@@ -138,11 +161,6 @@ impl Release {
 fn class(bid: Option<u64>) -> Option<u64> {
     let dropped = bid?.checked_ilog2().unwrap_or(0).saturating_sub(3);
     Some(bid? >> dropped << dropped)
-}
-
-/// Once some of a wallet's transfers have expired or had to wait, those that are so far ahead would only expire too.
-fn is_beyond_credit(key: Key, sender: &Sender) -> bool {
-    key.nonce > sender.earned_until.saturating_add(LEAST_AHEAD)
 }
 
 fn bid_of(rank: Rank) -> Option<u64> {
@@ -171,11 +189,10 @@ impl Pool {
             (false, true) => 2 * lately(),
             (false, false) => paid,
         };
-        let is_short = release.is_crowded || (is_wary && release.full_blocks + 2 > release.blocks);
         self.release_within(
             most.min(paid).clamp(LEAST_CARRIED, MOST_CARRIED),
             self.reach(),
-            is_short,
+            is_wary,
             usize::MAX,
         )
     }
@@ -192,8 +209,7 @@ impl Pool {
         self.release_within(usize::MAX, u64::MAX, false, count)
     }
 
-    /// While room `is_short`, none goes ahead of the nonce before it.
-    fn release_within(&mut self, most: usize, reach: u64, is_short: bool, count: usize) -> Vec<Released> {
+    fn release_within(&mut self, most: usize, reach: u64, is_wary: bool, count: usize) -> Vec<Released> {
         let (release, mut released) = (&mut self.release, Vec::new());
         while released.len() < count {
             let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
@@ -205,7 +221,7 @@ impl Pool {
             let next = match best {
                 Some(false) => None,
                 Some(true) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
-                None if is_short || !release.has_room(None, most) => None,
+                None if (is_wary && release.is_crowded) || !release.has_room(None, most) => None,
                 None => release.doubtful.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
             };
             let Some((key, is_again)) = next else { break };
@@ -213,11 +229,13 @@ impl Pool {
                 continue;
             };
             let front = release.fronts.entry(key.sender).or_default();
-            if is_numbered(key.nonce) {
-                // Nothing waits for it, and it waits for nothing.
-            } else if sender.account.is_beyond(key.nonce, reach) {
+            if sender.account.is_beyond(key.nonce, reach)
+                || (!entry.earned && release.rationed.contains(&{ key.sender }))
+            {
                 release.park(key, is_again, sender.account);
                 continue;
+            } else if is_numbered(key.nonce) {
+                // Nothing waits for it, and it waits for nothing.
             } else if key.nonce <= sender.account.nonce.max(*front) {
                 let next = key.nonce.saturating_add(1);
                 *front = next.max(*front);
@@ -225,15 +243,18 @@ impl Pool {
                 for key in Vec::from_iter(successors.map(|(&key, _)| key)) {
                     self.entries.get(&key).into_iter().for_each(|entry| release.wake(key, entry));
                 }
-            } else if is_short
-                || (!entry.runnable
-                    && is_beyond_credit(key, sender)
-                    && (is_again || release.parked_at.contains_key(&{ key.sender })))
+            } else if (is_wary
+                || (!entry.runnable && (is_again || release.parked_at.contains_key(&{ key.sender }))))
+                && release.is_beyond_stride(key, sender, &self.chain)
             {
                 release.park(key, is_again, sender.account);
                 continue;
             }
-            let ticket = Ticket { key, bid: bid_of(entry.rank) };
+            let ticket = Ticket {
+                key,
+                bid: bid_of(entry.rank),
+                is_rationed: release.rationed.contains(&{ key.sender }),
+            };
             *release.carried.entry(class(ticket.bid)).or_default() += 1;
             released.push(Released { ticket, signed: *entry.signed, is_again });
         }
@@ -246,10 +267,8 @@ impl Pool {
         release.crowded_at = (release.is_crowded || is_crowded).then_some(now).or(release.crowded_at);
         release.is_crowded = is_crowded;
         release.pace.extend((!tickets.is_empty()).then_some((now, tickets.len())));
-        for &(Ticket { key, bid }, packer) in tickets {
-            if let Some(count) = release.carried.remove(&class(bid)).filter(|&count| count > 1) {
-                release.carried.insert(class(bid), count - 1);
-            }
+        for &(Ticket { key, bid, .. }, packer) in tickets {
+            release.land(bid);
             if let Some((entry, sender)) = self.entries.get(&key).zip(self.senders.get(&{ key.sender })) {
                 let (blocks, time, nonce) = (release.blocks, release.time, sender.account.nonce);
                 release.packed.push_back(Packed {
@@ -261,6 +280,16 @@ impl Pool {
                     could_run: entry.runnable,
                 });
             }
+        }
+    }
+
+    /// A packer has no room for these yet. They go again once a block is final and they are within their wallets' credit.
+    pub fn on_early(&mut self, tickets: &[Ticket]) {
+        for &Ticket { key, bid, .. } in tickets {
+            self.release.land(bid);
+            self.release.parked.insert(key, false);
+            self.release.parked_at.insert(key.sender, None);
+            self.release.rationed.insert(key.sender);
         }
     }
 
@@ -286,29 +315,23 @@ impl Pool {
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
-        *if had_room { &mut release.roomy_blocks } else { &mut release.full_blocks } = release.blocks;
         let blocks = release.blocks;
+        release.roomy_blocks = if had_room { blocks } else { release.roomy_blocks };
 
-        let overdue =
-            std::iter::from_fn(|| release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)));
-        let overdue = Vec::from_iter(overdue.filter_map(|packed| Some((find(packed.key)?, packed))));
-        // Later nonces are in the lanes still, unless they went with the one that they wait for.
-        let mut missed = BTreeSet::new();
-        for &((entry, account), ref packed) in &overdue {
-            if entry.runnable && release.was_missed(packed, account) {
-                missed.insert(packed.packer);
-                blamed.extend(packed.could_run.then_some(packed.packer));
+        while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)) {
+            match find(packed.key) {
+                Some((entry, account)) if entry.runnable && release.was_missed(&packed, account) => {
+                    blamed.extend(packed.could_run.then_some(packed.packer));
+                    release.queue(packed.key, entry, true);
+                }
+                Some(_) => release.expiring.push_back(packed),
+                None => {}
             }
         }
-        for ((entry, account), packed) in overdue {
-            let goes_along = !release.is_crowded && missed.contains(&packed.packer);
-            match entry.runnable && (goes_along || release.was_missed(&packed, account)) {
-                true => release.queue(packed.key, entry, true),
-                false => release.expiring.push_back(packed),
-            }
-        }
-        while let Some(Packed { key, nonce, .. }) =
-            release.expiring.pop_front_if(|it| it.blocks + lifetime <= blocks)
+        // After a partition, each leader lacks some of the batches that a wallet's nonces are in.
+        let unaware = UNAWARE_BLOCKS.max(lifetime / 4);
+        while let Some(Packed { key, nonce, .. }) = (release.expiring)
+            .pop_front_if(|it| it.blocks + lifetime <= blocks || it.blocks + unaware < release.roomy_blocks)
         {
             match find(key) {
                 Some((entry, account)) if entry.runnable || account.nonce > nonce => {
@@ -328,9 +351,10 @@ impl Pool {
                 None => {}
             }
         }
+        release.rationed.retain(|sender| release.parked_at.contains_key(sender));
         for (number, then) in std::mem::take(&mut release.parked_at) {
             let account = senders.get(&number).map(|sender| sender.account);
-            if account == Some(then) {
+            if account.is_some() && account == then {
                 release.parked_at.insert(number, then);
                 continue;
             }
@@ -339,13 +363,14 @@ impl Pool {
             if let Some(account) =
                 account.filter(|_| release.parked.range(Key::all_of(number)).next().is_some())
             {
-                release.parked_at.insert(number, account);
+                release.parked_at.insert(number, Some(account));
             }
             for (key, is_again) in near {
                 match find(key) {
                     Some((entry, account))
                         if entry.runnable
-                            || (account.nonce > then.nonce && !is_beyond_credit(key, &senders[&number])) =>
+                            || (then.is_none_or(|it| account.nonce > it.nonce)
+                                && !release.is_beyond_stride(key, &senders[&number], &self.chain)) =>
                     {
                         release.queue(key, entry, is_again)
                     }
@@ -356,6 +381,7 @@ impl Pool {
         }
         if release.fronts.len() > 2 * senders.len() {
             release.fronts.retain(|sender, _| senders.contains_key(sender));
+            release.strides.retain(|sender, _| senders.contains_key(sender));
         }
         if release.due.len() > 2 * entries.len() {
             release.due.retain(|Reverse((_, key, _))| entries.contains_key(key));

@@ -76,7 +76,7 @@ fn id(signed: SignedTransfer) -> TransferId {
 #[test]
 fn orders_are_due_in_any_order_and_wait_for_no_nonce() {
     let mut node = node(Pool::DEFAULT_LIMIT);
-    node.submit(0, 1).unwrap();
+    node.submit(0, 5).unwrap();
     node.pool.on_packed(node.now, &[], true);
     for number in [9, 2, 7, 0, 1 << 40] {
         let signed = order(&node, number, 5, 1);

@@ -66,17 +66,52 @@ fn while_the_lanes_are_crowded_few_go_and_a_higher_fee_passes_those_that_wait() 
     assert_eq!(Vec::from_iter(node.pool.release(node.now).iter().map(|it| it.signed.transfer)), [dearer]);
 }
 
-#[test]
-fn while_the_lanes_are_crowded_a_transfer_waits_for_the_nonce_before_it() {
-    let mut node = Node::new(2, RICH_BALANCE);
-    node.submit(1, 0).unwrap();
-    pack(&mut node, false);
-    node.step();
+/// Has all that the pool releases packed in crowded lanes, and returns the nonces.
+fn nonces_in_a_crowd(node: &mut Node) -> Vec<u64> {
     node.pool.on_packed(node.now, &[], true);
-    node.submit(1, 2).unwrap();
-    assert!(pack(&mut node, true).is_empty());
-    node.submit(1, 1).unwrap();
-    assert_eq!(Vec::from_iter(pack(&mut node, true).iter().map(|it| it.signed.transfer.nonce)), [1, 2]);
+    let releases = std::iter::repeat_with(|| pack(node, true)).take_while(|it| !it.is_empty());
+    releases.flatten().map(|it| it.signed.transfer.nonce).collect()
+}
+
+#[test]
+fn while_the_lanes_are_crowded_a_transfer_far_ahead_waits_for_the_nonce_before_it() {
+    let mut node = after_paying([(100, 1), (0, 1)]);
+    submit_all(&mut node, 1, 105..107, 1);
+    assert!(nonces_in_a_crowd(&mut node).is_empty());
+    submit_all(&mut node, 1, 100..105, 1);
+    assert!(nonces_in_a_crowd(&mut node).into_iter().eq(100..107));
+}
+
+/// Another node has the even nonces. Each block pays 100, and a second and a beat are 1.25 blocks here.
+#[test]
+fn b1401_in_crowded_lanes_a_wallet_at_two_nodes_goes_ahead_in_step_with_what_it_pays() {
+    let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
+    (1..4_000).step_by(2).for_each(|nonce| node.submit(1, nonce).unwrap());
+    let mut sent = nonces_in_a_crowd(&mut node);
+    assert!(sent.is_empty());
+    for paid in (0..1_000).step_by(100) {
+        submit_all(&mut elsewhere, 1, paid..paid + 100, 1);
+        node.settle(&elsewhere.step().0);
+        node.pool.review_packed(node.now, false, LIFETIME);
+        sent.extend(nonces_in_a_crowd(&mut node));
+    }
+    let ahead = sent.iter().max().unwrap() - 1_000;
+    assert!((200..=250).contains(&ahead), "{ahead}");
+}
+
+#[test]
+fn what_a_packer_finds_early_goes_again_as_its_wallets_credit_grows() {
+    let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
+    submit_all(&mut node, 1, 0..100, 1);
+    let tickets = Vec::from_iter(node.pool.release(node.now).iter().map(|it| it.ticket));
+    node.pool.on_early(&tickets);
+    assert!(node.drain().is_empty());
+    pass_over(&mut node);
+    assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(0..1));
+    submit_all(&mut elsewhere, 1, 0..10, 1);
+    node.settle(&elsewhere.step().0);
+    node.pool.review_packed(node.now, true, LIFETIME);
+    assert!(node.drain().iter().map(|it| it.transfer.nonce).eq(10..=30));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Packers that draw nodes' parcels, and keep the transfers in them from the chain.
 
-use tessel_lanes::{Message as Lane, Welcome};
+use tessel_lanes::{Answer, Message as Lane, Welcome};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Output};
 
@@ -17,8 +17,8 @@ impl Tactic for Beckon {
                 let eager = Welcome { backlog_ms: Some(0), lag_ms: 0, ..*welcome };
                 instead(output, Message::Lane(Lane::Welcome(eager.into())))
             }
-            Some(Lane::Taken { packed, queued, .. }) => {
-                instead(output, Message::Lane(Lane::Taken { packed, queued, backlog_ms: 0 }))
+            Some(Lane::Taken { answer, serials, .. }) => {
+                instead(output, Message::Lane(Lane::Taken { answer, serials, backlog_ms: 0 }))
             }
             _ => Some(output),
         }
@@ -34,11 +34,12 @@ pub enum Keep {
 impl Tactic for Keep {
     fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
         if let Message::Lane(Lane::Parcel(parcel)) = message {
-            let (packed, queued) = match self {
-                Self::SayingPacked => (vec![parcel.serial], Vec::new()),
-                Self::SayingQueued => (Vec::new(), vec![parcel.serial]),
+            let answer = match self {
+                Self::SayingPacked => Answer::Packed,
+                Self::SayingQueued => Answer::Queued,
             };
-            hand.send(vec![from], Message::Lane(Lane::Taken { packed, queued, backlog_ms: 0 }));
+            let serials = vec![parcel.serial];
+            hand.send(vec![from], Message::Lane(Lane::Taken { answer, serials, backlog_ms: 0 }));
         }
     }
 

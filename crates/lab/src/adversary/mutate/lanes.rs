@@ -1,6 +1,6 @@
 //! Messages of the lanes, and outlines: real ones with fields changed, and batches of a lane of its own.
 
-use tessel_lanes::{BatchId, Label, Message as Lane, Parcel, Shard, Welcome};
+use tessel_lanes::{Answer, BatchId, Label, Message as Lane, Parcel, Shard, Welcome};
 use tessel_ledger::Entry;
 use tessel_network::shards::Body;
 use tessel_protocol::{Beat, Header, Height, Round, Wallet};
@@ -117,11 +117,11 @@ impl Inventor<'_> {
                     None => self.garbled(&parcel.entries),
                 };
             }
-            Lane::Taken { packed, queued, backlog_ms } => {
+            Lane::Taken { answer, serials, backlog_ms } => {
                 if self.dice.one_in(2) {
-                    std::mem::swap(packed, queued);
+                    *answer = if *answer == Answer::Packed { Answer::Queued } else { Answer::Packed };
                 }
-                packed.iter_mut().chain(queued).for_each(|serial| *serial = self.dice.near(*serial));
+                serials.iter_mut().for_each(|serial| *serial = self.dice.near(*serial));
                 *backlog_ms = self.short(*backlog_ms);
             }
             Lane::Named(names) => names.reverse(),
