@@ -55,10 +55,6 @@ export class Roster {
   #credit = 0;
   /** How many of the home's transfers are being probed. */
   #probes = 0;
-  /** How many transfers its homes have taken. */
-  #taken = 0;
-  /** Since when it has stayed with a late home because that held later transfers. */
-  #stayedMs: number | undefined;
 
   constructor(nodes: number) {
     this.#strikes = new Array<number>(nodes).fill(0);
@@ -75,22 +71,7 @@ export class Roster {
     if (node !== this.#home) return;
     this.#strikes[node]!++;
     this.#home = this.order()[1] ?? node;
-    [this.#probes, this.#stayedMs] = [0, undefined];
-  }
-
-  /** The first node that was called has taken a transfer. Returns its place among the home's, if that node is the home. */
-  took(node: number): number | undefined {
-    return node === this.#home ? ++this.#taken : undefined;
-  }
-
-  /**
-   * Whether to stay though the transfer of this place is late, since a new home would lack the nonces of later ones.
-   * A home that is late for longer than `mostMs` has lost its place.
-   */
-  stays(place: number | undefined, nowMs: number, mostMs: number): boolean {
-    if (place === undefined || place === this.#taken) return false;
-    if (this.#stayedMs === undefined || this.#stayedMs + 2 * mostMs <= nowMs) this.#stayedMs = nowMs;
-    return nowMs < this.#stayedMs + mostMs;
+    this.#probes = 0;
   }
 
   /**

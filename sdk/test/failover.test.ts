@@ -106,14 +106,3 @@ test("slow blocks do not keep bringing a client back to a dead node", () => {
   }
   assert.equal(homes.filter((home) => home === 1).length, 2);
 });
-
-test("a client stays with a late home that holds later transfers, but not for ever", () => {
-  const roster = new Roster(4);
-  const [first, last] = [roster.took(0), roster.took(0)];
-  assert.equal(roster.took(1), undefined);
-  assert.equal(roster.stays(last, 0, 7_000), false);
-  assert.deepEqual(
-    [0, 6_999, 7_000, 14_000].map((nowMs) => roster.stays(first, nowMs, 7_000)),
-    [true, true, false, true],
-  );
-});

@@ -6,8 +6,7 @@
 //!
 //! When the chain itself is slow, more calls only add load and scatter a wallet's nonces. So a home that has served a
 //! client well keeps its late transfers for a while, and only a few *probes* go elsewhere. If those are paid and nothing
-//! else is, the home was at fault. Nor does a client move at once while its home holds later transfers, since the new one
-//! would lack their nonces.
+//! else is, the home was at fault.
 
 use std::ops::RangeInclusive;
 
@@ -87,15 +86,11 @@ pub struct Roster {
     credit: u32,
     /// How many of the home's transfers are being probed.
     probes: u32,
-    /// How many transfers its homes have taken.
-    taken: u32,
-    /// Since when it has stayed with a late home because that held later transfers.
-    stayed: Option<Time>,
 }
 
 impl Roster {
     pub fn new(nodes: usize) -> Self {
-        Self { strikes: vec![0; nodes], home: 0, haste_ms: 0, credit: 0, probes: 0, taken: 0, stayed: None }
+        Self { strikes: vec![0; nodes], home: 0, haste_ms: 0, credit: 0, probes: 0 }
     }
 
     pub fn home(&self) -> usize {
@@ -114,20 +109,13 @@ impl Roster {
         nodes.min_by_key(|&node| (node != self.home, self.strikes[node]))
     }
 
-    /// Whether it may still stay. A home that is late for longer than the greatest patience has lost its place.
-    fn stays(&mut self, now: Time, patience: &Patience) -> bool {
-        let most_ms = patience.pending_ms * MAX_GROWTH;
-        self.stayed.take_if(|since| *since + 2 * most_ms <= now);
-        now < *self.stayed.get_or_insert(now) + most_ms
-    }
-
     /// Only the home is struck, so all the calls that one slow block delays count once. It always loses
     /// its place, or a node could keep it by serving one call in a hundred.
     fn let_down(&mut self, node: usize) {
         if node == self.home {
             self.strikes[node] = self.strikes[node].saturating_add(1);
             self.home = self.best(|other| other != node).unwrap_or(node);
-            (self.probes, self.stayed) = (0, None);
+            self.probes = 0;
         }
     }
 }
@@ -159,8 +147,6 @@ pub struct Failover {
     overdue: Time,
     wake: Time,
     lateness: Lateness,
-    /// Its place among those that homes have taken.
-    place: u32,
 }
 
 /// What a client has done about a transfer that is late at a trusted home.
@@ -185,7 +171,6 @@ impl Failover {
             overdue: now,
             wake: now + patience.silent_ms,
             lateness: Lateness::None,
-            place: 0,
         }
     }
 
@@ -213,12 +198,7 @@ impl Failover {
             _ if node != self.node => {}
             Heard::Pending if self.is_held && self.lateness == Lateness::Borne => {}
             Heard::Pending => {
-                let is_news = !std::mem::replace(&mut self.is_held, true);
-                self.holders += u32::from(is_news);
-                if is_news && self.is_at_home(roster) {
-                    roster.taken = roster.taken.wrapping_add(1);
-                    self.place = roster.taken;
-                }
+                self.holders += u32::from(!std::mem::replace(&mut self.is_held, true));
                 let whole = self.called + patience.pending_ms * self.growth();
                 (self.wake, self.overdue) = match self.holders {
                     1 => (whole - roster.haste_ms, whole),
@@ -277,10 +257,7 @@ impl Failover {
         patience: &Patience,
         roster: &mut Roster,
     ) -> Option<usize> {
-        let is_followed = self.is_at_home(roster) && self.place != roster.taken;
-        if self.lateness != (Lateness::Probed { home: self.node })
-            && !(is_followed && roster.stays(now, patience))
-        {
+        if self.lateness != (Lateness::Probed { home: self.node }) {
             roster.let_down(self.node);
         }
         if self.is_with_first_holder() {
@@ -435,28 +412,6 @@ mod tests {
         let (_, last_ms, home) = late_payments(u64::MAX);
         assert!(last_ms < 4_500 && home != 0, "{last_ms} ms, {home}");
         assert_ne!(late_payments(7_500).2, 0, "trust does not outlast the greatest patience");
-    }
-
-    #[test]
-    fn b1541_a_new_client_keeps_its_nonces_at_one_node_through_a_stall_but_not_for_ever() {
-        let (patience, mut roster) = (Patience::new(4_000, 4), Roster::new(4));
-        let (mut open, mut homes) = (Vec::<Failover>::new(), Vec::new());
-        for now in (0..12).map(|second| Time(1_000 * second)) {
-            for call in open.iter_mut().filter(|call| call.wake() <= now) {
-                let node = call.call_another(now, |_| true, &patience, &mut roster).unwrap();
-                call.hear(now, node, Heard::Pending, &patience, &mut roster);
-            }
-            let mut call = Failover::new(roster.home(), now, &patience);
-            call.hear(now, call.node(), Heard::Pending, &patience, &mut roster);
-            homes.push(call.node());
-            open.push(call);
-        }
-        assert_eq!(homes[..9], [0; 9]);
-        assert_ne!(homes[9], 0);
-        assert!(
-            open[..10].iter().all(|call| call.extra_calls() > 0),
-            "each late one goes to other nodes too"
-        );
     }
 
     #[test]
