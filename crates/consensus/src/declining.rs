@@ -39,7 +39,7 @@ impl Consensus {
         let declined = coming.clone().filter(|&turn| self.has_declined(turn)).count();
         let turn = coming.clone().find(|&turn| self.roster.leader(turn) == self.me && self.can_lead(turn));
         if let Some(turn) = turn
-            && (view.is_slow || self.is_far_from_a_quorum())
+            && view.is_slow
             && turn >= round + NOTICE_ROUNDS
             && declined < MOST_DECLINED
         {

@@ -61,13 +61,6 @@ impl Consensus {
             && self.hubs(round).len() == HUBS
     }
 
-    pub(crate) fn is_far_from_a_quorum(&self) -> bool {
-        let round = self.present.round;
-        let nearest = self.hubs(round).last().filter(|_| self.relies_on_hubs(round)).map(|&(ms, _)| u32::from(ms));
-        let extra = 60;
-        nearest.zip(self.hubs.quorum_ms).is_some_and(|(nearest, own)| u32::from(own) > nearest + extra)
-    }
-
     /// The lowest claims of different validators, lowest first.
     fn hubs(&self, round: Round) -> Vec<(u16, ValidatorId)> {
         let counts = |made: Round| made + HEARD_ROUNDS <= round && round <= made + CLAIMED_ROUNDS;
