@@ -18,7 +18,7 @@ A validator that is [slow](545-a-validator-that-knows-it-is-slow.md) declines a 
 | Not when four of the next eight turns are declined | If all eight are, nobody stands in |
 | Only four to seven rounds ahead | With up to eleven, many decided at once, each before it heard of the others. Seven in a row then declined, and the simulator's p99 rose from 0.83 to 1.25 s |
 
-**Far validators do not decline.** I let a validator do so if a quorum answers it 60 ms later than it answers the hubs. Among 60 simulated, on one seed, that took the p50 / p99 from 602 / 828 to 560 / 792 ms.
+**Far validators do not decline.** I let a validator do so if a quorum answers it 60 ms later than it answers the hubs (f2040e63). Among 60 simulated, on one seed, that took the p50 / p99 from 602 / 828 to 560 / 792 ms.
 But over a third of the turns are then declined for good, which would give a lying third about half of the rounds. Four percent is not worth that.
 
 The simulator could not judge the rule itself. At 1,000 a second with six of 60 ten times slower, the p99 was 1,003 ms without the first version and 1,054 with it.

@@ -149,6 +149,7 @@ and [the last verdict on each promise](runs/promises.md).
 [68-lanes-first.md](runs/reports/68-lanes-first.md), [69-lanes-second.md](runs/reports/69-lanes-second.md), [70-lanes-among-100.md](runs/reports/70-lanes-among-100.md),
 [71-lean-lanes-first.md](runs/reports/71-lean-lanes-first.md), [72-lean-lanes-second.md](runs/reports/72-lean-lanes-second.md), [73-slow-validators-decline.md](runs/reports/73-slow-validators-decline.md), [74-lanes-lose-a-region.md](runs/reports/74-lanes-lose-a-region.md),
 [75-slow-leaders-decline.md](runs/reports/75-slow-leaders-decline.md), [76-slow-leaders-lead.md](runs/reports/76-slow-leaders-lead.md), [77-sabotage-at-ten-thousand.md](runs/reports/77-sabotage-at-ten-thousand.md),
+[78-overload-and-a-region.md](runs/reports/78-overload-and-a-region.md), [79-overload-by-wallets.md](runs/reports/79-overload-by-wallets.md), [80-overload-with-no-second-node.md](runs/reports/80-overload-with-no-second-node.md), [81-sabotage-with-terms.md](runs/reports/81-sabotage-with-terms.md), [82-terms-lose-a-region.md](runs/reports/82-terms-lose-a-region.md),
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
 </details>
@@ -384,6 +385,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 |
 | [405](405-lean-lanes-among-1200.md) | Do lean lanes pay 30,000 a second among 1,200? | Yes, with a p99 of 3.7 s, where the skeleton needs 1.4. Slow leaders and the slowest hosts stand in the way | Yes |
 | [406](406-slow-leaders-decline.md) | Should a slow validator decline its turns? | Yes: no round was lost at the peak among 1,200, for six. A far one should not | Yes |
+| [407](407-terms-and-a-lost-region-among-1200.md) | Do the peak and terms hold on slower hosts? | No. An overload feeds itself, and saboteurs beat both designs. Terms bear a lost region well | Yes |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
@@ -1116,7 +1118,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
 | [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
 | [B1540](550-judging-wallets-and-not-nodes.md) | An overload of wallets that call many nodes is not all paid | Fixed |
-| [B1541](550-judging-wallets-and-not-nodes.md) | Among 1,200, busy wallets stay behind after a lost round | Open |
+| [B1541](407-terms-and-a-lost-region-among-1200.md) | Near the hosts' limit, an overload lowers what is paid | Open |
 | [B1542](550-judging-wallets-and-not-nodes.md) | Junk fills a lane until that turns strict | Open |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
@@ -1128,9 +1130,9 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1580](565-terms-as-built.md) | A dragging incumbent keeps some transfers waiting for 10 s | Open |
 | [B1581](565-terms-as-built.md) | Hostile lanes keep some transfers from an honest incumbent for 20 s | Open |
 | [B1582](565-terms-as-built.md) | A packer can still frame an incumbent | Open |
-| [B1590](570-attacks-on-terms-as-built.md) | A successor that sends no body gets opening after opening | Open |
-| [B1591](570-attacks-on-terms-as-built.md) | A successor's debts outlive its skipped opening | Open |
+| [B1590](570-attacks-on-terms-as-built.md) | A successor that sends no body gets opening after opening | Fixed |
+| [B1591](570-attacks-on-terms-as-built.md) | A successor's debts outlive its skipped opening | Fixed |
 | [B1592](570-attacks-on-terms-as-built.md) | Leaders that withheld their blocks made honest validators slow | Fixed |
-| [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Open |
-| [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Open |
+| [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Fixed |
+| [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Fixed |
 | [B1595](570-attacks-on-terms-as-built.md) | An incumbent can hold a wallet to one transfer at a time | Open |
