@@ -30,7 +30,7 @@ The first row's phase lasted 29 s and the others' 26. All three broke `NotLost` 
 ## A stall on one machine
 
 The simulator had not shown the collapse. Real processes do, in a minute: 25 validators on `world`, on 12 cores of a busy machine, at 18,000 a second. Ten are paused from 12 to 14 s.
-These are the transfers that were due from 19 s on, one column for each run.
+These are the transfers that were due from 19 s on, with a figure for each run.
 
 | | Paid, % | p99, s |
 |---|---|---|
