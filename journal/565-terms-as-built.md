@@ -70,6 +70,9 @@ a lost round is skipped up to the opening, and only full blocks excuse. None was
 | | | **Dragging by 1.15 s, while allies abstain** | **10.1** |
 | | | Dragging by 1.6 s or more, while allies vote | Ousted within 6 s |
 
+**The right-hand figures of the four rows on packers' batches are void,** and so are the left-hand ones if their colluders turned late. In a group with `from_s`, the first welcome has the lane's real key, so every shard
+that the tactic signs anew is dropped, and nothing is named. The test had that fault, and the runs were not checked for it or repeated. Among ten validators, the mended test shows that a term outlasts the second and the third.
+
 The 3.3 and the 3.4 are with clients that never leave an honest node, which are about 0.5 s better off. `sabotage` itself is unchanged, since many tests rest on it. The worse tactics are `batches` and `tenure`, under `snare`.
 
 ## What went wrong on the way
@@ -81,12 +84,26 @@ The 3.3 and the 3.4 are with clients that never leave an honest node, which are 
 - The lab's dragger lost its term by a bug of its own, if it was also a round's drawn leader. The tables are from before that was mended, so an ousting in them may be due to it. `tests/terms.rs` shows the oustings since.
 - A scenario that names its rules has epochs of five slots, unless it sets `epoch_slots`. Each handover ends a term.
 
+## What a second reading found
+
+Each has a test in `lab/tests/terms.rs`, among ten validators, which failed before.
+
+| Fault | Mend | Before | After |
+|---|---|---|---|
+| B1594: names had no allowance, and **were heeded under every version of the rules** | A peer's names start 1 + 512 / *n* fetches a second. Before version 10, `Named` and `Rival` are ignored | Three liars drew 1,836,384 requests from the incumbent, and 61,512 from one leader under version 9 | Under 49,000, and none |
+| B1590: a successor that lost its opening was complained of, so no drawn leader led, and the next opening was its own again | Nobody complains in an opening | Nothing final for 25.2 s | 5.6 s between blocks |
+| B1591: its debts outlived the skip | They are kept by the term and by when it was entered | | No test of its own, since B1590 was the known way to it |
+| B1593: an early name spent the incumbent's tries | A name restarts a fetch that has spent over half of them, and renews its place | Ousted | The term goes on |
+
+Only a name that starts a fetch is charged. Honest validators name the same batches, so their allowances add up: 800 fetches a second among 1,200. That was not run at such a size.
+Restarting only a fetch with no tries left would let a packer time its name so that one try remained.
+
 ## Where terms are worse, or open
 
 - **B1580: a dragging incumbent** holds everyone at a median of 3 s for up to 256 s, and one transfer in a hundred for 10 s. One liar among 40 can hold them at 1.8 s. With a leader in each round it only costs its own.
 - **B1581: long waits under an honest incumbent.** At 10,000 a second and on shared hosts, hostile packers and nodes kept some transfers out of blocks for 15 to 20 s, while blocks came promptly. The cause is not known.
 - **B1582: packers can still frame an incumbent,** by reading: with another lane key for it, with more versions or numbers than it can fetch or cite, or with a balance that is spent by an order and then restored.
-  Any validator can also name batches to it, which it then checks beyond their lane's quota.
+  Any validator can also name batches to it, within an allowance, which it then checks beyond their lane's quota.
 - A killed, flooded or far leader costs more, as the table shows. Nobody resigns for being far: colluders' false claims would make the honest resign.
 - An incumbent resigns if it finds itself slow, so whatever lets liars make it seem slow ends honest terms too.
 - On shared hosts an honest term ended once, when colluders who had been the hubs fell silent.

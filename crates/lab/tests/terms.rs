@@ -79,8 +79,14 @@ fn is_made_up(message: &Lane) -> bool {
 fn packers_that_show_the_incumbent_no_batches_or_others_do_not_end_its_term() {
     for (seed, batches) in [(1, "voters"), (2, "rival_to_leaders")] {
         let tactics = json!({"rush": "skips", "batches": batches, "tenure": {"backed": "all"}});
-        let (incumbent, seen) = proposers(seed, |_, others| colluding(&others, tactics.clone()));
+        let (mut wants, mut rivals) = (0, 0);
+        let hears = |message: &Lane| {
+            wants += usize::from(matches!(message, Lane::Want { .. }));
+            rivals += usize::from(matches!(message, Lane::Rival(_)));
+        };
+        let (incumbent, seen) = watch(seed, |_, others| packing(&others, tactics.clone()), hears);
         assert_eq!(seen, [incumbent], "{batches}");
+        assert!(if batches == "voters" { wants } else { rivals } > 0, "{batches}: the attack did not bite");
     }
 }
 
