@@ -106,6 +106,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests and bounds that changed with twenty beats](changed-tests/twenty-beats.md)
 - [Two checks of the black box that blamed nodes that were right](changed-tests/two-stale-checks.md)
 - [Tests that changed with upgrades](changed-tests/upgrades.md)
+- [A test of terms that showed nothing](changed-tests/terms.md)
 - [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md)
 - [Two tests of starved hosts that rested on one seed](changed-tests/starved-by-luck.md)
 - [Tests that failed after slow validators, wider shards and terms](changed-tests/after-slow-validators.md)
