@@ -98,6 +98,22 @@ Each has a test in `lab/tests/terms.rs`, among ten validators, which failed befo
 Only a name that starts a fetch is charged. Honest validators name the same batches, so their allowances add up: 800 fetches a second among 1,200. That was not run at such a size.
 Restarting only a fetch with no tries left would let a packer time its name so that one try remained.
 
+### A patience that grows
+
+Among 1,200 real processes under `sabotage`, honest blocks were final 2.8 s after their cut, and honest incumbents were ousted after 2 to 7 blocks. So, like 425's T3, a serving incumbent that is skipped within eight slots
+adds a second to the patience, up to three. A second fades in 128. The cap of 6 s stays, and a handover forgets it all. The constants are a first guess. **It has not run among 1,200.**
+
+The p99 in seconds, among 16 simulated validators of which five lie, at 20 a second:
+
+| | Version 9 | A fixed patience | A growing one |
+|---|---|---|---|
+| `sabotage`, every link 180 ms later, seeds 1 to 3 | 12.2, 23.7, 16.1 | 14.1, 15.1, 14.2 | 14.2, 11.5, 5.6 |
+| `sabotage`, processors 16 times slower, seeds 1 to 3 | 15.3, 22.9, 25.4 | 8.7, 26.2, 3.4 | The same |
+| `sabotage` alone, seeds 1 to 6 | Not run | 3.0 to 10.0 | The same |
+
+The test is the first row's third seed. Promise 5 broke in three of those runs of version 9, and in the 26.2 s with either patience. Why was not looked into.
+**The price was not measured:** a colluder whose term is short lets the next one drag for a second more, which makes B1580 worse. The tables further up are from before this.
+
 ## Where terms are worse, or open
 
 - **B1580: a dragging incumbent** holds everyone at a median of 3 s for up to 256 s, and one transfer in a hundred for 10 s. One liar among 40 can hold them at 1.8 s. With a leader in each round it only costs its own.

@@ -146,7 +146,9 @@ ProposedAt(s, view) ==
     ELSE Min(ProposedBy(s, view), Max(Max(Since(s.seen_at, Hop(s)), s.entered), NextBeat(s, view)))
 
 (* L18. How long an incumbent may take.                                     *)
-Patience(s) == Min(Max(12 * s.hop, Scaled(2560 + N)) + Strain(s), Scaled(6000)) + 2 * BeatLength
+Fading      == 128
+Unrest(s)   == Since(s.calm_at, s.now) \div Fading
+Patience(s) == Min(Max(12 * s.hop, Scaled(2560 + N)) + Strain(s) + Unrest(s), Scaled(6000)) + 2 * BeatLength
 
 (* Lean timers wait for the parent to be held, but only so long.            *)
 DrawnEnd(s, view) ==

@@ -17,7 +17,12 @@ const LEAST_PATIENCE_MS: u64 = 2_560;
 const PATIENT_BEATS: u32 = 2;
 /// On links that are neither quick nor slow, it takes so many hops.
 const PATIENT_HOPS: u32 = 12;
-/// Slower links, and strain, add no more than this.
+/// A term that is lost within so many slots adds this to the patience, which then fades by a millisecond in so many.
+const SHORT_SLOTS: u32 = 8;
+const UNREST: Interval = Interval::from_millis(1_000);
+const FADING: u32 = 128;
+const MOST_UNRESTS: u32 = 3;
+/// Slower links, strain and unrest add no more than this.
 const MOST_PATIENCE: Interval = Interval::from_millis(6_000);
 /// An incumbent could prolong its period by dating its blocks early.
 const BACKDATED_SLOTS: u32 = 2;
@@ -27,6 +32,8 @@ pub(crate) struct Complaint {
     /// The last term that it has seen in office, and since when.
     term: Option<(Term, Time)>,
     stands: bool,
+    /// When the unrest will have faded.
+    calm_at: Time,
     /// The round before the opening, if the incumbent has lost one before that.
     vacant_until: Round,
     /// The round that it last voted to skip for this, and when to repeat that.
@@ -40,8 +47,12 @@ impl Consensus {
     pub fn patience(&self) -> Duration {
         let least = Interval::from_millis(LEAST_PATIENCE_MS + self.chain.size() as u64);
         let [least, most] = [least, MOST_PATIENCE].map(|it| self.chain.duration_of(it));
-        let links = (PATIENT_HOPS * self.answered_hop()).max(least) + self.strain();
+        let links = (PATIENT_HOPS * self.answered_hop()).max(least) + self.strain() + self.unrest();
         links.min(most) + PATIENT_BEATS * self.chain.beat_duration()
+    }
+
+    fn unrest(&self) -> Duration {
+        Duration::from_millis(self.complaint.calm_at.0.saturating_sub(self.now.0) / u64::from(FADING))
     }
 
     /// The present term, and when this validator entered it. A successor that gets a second opening begins afresh.
@@ -73,6 +84,15 @@ impl Consensus {
         if self.incumbent_goes_on() && !self.links_are_slow() {
             (self.complaint.vacant_until, self.complaint.stands) =
                 (self.present.round.next_opening() - 1, true);
+            if self
+                .complaint
+                .term
+                .is_some_and(|(_, since)| self.now < since + SHORT_SLOTS * self.chain.slot_duration())
+            {
+                let step = FADING * self.chain.duration_of(UNREST);
+                self.complaint.calm_at =
+                    (self.complaint.calm_at.max(self.now) + step).min(self.now + MOST_UNRESTS * step);
+            }
         }
         self.complaint.term = None;
     }

@@ -160,3 +160,26 @@ fn b1593_a_packer_that_names_its_batch_early_does_not_end_a_term() {
     assert_eq!(seen, [incumbent]);
     assert!(asked > 0, "the attack did not bite");
 }
+
+#[test]
+fn honest_incumbents_that_need_longer_get_more_patience() {
+    let story = json!({"validators": 16, "duration_s": 120, "drain_s": 30, "network": "world", "rules": 10,
+        "epoch_slots": 1000, "load": {"per_second": 20, "wallets": 1000, "traffic": "scattered"},
+        "faults": [{"at_s": 0, "do": "delay", "one_way_ms": 180}],
+        "byzantine": [{"validators": [1, 4, 7, 10, 13], "behaviour": "sabotage"}]});
+    let scenario: Scenario = serde_json::from_value(story).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let (mut seen, mut simulation) = (Vec::new(), Simulation::new(&scenario, 3, &funds, None).unwrap());
+    simulation.listen(|_, by, output| {
+        if let Output::Event(Event::Seen { proposer, checkpoint, .. }) = output
+            && by == ValidatorId(0)
+            && checkpoint.round.0 >= 25
+        {
+            seen.push(*proposer);
+        }
+    });
+    simulation.run_until(scenario.end_ms());
+    assert_eq!(simulation.finish().unwrap().check().violations, []);
+    seen.dedup();
+    assert_eq!(seen.len(), 1, "the second incumbent was ousted too: {seen:?}");
+}
