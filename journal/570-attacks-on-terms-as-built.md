@@ -23,7 +23,7 @@ No block was justified, so the next opening has the same term, and the same liar
 | Version 10, two transfers a second | 11.1 s, and twelve openings |
 
 The rules need no liar for this, only an opening that is not justified within the patience. That case was not run.
-*Mend:* nobody complains in an opening, whose own deadline is enough. `known_b1590` in `crates/lab/tests/terms.rs` shows the fault.
+*Mend:* nobody complains in an opening, whose own deadline is enough. `b1590` in `crates/lab/tests/terms.rs` tests that.
 
 ### B1591: a debt outlives the skip
 
