@@ -110,6 +110,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed with the timers of entry 385](changed-tests/wasted-hops.md)
 - [Two tests of starved hosts that rested on one seed](changed-tests/starved-by-luck.md)
 - [Tests that failed after slow validators, wider shards and terms](changed-tests/after-slow-validators.md)
+- [Tests that changed when lanes came to judge wallets](changed-tests/judging-wallets.md)
 - [Tests changed with B1058 and B1066](changed-tests/what-the-search-missed.md)
 - [Tests that changed when lanes became the only path](changed-tests/one-path.md)
 - [Three tests that second readers found narrower](changed-tests/widened-again.md)
