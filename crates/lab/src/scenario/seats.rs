@@ -53,6 +53,12 @@ impl Scenario {
         self.is_founded_with_seats() || self.votes_for_seats()
     }
 
+    /// Also on a chain with no seats to take, once a `change` has given it epochs: a convicted validator then leaves.
+    pub fn can_lose_members(&self) -> bool {
+        let brings_epochs = |it: &Fault| matches!(it.action, Action::Change(to) if to.epoch_slots > Some(0));
+        self.has_seats() || (self.parameters().rules >= Rules::V6 && self.faults.iter().any(brings_epochs))
+    }
+
     fn votes_for_seats(&self) -> bool {
         self.faults.iter().any(|it| matches!(it.action, Action::Change(to) if to.rules >= Some(Rules::V6)))
     }

@@ -161,7 +161,7 @@ pub struct Founding {
 }
 
 impl Founding {
-    /// Names change the id, and so the leaders that each seed draws. Only a chain with seats needs them.
+    /// Names change the id, and so the leaders that each seed draws. Only a chain whose members can change needs them.
     pub fn chain(self, is_named: bool) -> Result<Chain> {
         let Self { seed, validators, start, slot_ms, parameters, supply, state } = self;
         let founders = || (0..=u16::MAX).take(validators).map(ValidatorId);
