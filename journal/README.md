@@ -1138,3 +1138,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Fixed |
 | [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Fixed |
 | [B1595](570-attacks-on-terms-as-built.md) | An incumbent can hold a wallet to one transfer at a time | Open |
+| [B1600](changed-tests/after-slow-validators.md) | The simulator's nameless validators all stopped when one was ejected | Fixed |

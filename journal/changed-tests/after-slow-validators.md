@@ -7,6 +7,12 @@ The whole suite was run at a4eaa37b. These changes have had no second reader.
 | `known_b59_transfers_wait_for_over_15_slots…` | It showed an open bug on seed 1, where the overload now breaks only `not_lost`. Of seeds 1 to 8, five broke `inclusion` shortly before that commit | It looks at those eight, and fails if none shows the bug. The scenario is the same |
 | The SDK's `a queue goes on across handovers…` | Its stand-in for a chain lacked `atGenesis`, which a receipt now needs to find a kept checkpoint | The stand-in has it. The assertions are the same |
 | `the_next_releases_still_fit_the_source` | The made-up next release quoted version 9 as the newest rules | It quotes 10, and has 11 |
+| `cargo xtask planted` | The quote for L14's declining began with `&&`, so the planted source did not compile | It is a whole expression, and the same bug |
+| `random_scenarios_hold_with_changes` | B1600, on seed 22 | The test is unchanged, and the simulator is mended |
+
+**B1600. Every simulated node stopped at an ejection, with `a quorum has closed epoch 1 on terms that its rules do not allow`.** The first guess was a fault in the product, since an honest leader had made those terms and all had voted for them.
+But the simulator left its validators nameless unless the scenario had seats, and terms that change the set need distinct names. A `change` that brings epochs lets a convicted validator be ejected with no seats. A real genesis with a repeated name is refused.
+Such scenarios now have names, so their seeds draw other leaders. `b1600_…` in `lab/tests/epochs.rs` causes the ejection by design, and its scenario stopped every node before.
 
 ## The length of a lane's messages
 

@@ -220,6 +220,15 @@ fn random_scenarios_hold_with_changes() {
     );
 }
 
+#[test]
+fn b1600_a_chain_that_votes_itself_epochs_ejects_a_double_signer() {
+    let mut story =
+        story(6, 30.0, json!([{"at_s": 1, "do": "change", "epoch_slots": 3, "deadline_slots": 0}]));
+    (story["rules"], story["epoch_slots"]) = (Value::Null, json!(0));
+    story["byzantine"] = json!([{"validators": [3], "behaviour": "equivocate"}]);
+    assert_eq!(play(&story, 1, &[]).epochs.last().unwrap().members.len(), 5);
+}
+
 /// Five sixths of seven are six.
 #[test]
 fn a_change_waits_for_five_sixths_or_else_for_its_deadline() {
