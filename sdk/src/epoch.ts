@@ -43,7 +43,7 @@ export function firstEpoch(genesis: Genesis, id: string): Epoch {
     [rules, slot_bytes, epoch_slots, deposit, seats].every((field) => (field == null) === (version === 3)),
     "a genesis of version 4 has rules, slot_bytes, epoch_slots, deposit and seats, and one of 3 has none",
   );
-  ensure(version === 3 || (rules! >= 4 && rules! <= 9), "only versions 4 to 9 of the rules are known");
+  ensure(version === 3 || (rules! >= 4 && rules! <= 10), "only versions 4 to 10 of the rules are known");
   const parameters = {
     rules: rules ?? 3,
     blocks_per_slot,

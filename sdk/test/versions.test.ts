@@ -49,7 +49,7 @@ test("a genesis has the fields of its version, within their limits, and asks for
   const bad = [
     { version: 3 },
     { seats: undefined },
-    { rules: 10 },
+    { rules: 11 },
     { blocks_per_slot: 41 },
     { slot_bytes: 39_999 },
     { slot_bytes: 80_000_001 },
