@@ -11,6 +11,7 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 - [The signing record](07-signing-record.md): it survives torn writes, and is given up when in doubt.
 - [The keep vote](84-the-keep-vote.md): one more vote in each round, so that lost disks cause no conflicting votes.
 - [Waiting for witnesses](330-waiting-for-witnesses.md): after a wide reboot, confirmed payments outrank availability.
+- [A remote signer](465-a-signer-that-trusts-no-node.md): it trusts neither of its nodes, so a standby is safe.
 
 **Speed**
 
@@ -18,9 +19,10 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 - [Timers](55-timers.md): one deadline, which a Byzantine third cannot steer far.
 - [Where the time goes](400-where-the-time-goes.md): 1,200 validators were waiting for one leader.
 - [Lanes](401-lanes.md): transfers leave the rounds, and a leader only cites batches.
-- [A transfer in 75 bytes](04-body-format.md): account numbers and short integers.
+- [Defending the lanes](404-defending-the-lanes.md): what lying packers can do, and why a leader can still send a whole body.
+- [Slow leaders decline](406-slow-leaders-decline.md): among 1,200, the slowest machines set the p99.
+- [Terms](565-terms-as-built.md): one leader for as long as it is prompt. They were built and measured, and are not the default.
 - [Our own check of signatures](141-signatures-in-eight-lanes.md): 2.5 µs each, where the library takes 18.
-- [The state](157-a-state-in-wide-nodes.md): wide immutable nodes, at 70 bytes an account.
 
 **Data**
 
@@ -32,7 +34,7 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 
 - [Handovers](111-verifying-handovers.md): a receipt still verifies after its validators have left.
 - [Changing a running chain](145-changes-without-a-registry.md): one block carries five sixths' approvals.
-- [Deposits](190-deposits-as-transfers.md): they lie in ordinary accounts that have no key.
+- [One path for transfers](508-one-path.md): the old path is gone, and a chain still upgrades node by node.
 - [Spent forks](345-spent-forks.md): for how long former validators can halt the chain.
 
 **Knowing that it is right**
@@ -41,6 +43,7 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 - [The code and the spec as one function](62-one-function.md): so that a missing vote fails too.
 - [What the audits found](46-audits.md): and why the tests had missed it.
 
+[Entry 407](407-terms-and-a-lost-region-among-1200.md#what-stands-in-the-way) says what stands between Tessel and its target.
 The rest is listed [by subject](subjects.md), and below: [runs](#runs), [all decisions](#decisions), [bugs](#bugs) and [changed tests](#changed-tests).
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 
@@ -157,6 +160,8 @@ and [the last verdict on each promise](runs/promises.md).
 </details>
 
 ## Decisions
+
+A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -278,14 +283,14 @@ and [the last verdict on each promise](runs/promises.md).
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 | [119](119-deputies.md) | How are dead leaders kept from costing a round? | By each validator's own pings. With hubs, a third down waits 1.5 s for 2.4 | Deputies |
 | [120](120-hubs.md) | Who should collect the votes? | The two recent leaders nearest to a quorum, and one drawn: 0.86 s for 0.98 | Hubs |
-| [121](121-taking-the-body-out-of-the-round.md) | What would carry 10,000 a second within one? | On paper, spreading a draft while its parent is voted on | Built in 170 |
-| [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
+| [121](121-taking-the-body-out-of-the-round.md) | What would carry 10,000 a second within one? | On paper, spreading a draft while its parent is voted on | No. [Lanes](508-one-path.md) replaced that path |
+| [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | Twenty blocks do. A new chain's slot now holds 32 MB |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [129](129-a-rig-and-a-cost-model.md) | Can one machine predict a run among 1,200? | A rig times each role. With costs from a real run, the simulator is still a quarter short at the p99 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | A round takes 283 ms and 43 µs for each transfer, mostly in shards and execution | The figures are of 1d7c27c1 |
-| [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | A p99 of 0.99 s at 3,000 a second, and 1.58 s at 10,000. 20,000 is over capacity | Yes. Every target for the wait is missed |
-| [133](133-forwarding-by-timetable.md) | Which leaders should get a transfer, and when? | The first in reach by its round trip, and the next as a spare. Half the cost, and the same wait | Yes |
-| [134](134-lost-datagrams-of-transfers.md) | What mends a lost datagram, if none is acknowledged? | The leader asks for a skipped number | Yes |
+| [131](131-the-figures-among-1200.md) | What is the wait among 1,200 now? | A p99 of 0.99 s at 3,000 a second, and 1.58 s at 10,000. 20,000 is over capacity | As a record of the time before lanes |
+| [133](133-forwarding-by-timetable.md) | Which leaders should get a transfer, and when? | The first in reach by its round trip, and the next as a spare. Half the cost, and the same wait | No. [Lanes](508-one-path.md) replaced that path |
+| [134](134-lost-datagrams-of-transfers.md) | What mends a lost datagram, if none is acknowledged? | The leader asks for a skipped number | No. [Lanes](508-one-path.md) replaced that path |
 | [135](135-the-pool-on-the-core-thread.md) | What does the pool cost the core thread? | Little, once blocks are filled ahead. A full pool still takes 100 ms a step | Yes |
 | [136](136-payrolls-and-overload.md) | Who waits when blocks are full? | A payroll lets others pass. Overload among four misses its aims | Yes |
 | [137](137-dealing-shards.md) | Who relays a body, and how fast? | The quorum nearest to the leader, with two thirds of the shards, and at once up to 700 kB | Yes |
@@ -299,7 +304,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
 | [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | Built otherwise, in [190](190-deposits-as-transfers.md) |
-| [149](149-keeping-each-accounts-transfers.md) | How does a node find and prove an account's transfers? | A second index, an outline of each block, and all balances now and then | Yes. An old balance costs time in proportion to the accounts |
+| [149](149-keeping-each-accounts-transfers.md) | How does a node find and prove an account's transfers? | A second index, an outline of each block, and all balances now and then | Yes, but [435](435-an-old-balance-from-one-range.md) replaced the old balances |
 | [150](150-a-statement-that-adds-up.md) | What can a node hide from a statement? | Only incoming transfers of 0, an account as a whole, and the latest blocks | Yes |
 | [151](151-paying-a-file-once.md) | How are 50,000 rows paid once each, and quickly? | By the journal of `send --id` in batches, and passes that each start from a proof | Yes |
 | [153](153-the-sdks-speed.md) | How does the SDK keep up with five blocks a second? | blst in batches, threads for a genesis, and work in slices | About 25 times as fast on empty blocks |
@@ -321,9 +326,9 @@ and [the last verdict on each promise](runs/promises.md).
 | [180](180-returning-by-balances.md) | Where does a return's time go? | Into bodies, or into addresses that the validator has. It now fetches balances | The last of 300 votes after 18 s, for 43 |
 | [181](181-presuming.md) | Must a needed validator check every header before it votes? | No, only before it reports, or after a reboot | Yes |
 | [182](182-a-third-that-limps.md) | What does a third cost that is lossy, stalls, is upgraded or is remote? | Remote leaders cost most. Letting them decline gave colluders nearly every block, and was taken out | The target of 2 s is missed in half the cases |
-| [170](170-a-body-in-parts.md) | Can a body travel before its header? | In parts that are only transport, which voters execute as they come | A fifth off the p99 among 16. No gain among 1,200 on starved hosts |
-| [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | Yes |
-| [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | Yes |
+| [170](170-a-body-in-parts.md) | Can a body travel before its header? | In parts that are only transport, which voters execute as they come | No. [Lanes](508-one-path.md) replaced that path |
+| [175](175-busy-wallets-on-lossy-links.md) | Why does a busy wallet miss five blocks? | Lost datagrams, which an echo mends, and leaders that are short of processor time | No. [Lanes](508-one-path.md) replaced that path |
+| [176](176-how-much-of-a-backlog-a-leader-is-sent.md) | How much of a backlog is a leader sent? | Each node's part of what was lately paid. Overload still misses its aims | No. [Lanes](508-one-path.md) replaced that path |
 | [185](185-upkeep-in-lockstep.md) | What makes a few bad seconds in a run? | Probably upkeep, which each node now does at its own moment | Not measured |
 | [186](186-a-hundred-million-accounts.md) | Can a node start with 100 million accounts, or join them? | Batches on all cores, and snapshots that are kept for longer | A start in 8.4 to 12 s, and a follower in 318 s |
 | [187](187-waiting-for-memory.md) | What does a transfer cost a node? | Overlap the waits for memory | 22 µs at 40,000 a second. Two targets were missed |
@@ -384,7 +389,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [400](400-where-the-time-goes.md) | Why do 1,200 validators pay only 12,000 transfers a second? | They wait for one leader. The same hosts allow 30,000 within 0.98 s | Yes |
 | [401](401-lanes.md) | How do transfers leave the rounds? | In 16 lanes of signed batches, relayed by region. A leader cites them, and the header still names a body | Yes |
 | [402](402-lanes-among-1200.md) | What do lanes pay among 1,200 real validators? | 14,000 to 18,500 a second on slow hosts, where the skeleton pays 30,000. A block costs five times the skeleton's | Yes |
-| [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 |
+| [404](404-defending-the-lanes.md) | How are lanes kept quick while a third lie? | Voters' complaints have bodies pushed, a node believes a packer once it holds the batch, and room goes by what was paid. The worst p99 fell from 17 s to 4 | Yes |
 | [405](405-lean-lanes-among-1200.md) | Do lean lanes pay 30,000 a second among 1,200? | Yes, with a p99 of 3.7 s, where the skeleton needs 1.4. Slow leaders and the slowest hosts stand in the way | Yes |
 | [406](406-slow-leaders-decline.md) | Should a slow validator decline its turns? | Yes: no round was lost at the peak among 1,200, for six. A far one should not | Yes |
 | [407](407-terms-and-a-lost-region-among-1200.md) | Do the peak and terms hold on slower hosts? | No. An overload feeds itself, and saboteurs beat both designs. Terms bear a lost region well | Yes |
@@ -395,8 +400,8 @@ and [the last verdict on each promise](runs/promises.md).
 | [421](421-building-settings.md) | Where do settings live, and what do they cost? | In a sparse table beside the tree. Plain transfers cost half as much again if every account has settings | Yes |
 | [422](422-carrying-and-answering-orders.md) | What does a repeat of an order hear, and how is that checked? | The first receipt if its terms agree, by two firms and a thief in the lab | Yes |
 | [423](423-a-new-chains-rules.md) | How does a new chain get rules that earlier verifiers refuse in a genesis? | By a handover that its founders approve from the start | Yes |
-| [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No node runs it yet |
-| [426](426-attacks-on-terms.md) | Where do the rules of terms fail? | Not in safety. Ten holes are mended, mostly where they meet the lanes, and six are open | No node runs it yet |
+| [425](425-terms.md) | How can one leader stay for as long as it is prompt? | Until enough validators complain. This is specified and model-checked | No. [565](565-terms-as-built.md) has the terms that were built |
+| [426](426-attacks-on-terms.md) | Where do the rules of terms fail? | Not in safety. Ten holes are mended, mostly where they meet the lanes, and six are open | No. [565](565-terms-as-built.md) has the terms that were built |
 | [435](435-an-old-balance-from-one-range.md) | How is an old balance proved among 100 million accounts? | From its range of 65,536, and each state's roots over the ranges. It replaces that part of 149 | Yes |
 | [436](436-receipts-from-a-guide.md) | How is an old receipt found without its whole block? | By a guide of four bytes a transfer. Readers are shared by kind | Yes |
 | [437](437-crowds-at-the-api.md) | How does a node serve crowds of watchers, wallets and forgers? | It wakes only those concerned, holds 24,000 connections, and checks suspects apart | Yes |
@@ -407,7 +412,7 @@ and [the last verdict on each promise](runs/promises.md).
 | [433](433-bounding-the-excuses.md) | How many late recoveries may `explore` excuse? | Three standard deviations over rates that were measured | Yes |
 | [456](456-why-a-node-is-slow.md) | How does a node tell slowness from distance? | It measures each cause directly, and names the worst | Yes |
 | [459](459-a-remote-signer-and-a-standby.md) | How can the vote key leave the node, and a standby be safe? | By requests to a signer that checks each one, with no lease | Built in part, with corrections |
-| [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | A failover takes 7 to 11 s |
+| [463](463-building-the-remote-signer.md) | Does the design of the remote signer hold? | Not against epochs, old disks or lost replies. Each session now begins as a restart does | Yes. [466](466-a-failover-in-under-a-second.md) made a failover quick |
 | [464](464-taking-over-at-once.md) | Must a remote signer's node wait nine rounds? | Not if the signer is sure, even with a store that is behind | About 2 s less in each failover |
 | [465](465-a-signer-that-trusts-no-node.md) | Must a remote signer trust its nodes? | No: it draws a challenge. But an old image beside a hostile node cannot be told from a power cut | Three gaps closed, and two proved open |
 | [466](466-a-failover-in-under-a-second.md) | How does a standby vote within 2 s? | A takeover that the signer signs, and taking the seat once peers have moved | 0.6 s, where it took 9 |
@@ -426,14 +431,13 @@ and [the last verdict on each promise](runs/promises.md).
 | [489](489-a-share-of-the-lanes.md) | What may one peer cost the lanes? | A third of what all have left | Yes |
 | [475](475-one-rule-for-ids.md) | When is a new id refused for being like an old one? | Only for an equal payment, and not in a count. The list of spellings stays, since journals hold hashes | Ordinary files are paid |
 | [476](476-paying-orders.md) | How does a client pay orders, with no journal? | By rounds, with what a node says is missing added to the fee | 12,000 to 16,000 a second on three cores |
-
-A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 | [494](494-a-node-that-is-behind-and-its-clients.md) | When does a node send a client away, and when does a client leave? | When its receipts are 0.3 s late and the client has a choice. Patience follows the client's own waits, within the bound of 51 | Yes |
 | [495](495-getting-back-under-load.md) | Why did validators that fell behind stay behind? | They checked each signature twice. Now once, and only 32 peers code a body for them | Yes |
 | [496](496-followers-that-feed-followers.md) | What does a follower cost, and how deep may a tree be? | 1.06 times the bodies' bytes. Four deep is 0.14 s behind | Yes |
+| [625](625-a-manual-for-a-newcomer.md) | How does a full manual become plain, and which figures are no longer today's? | Old figures pay for whole sentences, and each word has one meaning | Yes |
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
 | [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
-| [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules |
+| [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules | Yes |
 | [513](513-what-the-whole-suite-found-in-lanes.md) | How does a newcomer vote for blocks that cite batches from before its time? | Leaders push the first four bodies | Yes |
 | [518](518-a-spec-of-lanes.md) | Are the rules of lanes right, as far as votes rest on them? | Three small models find no fault. No trace is replayed against them | Yes |
 | [535](535-a-leaner-wire.md) | Why do datagrams cost more than the skeleton's? | Short pieces, and packers' signatures. Paths are now probed, and shards rest for longer | In part |

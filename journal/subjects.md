@@ -555,6 +555,7 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 - [A replica made of parts](45-a-replica-of-parts.md) (45)
 - [A short manual](205-a-short-manual.md) (205)
 - [Making room in the manual](503-room-in-the-manual.md) (503)
+- [A manual for a newcomer](625-a-manual-for-a-newcomer.md) (625)
 - [Counting every word of the manual](280-counting-every-word.md) (280)
 - [The small switches](281-the-small-switches.md) (281)
 - [Details that left the manual](206-details-that-left-the-manual.md) (206)
