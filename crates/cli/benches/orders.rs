@@ -1,11 +1,12 @@
-//! Eight workers pay overlapping orders from one wallet, through four validators on this machine.
+//! Eight workers pay overlapping orders from one wallet, through validators on this machine.
 //!
-//! `cargo bench -p tessel-cli --bench orders [-- ORDERS [PER_SECOND [COPIES]]]`, by default 100000 10000 2. Each order
+//! `cargo bench -p tessel-cli --bench orders [-- ORDERS [PER_SECOND [COPIES [VALIDATORS]]]]`, by default 100000 10000 2 7. Each order
 //! is given to COPIES workers, which call different nodes first. There are three runs, with new numbers each:
 //!
 //! 1. Eight [`Payer`]s get the orders at that rate. A wait lasts from when an order is due until its receipt is verified.
 //! 2. Eight `tessel pay` get them all at once.
 //! 3. The same across a handover, while workers and one validator at a time are killed. Each worker starts in an empty home.
+//!    Once a quarter is paid, a region is lost for good: as many validators as the chain can spare, and the workers beside them.
 //!
 //! It fails unless the wallet's verified statement then has each order exactly once, with its own payee and amount.
 
@@ -21,7 +22,6 @@ use tessel_node::founding::read_chain;
 use tessel_protocol::{Address, Chain, Payee, Rules, Serial, Wallet};
 
 const WORKERS: u64 = 8;
-const VALIDATORS: usize = 4;
 const PAYEES: u32 = 1_000;
 const EPOCH_SLOTS: u32 = 16;
 const POLL: Duration = Duration::from_millis(100);
@@ -60,9 +60,8 @@ fn validator(dir: &Path, number: usize) -> Result<Process> {
 
 impl Bench {
     /// A devnet founds the chain, and its validators are then run from here.
-    fn start(dir: &Path, orders: u64, copies: u64) -> Result<Self> {
-        let options =
-            format!("--validators {VALIDATORS} --wallets {} --epoch-slots {EPOCH_SLOTS}", PAYEES + 1);
+    fn start(dir: &Path, orders: u64, copies: u64, size: usize) -> Result<Self> {
+        let options = format!("--validators {size} --wallets {} --epoch-slots {EPOCH_SLOTS}", PAYEES + 1);
         let (mut devnet, list) =
             (tessel(dir, &format!("devnet --dir net {options}"))?, dir.join("net/nodes.json"));
         while !list.exists() {
@@ -72,7 +71,7 @@ impl Bench {
         let urls: Vec<String> = serde_json::from_slice(&fs::read(list)?)?;
         nix::sys::signal::kill(nix::unistd::Pid::from_raw(devnet.0.id() as i32), nix::sys::signal::SIGTERM)?;
         devnet.0.wait()?;
-        let validators = (0..VALIDATORS).map(|number| validator(dir, number)).collect::<Result<_>>()?;
+        let validators = (0..size).map(|number| validator(dir, number)).collect::<Result<_>>()?;
         let payees = (1..=PAYEES).map(|number| Wallet::dev(number).address()).collect();
         Ok(Self { dir: dir.into(), urls, validators, payees, orders, copies })
     }
@@ -95,7 +94,7 @@ impl Bench {
     }
 
     fn urls_of(&self, worker: u64) -> Vec<String> {
-        self.urls.iter().cycle().skip(worker as usize).take(VALIDATORS).cloned().collect()
+        self.urls.iter().cycle().skip(worker as usize).take(self.urls.len()).cloned().collect()
     }
 
     fn nodes_of(&self, worker: u64) -> Result<Nodes> {
@@ -183,23 +182,35 @@ impl Bench {
         let (began, mut random) = (Instant::now(), StdRng::seed_from_u64(run));
         let mut workers: Vec<_> = (0..WORKERS).map(|worker| self.worker(worker)).collect::<Result<_>>()?;
         let (mut kills, mut crashes, end) = (0, 0, (run + 1) * self.orders);
+        let (size, spared) = (self.urls.len(), self.urls.len() - (self.urls.len() - 1) / 3);
         let paid = async || {
             let proof = nodes.ask(Instant::now() + PATIENCE, |node| node.account_proof(account)).await?;
             proof.and_then(|it| it.settings).map(|it| it.orders).context("the wallet has no settings")
         };
-        while paid().await? < end {
+        while let left @ 1.. = end - paid().await? {
+            if left <= self.orders * 3 / 4 && self.validators.len() > spared {
+                self.validators.truncate(spared);
+                for worker in (0..WORKERS).filter(|&it| it as usize % size >= spared) {
+                    (workers[worker as usize], kills) = (self.worker(worker)?, kills + 1);
+                }
+                println!("lost {} of {size} validators, with {left} orders unpaid", size - spared);
+            }
             ensure!(began.elapsed() < PATIENCE, "the orders are not all paid");
             tokio::time::sleep(Duration::from_millis(random.random_range(500..1_500))).await;
             let victim = random.random_range(0..WORKERS);
             _ = workers[victim as usize].0.kill();
             (workers[victim as usize], kills) = (self.worker(victim)?, kills + 1);
             if began.elapsed() > slot / 2 + 3 * slot * crashes {
-                let victim = 1 + crashes as usize % (VALIDATORS - 1);
+                let victim = 1 + crashes as usize % (spared - 1);
                 self.validators[victim].0.kill().and_then(|()| self.validators[victim].0.wait())?;
                 (self.validators[victim], crashes) = (validator(&self.dir, victim)?, crashes + 1);
             }
         }
         let rate = self.rate(began);
+        ensure!(
+            self.validators.len() == spared,
+            "the run ended before a region was lost; give it more orders"
+        );
         finish(workers)?;
         println!(
             "amid {kills} kills of workers and {crashes} of validators, from epoch {epoch} to {}: {rate}",
@@ -245,9 +256,9 @@ fn finish(workers: Vec<Process>) -> Result<()> {
 
 async fn run(dir: &Path) -> Result<()> {
     let numbers = Vec::from_iter(std::env::args().filter_map(|it| it.parse::<u64>().ok()));
-    let [orders, per_second, copies] =
-        std::array::from_fn(|at| numbers.get(at).copied().unwrap_or([100_000, 10_000, 2][at]));
-    let mut bench = Bench::start(dir, orders, copies)?;
+    let [orders, per_second, copies, size] =
+        std::array::from_fn(|at| numbers.get(at).copied().unwrap_or([100_000, 10_000, 2, 7][at]));
+    let mut bench = Bench::start(dir, orders, copies, size as usize)?;
     while bench.chain().await.is_err() {
         tokio::time::sleep(POLL).await;
     }
