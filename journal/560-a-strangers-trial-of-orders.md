@@ -22,7 +22,7 @@ In the run with the thief, the two workers' median waits were 1.4 and 4.6 s, and
 | Bug | How it showed | Now |
 |---|---|---|
 | B1560 | **Three paid orders were paid again** from a piece of their file, as `split` or `tail` makes for workers. With no header, a row's first cell is an id, and the journal's audit sees no orders | If the wallet takes orders or has paid one, a file with no header whose ids are all numbers is refused. One that the journal has begun is finished, since to give it the header `order` would pay it again |
-| B1563 | **All 5,000 were paid again** on a chain that was founded from the first one's balances, by following the refusal's advice to allow orders | Open. A payer keeps nothing, and a genesis has only balances. The refusal and the page on forks now say so. A mend would carry each account's settings and paid numbers into the genesis, which is a new format |
+| B1563 | **All 5,000 were paid again** on a chain that was founded from the first one's balances, by following the refusal's advice to allow orders | Since mended, in [616](616-two-more-ways-to-pay-an-order-again.md). A payer keeps nothing, and a genesis has only balances. The refusal and the page on forks now say so. A mend would carry each account's settings and paid numbers into the genesis, which is a new format |
 | B1562 | The SDK's `set({ spendingKey: undefined })`, as from an unset variable, returned a receipt and left the stolen key in place. `requireTag: "false"` required tags | Both throw |
 | B1561 | Behind a balancer that ties connections to nodes, the SDK took a lagging node's refusal six times on one connection ([476](476-paying-orders.md)) | After any turn that brings nothing, it retires that URL's connections, at most four times a second, and not for `busy` or `rate_limited`. A browser cannot |
 

@@ -451,6 +451,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
+| [616](616-two-more-ways-to-pay-an-order-again.md) | How is an order kept from being paid again after a fork, or by an id? | By a mark in the new genesis, and by looking the number up | Yes, but for the SDK's queue |
 | [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | Yes. It mends the recovery after a stall, and pays less on very slow processors | Yes |
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
@@ -1129,7 +1130,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
-| [B1563](560-a-strangers-trial-of-orders.md) | A chain that is founded after a fork pays orders again | Open |
+| [B1563](616-two-more-ways-to-pay-an-order-again.md) | A chain that is founded after a fork pays orders again | Fixed |
+| [B1770](616-two-more-ways-to-pay-an-order-again.md) | One payment is made both as an order and by an id | In part |
 | [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
 | [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Open |
 | [B1550](557-joining-under-load.md) | A follower paced a large snapshot as if its stream were a slow link | Fixed |

@@ -3,13 +3,15 @@
 // The chain pays each number at most once. So signing an order again is always safe, and every kind of trouble is met
 // in one way: by another round, if need be with a new signature.
 
+import { fromHex } from "@exodus/bytes/hex.js";
+
 import { spelled } from "./address.js";
 import type { Client } from "./client.js";
-import { ensure, optional, parse, u64 } from "./encoding.js";
-import type { Receipt, SignedTransfer, Transfer } from "./formats.js";
+import { address, addressOf, ensure, hash, optional, parse, u64 } from "./encoding.js";
+import type { AccountProof, Receipt, SignedTransfer, Transfer } from "./formats.js";
 import { type Choice, changeOf, choiceOf, isCancellation, nonceOfOrder, paysAs } from "./serial.js";
 import { breathe } from "./steps.js";
-import { Cancelled, OtherTerms, Problem } from "./trouble.js";
+import { Cancelled, OtherTerms, Problem, Unavailable } from "./trouble.js";
 import { type Signer, checkNoDevWallet, payee, withPayee } from "./wallet.js";
 
 /** A last valid slot is a multiple of this, so payers that are given one order at about one time sign one transfer. */
@@ -35,6 +37,10 @@ const OUTDATED = ["pending", "expired", "outbid", "busy", "fee_too_low"];
 const SHORT =
   "the wallet's final balance does not cover it; it waits at a node until funds come, or it expires";
 
+const OLD_ORDERS =
+  "this account paid orders on the chain from whose balances this one was founded, and each could be paid again here; " +
+  "close them in your books, and then give oldOrdersClosed";
+
 type Extra = "opening" | "record";
 /** What to add to the fee for a refusal. A node that misses both names only the record. */
 const EXTRAS = new Map<string, Extra[]>([
@@ -58,6 +64,11 @@ export interface PayerOptions {
 
 interface Abortable {
   signal?: AbortSignal | undefined;
+}
+
+interface SetOptions extends Abortable {
+  /** Allows orders although the account has paid some before a fork. Off, since this chain would pay each of those again. */
+  oldOrdersClosed?: boolean;
 }
 
 type Draft = Pick<Transfer, "to" | "amount" | "tag" | "nonce">;
@@ -120,12 +131,13 @@ export class Payer {
   }
 
   /** Changes the settings that are named, and waits until that is final. It takes the account's own key. */
-  async set(change: Partial<Choice>, { signal }: Abortable = {}): Promise<Receipt> {
+  async set(change: Partial<Choice>, { signal, oldOrdersClosed }: SetOptions = {}): Promise<Receipt> {
     const [account, named] = [
       this.#signer.address,
       Object.entries(change).filter(([, value]) => value !== undefined),
     ];
-    const { settings } = await this.#client.account(account, { signal });
+    const own = await this.#client.account(account, { signal });
+    const { settings } = own;
     const { takes_orders = false, tags_from, spending_key } = settings?.policy ?? {};
     let present: Choice = {
       orders: takes_orders,
@@ -143,6 +155,9 @@ export class Payer {
       !change.spendingKey || spelled(change.spendingKey) !== account,
       "that is the account's own key: for no other, give null",
     );
+    const isFirst = change.orders && !takes_orders && BigInt(settings?.orders ?? 0) === 0n;
+    if (isFirst && oldOrdersClosed !== true && (await this.#hasOldOrders(own, signal)))
+      throw new Problem("old_orders", OLD_ORDERS, false);
     // A node that lags proves old settings. The receipt of each change that it has missed then shows the next.
     for (let number = BigInt(settings?.changes ?? 0); ; number++) {
       const draft = changeOf(account, number, { ...present, ...Object.fromEntries(named) });
@@ -155,6 +170,17 @@ export class Payer {
       if (isOwn) return receipt;
       present = choiceOf(receipt.transfer);
     }
+  }
+
+  /** Whether the genesis marks the account as having paid orders on the chain whose balances it took over. */
+  async #hasOldOrders(own: AccountProof, signal: AbortSignal | undefined): Promise<boolean> {
+    const isInGenesis = ({ number }: AccountProof) => number < this.#client.chain.genesis.state.accounts;
+    if (!isInGenesis(own)) return false;
+    const mark = addressOf(fromHex(hash("tessel/old-orders", address, own.account.address)));
+    return this.#client.account(mark, { signal }).then(isInGenesis, (error) => {
+      if (error instanceof Unavailable) return false;
+      throw error;
+    });
   }
 
   /** The receipt of whichever transfer takes the draft's nonce, and whether this call has signed that. */

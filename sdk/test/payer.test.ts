@@ -149,6 +149,23 @@ describe("a payer", { concurrency: true }, () => {
     assert.deepEqual([transfer.to, transfer.tag, refusals], [to, "3", []]);
   });
 
+  test("B1563: allows no orders for an account that the genesis marks, until the old ones are closed", async () => {
+    // The mark of dev:27, as the command line's test has it. On this chain it is not in the genesis.
+    const mark = "tsl1csnuczua2ygxa832pvtnr9yd7ldnak9pdxfcnfyvtl8h9lpddqnquz3375";
+    const [marking, wallet] = [clientAt(...nodes), Wallet.dev(27)];
+    const account = marking.account.bind(marking);
+    marking.account = (address, options) => account(address === mark ? to : address, options);
+    const payer = new Payer(marking, wallet);
+    await assert.rejects(payer.set({ orders: true }, { signal }), hasCode("old_orders"));
+    await payer.set({ requireTag: true }, { signal });
+    await payer.set({ orders: true }, { signal, oldOrdersClosed: true });
+    await payer.set({ orders: true }, { signal });
+
+    await payer.set({ orders: false }, { signal });
+    await (await payerOf(28)).pay({ order: 1, to: mark, amount: "1" }, { signal });
+    await payerOf(27);
+  });
+
   test("B1561: dials again if a balancer has tied its connections to a node that lags", async (context) => {
     await payerOf(16);
     const lagging = new Set<Socket>();

@@ -39,6 +39,10 @@ pub struct Set {
     /// Take numbered orders, as from `tessel send --order`.
     #[arg(long, group = "setting")]
     orders: bool,
+    /// Your books have closed the orders that the account paid before a fork. A command that needs this says so.
+    // It gains orders on the chain that follows a fork. Off, since that chain would pay each old number again. See journal/616.
+    #[arg(long, requires = "orders")]
+    old_orders_closed: bool,
     /// Take none. The numbers that are used stay used.
     #[arg(long, group = "setting", conflicts_with = "orders")]
     no_orders: bool,
@@ -87,11 +91,15 @@ impl Set {
             requires_tags: self.require_tag || old.requires_tags && !self.no_require_tag,
             spending_key: spender.or(old.spending_key.filter(|_| !self.no_spending_key)),
         };
+        if self.orders && !self.old_orders_closed {
+            nodes.check_no_old_orders(account, deadline).await.context("nothing was sent")?;
+        }
         let Some(key) = key else {
             let node = nodes.freshest_first(account, deadline).await.0[0];
             return self.write_unsigned(node, account, change).await.map(|it| it.on(chain));
         };
-        let changed = self.fees.apply(Payer::new(nodes.clone(), key)).set(change, deadline).await;
+        let payer = self.fees.apply(Payer::new(nodes.clone(), key)).with_old_orders_closed();
+        let changed = payer.set(change, deadline).await;
         let receipt = match changed {
             Ok(receipt) => receipt,
             Err(error) => {

@@ -7,6 +7,7 @@ mod checked;
 mod checkpoint;
 mod cold;
 mod compare;
+mod crossings;
 mod devnet;
 mod explain;
 mod fees;

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Subcommand, builder::RangedU64ValueParser};
 use serde_json::json;
 use tessel_client::{Cancellation, Client, Nodes, Order, Paid, PayError, Payer, is_cancellation};
@@ -12,6 +12,7 @@ use crate::explain;
 use crate::printout::{Format, Printout};
 use crate::remote::{Prover, Recency, Remote, diagnose};
 use crate::send::Delivery;
+use crate::table::{self, AS_TEXT, PLAIN_DIGITS, has_exponent, whole_number};
 use crate::wallet::{Named, Source};
 
 /// Cancel a numbered order, or look one up. `tessel send --order` and `tessel pay` pay them.
@@ -72,6 +73,16 @@ impl Fees {
 
 pub fn number() -> RangedU64ValueParser {
     RangedU64ValueParser::new().range(..=Serial::LAST_ORDER)
+}
+
+/// Zeros before it, a `#` and an export's `="17"` change no number, so none of these can pay one twice.
+pub fn read_number(cell: &str) -> Result<u64> {
+    ensure!(!has_exponent(cell), "the order's number has been rounded by a spreadsheet; {AS_TEXT}");
+    let digits = cell.trim_start_matches(['#', '=', '"', '\'']).trim_end_matches('"');
+    table::check_exact(digits)?;
+    whole_number(digits).filter(|&number| number <= Serial::LAST_ORDER).with_context(|| {
+        format!("the order is not a whole number below 2^63; {PLAIN_DIGITS}, or call the column `id` if it holds names")
+    })
 }
 
 impl Command {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tessel_ledger::State;
 use tessel_node::{Config, files, founding};
-use tessel_protocol::{Address, ChainId, Hash, Header, Height, Registry, escrow};
+use tessel_protocol::{Address, ChainId, Hash, Header, Height, Registry, escrow, mark_of_old_orders};
 
 use crate::printout::Printout;
 
@@ -88,7 +88,7 @@ impl Arguments {
                 balances.iter().map(|(address, balance)| format!("{address},{balance}\n")).collect();
             files::create(
                 path,
-                format!("# chain {}, {text}\n{lines}", chain.id()).as_bytes(),
+                format!("# chain {}, {text}\n{lines}{}", chain.id(), marks(&state)).as_bytes(),
                 files::PUBLIC,
             )?;
             text += &format!("\nWrote {} balances to {}.", balances.len(), path.display());
@@ -108,6 +108,20 @@ impl Arguments {
             }
         }
         Ok(Printout::new(text, json!({ "height": height, "checkpoint": block, "deposits": deposits })))
+    }
+}
+
+/// Rows with no money, by which clients learn that an account's orders could be paid again on the new chain.
+fn marks(state: &State) -> String {
+    let payers = state.records().within(0..state.summary().accounts);
+    let payers = payers.filter(|(_, record)| record.settings().orders > 0);
+    let marks = payers.filter_map(|(number, _)| Some(mark_of_old_orders(state.get(number)?.address)));
+    // The marks of earlier forks are accounts already.
+    let rows = String::from_iter(marks.filter(|it| state.find(it).is_none()).map(|it| format!("{it},0\n")));
+    if rows.is_empty() {
+        rows
+    } else {
+        format!("# Keep these. They mark the accounts that have paid orders.\n{rows}")
     }
 }
 

@@ -8,6 +8,7 @@ use csv::{ReaderBuilder, StringRecord, Trim};
 /// Spreadsheets choose by their language. None can be part of an address or a number, so at most one reads a file.
 pub const DELIMITERS: [u8; 3] = *b",;\t";
 pub const PLAIN_DIGITS: &str = "write it in plain digits, with no separator, decimals or exponent";
+pub const AS_TEXT: &str = "format that column as text, and fill it again from its source";
 
 /// A spreadsheet keeps this many digits of a number, and turns the rest into zeros.
 pub const SPREADSHEET_DIGITS: usize = 15;

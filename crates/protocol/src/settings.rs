@@ -12,6 +12,12 @@ const REQUIRES_TAGS: u64 = 2;
 /// those of any number of senders, and their room in the lanes would have been free.
 const TAG_NOTICE_SLOTS: u32 = 3;
 
+/// A genesis that lists this address says that the account had paid orders on the chain whose balances it took over. No
+/// rule reads that, and nobody has its key.
+pub fn mark_of_old_orders(account: Address) -> Address {
+    Address(Hash::of("tessel/old-orders", &account).0)
+}
+
 /// What an owner asks for. A change replaces all of it.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Choice {

@@ -36,8 +36,9 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tessel_client::Order;
 use tessel_node::files;
-use tessel_protocol::{Address, Hash, Transfer, decimal};
+use tessel_protocol::{Address, Hash, Payee, Transfer, decimal};
 
 use crate::home;
 pub use audit::{Findings, outside_advice};
@@ -76,6 +77,10 @@ pub struct Journal {
 impl Terms {
     pub fn of(&Transfer { to, amount, tag, .. }: &Transfer) -> Self {
         Self { to, amount, tag }
+    }
+
+    pub fn as_order(self, number: u64) -> Order {
+        Order { number, to: Payee { address: self.to, tag: self.tag }, amount: self.amount }
     }
 
     fn key(self) -> Hash {
@@ -127,6 +132,13 @@ impl Journal {
             other_locks,
             ..Self::in_folders(places, folders)
         })
+    }
+
+    /// Only for reading. `None` if the wallet has no journal in any of its places.
+    pub fn existing(places: Places, key_file: Option<&Path>, chosen: Option<&Path>) -> Option<Self> {
+        let folders = parents(key_file, chosen).into_iter().map(|it| places.within(&it));
+        let folders = Vec::from_iter(folders.filter(|it| it.is_dir()));
+        (!folders.is_empty()).then(|| Self::in_folders(places, folders))
     }
 
     fn in_folders(places: Places, folders: Vec<PathBuf>) -> Self {

@@ -11,8 +11,7 @@ const REMARKS: [&str; 4] = ["note", "comment", "remark", "description"];
 #[derive(Clone, Copy, PartialEq)]
 pub struct Columns {
     pub id: usize,
-    /// Whether that column holds orders' numbers, and not names.
-    pub is_numbered: bool,
+    pub order: Option<usize>,
     pub to: usize,
     pub amount: usize,
     pub tag: Option<usize>,
@@ -24,7 +23,7 @@ pub struct Columns {
 
 impl Columns {
     pub const USUAL: Self =
-        Self { id: 0, is_numbered: false, to: 1, amount: 2, tag: Some(3), from: None, all: 4, remarks: 0 };
+        Self { id: 0, order: None, to: 1, amount: 2, tag: Some(3), from: None, all: 4, remarks: 0 };
 
     pub fn named_in(header: &StringRecord) -> Result<Option<Self>> {
         let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
@@ -36,9 +35,9 @@ impl Columns {
         };
         let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
         // Beside `id`, a column `order` has always been a remark. To go by it now would pay such a file again.
-        let (id, is_numbered) = match id? {
-            None => (find(&["order"])?, true),
-            id => (id, false),
+        let (id, order) = match id? {
+            None => find(&["order"]).map(|order| (order, order))?,
+            id => (id, names.iter().position(|name| name == "order")),
         };
         let (Some(id), Some(to), Some(amount), tag) = (id, to?, amount?, tag?) else { return Ok(None) };
         ensure!(
@@ -56,7 +55,12 @@ impl Columns {
         let is_remark = |name: &String| REMARKS.iter().any(|word| name.contains(word));
         let remarks =
             names.iter().take(64).rev().fold(0, |bits, name| bits << 1 | u64::from(is_remark(name)));
-        Ok(Some(Self { id, is_numbered, to, amount, tag, from, all, remarks }))
+        Ok(Some(Self { id, order, to, amount, tag, from, all, remarks }))
+    }
+
+    /// Whether its rows go by orders' numbers, and not by names.
+    pub fn is_numbered(&self) -> bool {
+        self.order == Some(self.id)
     }
 
     pub fn is_remark(&self, column: usize) -> bool {

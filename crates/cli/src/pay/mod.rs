@@ -15,16 +15,17 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tessel_client::Nodes;
 use tessel_node::files::{self, Draft};
 use tessel_protocol::Receipt;
 
+use crate::crossings;
 use crate::journal::{Journal, Places};
 use crate::orders::Fees;
 use crate::printout::{Format, Printout};
 use crate::remote::{Remote, diagnose};
-use crate::send::{Books, JOURNAL_VARIABLE};
+use crate::send::Books;
 use crate::wallet::Source;
 use orders::{File, Order};
 use payroll::Payroll;
@@ -52,9 +53,6 @@ pub struct Arguments {
     remote: Remote,
     #[command(flatten)]
     source: Source,
-    /// Keep the journal in this folder alone. [default: KEY_FILE.signed and ~/.local/state/tessel]
-    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
-    journal: Option<PathBuf>,
     #[command(flatten)]
     books: Books,
     /// The most to burn for one row. [default: ten times the fee for paying a new account]
@@ -89,24 +87,26 @@ impl Arguments {
             let file = orders::read(&self.file, self.total, chain, payer.account)?;
             self.receipts.as_deref().map(begin_receipts).transpose().map(|_| file)
         };
+        let places = Places { chain: chain.id(), wallet: payer.account };
         let entries = match read().context(UNSENT)? {
             File::Named(entries) => entries,
             File::Numbered(rows) => {
+                let (all, at) = (Vec::from_iter(rows.iter().map(|it| it.1)), |row: usize| {
+                    orders::at(&self.file, rows[row].0)
+                });
+                crossings::check_orders(&all, places, from.file(), self.books.journal.as_deref(), at)
+                    .context(UNSENT)?;
                 let payer = Fees { fee: None, max_fee: self.max_fee }.apply(payer.payer(&nodes));
                 return Ok(self.pay_numbered(rows, payer, &nodes, format).await?.on(chain));
             }
         };
         let prepare = async {
-            let places = Places { chain: chain.id(), wallet: payer.account };
-            let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), false)?;
+            let mut journal = Journal::open(places, from.file(), self.books.journal.as_deref(), false)?;
             journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
-            let has_orders = async {
-                let proof =
-                    nodes.ask(Instant::now() + patience, |node| node.account_proof(payer.account)).await?;
-                Ok(proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0))
-            };
-            let orders = orders::identify(entries, &self.file, &journal, &self.books.apart_from, has_orders);
+            let apart = &self.books.apart_from;
+            let orders =
+                orders::identify(entries, &self.file, &journal, apart, &nodes, payer.account, patience);
             anyhow::Ok((orders.await?, journal))
         };
         let (orders, journal) = prepare.await.context(UNSENT)?;
@@ -185,24 +185,32 @@ fn held_back(payroll: &Payroll) -> String {
 }
 
 fn report(payroll: &Payroll, earlier: usize, took: Duration) -> Printout {
-    let (rows, paid, seconds) = (payroll.orders.len(), payroll.paid(), took.as_secs_f64());
-    let text = format!(
-        "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.{}",
-        paid - earlier,
-        held_back(payroll)
-    );
-    let doubtful = Vec::from_iter(
-        payroll.doubtful().map(|(order, rival)| json!({ "id": order.name, "rival": rival.id() })),
-    );
-    let json = json!({
-        "rows": rows,
-        "paid": paid,
-        "earlier": earlier,
-        "amount": total(payroll.orders).to_string(),
-        "held_back": doubtful,
-        "wait_ms": took.as_millis() as u64,
-    });
-    Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows).into())
+    let doubtful = payroll.doubtful().map(|(order, rival)| json!({ "id": order.name, "rival": rival.id() }));
+    let tally =
+        Tally { rows: payroll.orders.len(), amount: total(payroll.orders), paid: payroll.paid(), earlier };
+    tally.report(took, &held_back(payroll), ("held_back", doubtful.collect()))
+}
+
+/// How a run has ended, for a file of either kind.
+struct Tally {
+    rows: usize,
+    amount: u128,
+    paid: usize,
+    earlier: usize,
+}
+
+impl Tally {
+    /// The text and the named list are about the rows that are not paid.
+    fn report(self, took: Duration, text: &str, (name, list): (&str, Value)) -> Printout {
+        let (Self { rows, amount, paid, earlier }, seconds) = (self, took.as_secs_f64());
+        let text = format!(
+            "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.{text}",
+            paid - earlier
+        );
+        let (amount, wait_ms) = (amount.to_string(), took.as_millis() as u64);
+        let json = json!({ "rows": rows, "paid": paid, "earlier": earlier, "amount": amount, name: list, "wait_ms": wait_ms });
+        Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows).into())
+    }
 }
 
 /// It never replaces a file, which by a slip could be the key or the payroll.

@@ -12,7 +12,7 @@ use tessel_client::{Error, Nodes, Order, Paid, PayError, Payer};
 use tessel_protocol::Receipt;
 
 use super::progress::Progress;
-use super::{Arguments, begin_receipts};
+use super::{Arguments, Tally, begin_receipts};
 use crate::orders::status_of;
 use crate::printout::{Format, Printout};
 
@@ -84,15 +84,9 @@ impl Arguments {
                 .context("every row is paid, but --receipts cannot be written")?;
         }
 
-        let seconds = began.elapsed().as_secs_f64();
-        let mut text = format!(
-            "{paid} of {} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.",
-            rows.len(),
-            paid - earlier
-        );
         let failed =
             rows.iter().filter_map(|(line, order)| Some((line, order.number, failures.get(&order.number)?)));
-        text.extend(
+        let mut text = String::from_iter(
             failed
                 .clone()
                 .take(MOST_NAMED)
@@ -108,15 +102,8 @@ impl Arguments {
             );
         }
         let unpaid = failed.map(|(_, number, why)| json!({ "order": number.to_string(), "status": status_of(why), "error": why.to_string() }));
-        let json = json!({
-            "rows": rows.len(),
-            "paid": paid,
-            "earlier": earlier,
-            "amount": total.to_string(),
-            "unpaid": Vec::from_iter(unpaid),
-            "wait_ms": began.elapsed().as_millis() as u64,
-        });
-        Ok(Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows.len()).into()))
+        let tally = Tally { rows: rows.len(), amount: total, paid, earlier };
+        Ok(tally.report(began.elapsed(), &text, ("unpaid", unpaid.collect())))
     }
 }
 

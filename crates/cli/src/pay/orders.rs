@@ -4,23 +4,29 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use itertools::Itertools;
 use rayon::prelude::*;
+use tessel_client::Nodes;
 use tessel_node::files;
-use tessel_protocol::{Address, Chain, Hash, Payee, Serial};
+use tessel_protocol::{Address, Chain, Hash};
 
 use super::columns::Columns;
 use super::ending::{self, Ending, Last};
 use super::numbered;
+use crate::crossings;
 use crate::journal::{self, Journal, Terms, Wanted};
-use crate::table::{self, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number};
+use crate::orders::read_number;
+use crate::table::{
+    self, AS_TEXT, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number,
+};
 use crate::wallet::{self, Named};
 
 const MOST_ORDERS: usize = 1_000_000;
-const FORM: &str = "id,to,amount or id,to,amount,tag";
+const FORM: &str = "an order or an id, a payee, an amount and perhaps a tag";
 /// What people put in front of a row to take it out.
 const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 const MARKED: &str =
@@ -29,7 +35,6 @@ const CUT_SHORT: &str =
     "so the file may have been cut short; get all of it, or if this is all, add a line break after it";
 const ROUNDED: &str = "every long number ends in zeros, as if a spreadsheet had rounded it; format that column as text \
     and fill it again from its source, or if they are exact, put + before one";
-const AS_TEXT: &str = "format that column as text, and fill it again from its source";
 
 /// `Id` is `()` until the journal has been asked.
 pub struct Order<Id = Hash> {
@@ -43,8 +48,9 @@ pub struct Entries {
     orders: Vec<Order<()>>,
     /// The rows that are paid only if the journal has their ids already, and why.
     doubts: Vec<(usize, String)>,
-    /// Whether it has no header, and each id could be an order's number.
-    may_be_numbered: bool,
+    /// For each row, the order that it would be without its id.
+    numbers: Vec<Option<u64>>,
+    has_header: bool,
 }
 
 pub enum File {
@@ -57,6 +63,8 @@ struct Row {
     line: usize,
     /// An id as it is written, or an order's number in its shortest form.
     name: String,
+    /// What is in its column `order`, or else its id, if that is a number.
+    number: Option<u64>,
     may_be_rounded: bool,
     /// The wallet in a column `from`, if that names one.
     from: Option<Named>,
@@ -82,7 +90,7 @@ struct Rows {
     rows: Vec<Row>,
 }
 
-fn at(path: &Path, line: usize) -> String {
+pub fn at(path: &Path, line: usize) -> String {
     format!("{}, line {line}", path.display())
 }
 
@@ -96,7 +104,7 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
     if let Some(total) = total.filter(|&it| it != sum) {
         bail!("the rows of {} add up to {sum}, and --total is {total}; get all of the file", path.display());
     }
-    let (mut lines, is_numbered) = (HashMap::new(), columns.is_some_and(|it| it.is_numbered));
+    let (mut lines, is_numbered) = (HashMap::new(), columns.is_some_and(|it| it.is_numbered()));
     for row @ Row { name, line, .. } in &rows {
         check_commas(row, narrowest, columns).with_context(|| at(path, *line))?;
         if let Some(first) = lines.insert(journal::plain(name), line) {
@@ -115,10 +123,11 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
         text.len(),
     );
     doubts.extend(cut.map(|sign| (rows.len() - 1, format!("it has no end, and {sign}, {CUT_SHORT}"))));
-    let may_be_numbered = columns.is_none() && rows.iter().all(|it| read_number(&it.name).is_ok());
-    // A tenth of all long numbers end in a zero by chance, but all do once a spreadsheet has saved them.
+    let numbers = rows.iter().map(|it| it.number).collect_vec();
+    // A spreadsheet turns each digit after the 15th into a zero. One is that by chance a tenth of the time, and two seldom.
     let mut long = rows.iter().positions(|it| is_numbered && it.name.len() > table::SPREADSHEET_DIGITS);
-    if long.clone().count() > 1 && long.clone().all(|row| rows[row].may_be_rounded) {
+    let zeros: usize = long.clone().map(|row| rows[row].name.len() - table::SPREADSHEET_DIGITS).sum();
+    if zeros > 1 && long.clone().all(|row| rows[row].may_be_rounded) {
         doubts.extend(long.next().map(|row| (row, ROUNDED.into())));
     }
     let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
@@ -138,25 +147,24 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
     };
     let orders: Vec<_> = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
     if !is_numbered {
-        return Ok(File::Named(Entries { orders, doubts, may_be_numbered }));
+        return Ok(File::Named(Entries { orders, doubts, numbers, has_header: columns.is_some() }));
     }
     if let Some((row, doubt)) = doubts.first() {
         bail!("{}: {doubt}", at(path, orders[*row].line));
     }
-    let numbered = |Order { line, name, terms: Terms { to, amount, tag }, .. }| {
-        let number = str::parse(&name).expect("it was written from a number");
-        (line, tessel_client::Order { number, to: Payee { address: to, tag }, amount })
-    };
-    Ok(File::Numbered(orders.into_iter().map(numbered).collect()))
+    let numbered = |(it, number): (Order<()>, _)| (it.line, it.terms.as_order(number));
+    Ok(File::Numbered(orders.into_iter().zip_eq(numbers.into_iter().flatten()).map(numbered).collect()))
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
 pub async fn identify(
-    Entries { orders, doubts, may_be_numbered }: Entries,
+    Entries { orders, doubts, numbers, has_header }: Entries,
     path: &Path,
     journal: &Journal,
     apart: &[String],
-    has_orders: impl Future<Output = Result<bool>>,
+    nodes: &Nodes,
+    account: Address,
+    patience: Duration,
 ) -> Result<Vec<Order>> {
     let wanted = orders.iter().map(|it| Wanted { name: &it.name, terms: it.terms });
     let doubts = BTreeMap::from_iter(doubts);
@@ -167,6 +175,11 @@ pub async fn identify(
     if let Some(&row) = doubts.keys().find(|&&row| !ids[row].1) {
         bail!(place(row));
     }
+    let may_be_numbered = !has_header && numbers.iter().all(Option::is_some);
+    let has_orders = async {
+        let proof = nodes.ask(Instant::now() + patience, |node| node.account_proof(account)).await?;
+        anyhow::Ok(proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0))
+    };
     // A file of orders that is split among workers loses its header, and the chain knows no ids.
     ensure!(
         !(may_be_numbered && ids.iter().all(|(_, is_known)| !is_known) && has_orders.await?),
@@ -174,6 +187,10 @@ pub async fn identify(
          with the line order,to,amount,tag for the first, or id,to,amount,tag for the second",
         path.display()
     );
+    let new = (0..orders.len()).filter(|&row| !ids[row].1);
+    let (rows, new): (Vec<_>, Vec<_>) =
+        new.filter_map(|row| Some((row, orders[row].terms.as_order(numbers[row]?)))).unzip();
+    crossings::check_new_ids(&new, nodes, account, patience, |index| place(rows[index])).await?;
     let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
     Ok(orders.into_iter().zip(ids).map(order).collect())
 }
@@ -297,8 +314,10 @@ impl Table for Rows {
         [cell(columns.amount), tag].into_iter().try_for_each(table::check_exact)?;
         let (to, tag) = Named::payee(to, read_tag(tag)?).context("the payee")?;
         let may_be_rounded = table::may_be_rounded(name);
-        let name =
-            if columns.is_numbered { read_number(name)?.to_string() } else { check_name(name)?.into() };
+        let name: String =
+            if columns.is_numbered() { read_number(name)?.to_string() } else { check_name(name)?.into() };
+        let number =
+            columns.order.and_then(|it| read_number(cell(it)).ok()).or_else(|| read_number(&name).ok());
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
         let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
         let may_split = |column| match source.comma_after(row, column) {
@@ -317,23 +336,25 @@ impl Table for Rows {
         let (width, has_line_break) = (cell(row.len() - 1).chars().count(), source.text.ends_with('\n'));
         let ending = Ending { cells: row.len(), width, last, has_line_break };
         let mark = is_marked(cell(first)).then(|| journal::plain(cell(first)));
-        self.rows.push(Row { line, name, may_be_rounded, from, to, amount, tag, ending, split, mark });
+        self.rows.push(Row {
+            line,
+            name,
+            number,
+            may_be_rounded,
+            from,
+            to,
+            amount,
+            tag,
+            ending,
+            split,
+            mark,
+        });
         Ok(())
     }
 
     fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }
-}
-
-/// Zeros before it, a `#` and an export's `="17"` change no number, so none of these can pay one twice.
-fn read_number(cell: &str) -> Result<u64> {
-    ensure!(!has_exponent(cell), "the order's number has been rounded by a spreadsheet; {AS_TEXT}");
-    let digits = cell.trim_start_matches(['#', '=', '"', '\'']).trim_end_matches('"');
-    table::check_exact(digits)?;
-    whole_number(digits).filter(|&number| number <= Serial::LAST_ORDER).with_context(|| {
-        format!("the order is not a whole number below 2^63; {PLAIN_DIGITS}, or call the column `id` if it holds names")
-    })
 }
 
 /// An id that saving has changed would be paid again.

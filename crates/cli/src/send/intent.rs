@@ -23,7 +23,7 @@ impl Arguments {
         if self.id.is_some() || self.nonce.is_some() || self.order.is_some() {
             return Ok(Intent::default());
         }
-        let parents = parents(key_file, self.journal.as_deref());
+        let parents = parents(key_file, self.books.journal.as_deref());
         let bid = Bid { fee: self.fees.fee.unwrap_or(0), again: self.again };
         let running = Running::announce(wallet, terms, bid, parents.clone());
         let open = || Journal::plain_tries(wallet, terms, &parents);

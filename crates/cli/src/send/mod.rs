@@ -7,11 +7,11 @@ mod payment;
 mod turn;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tessel_client::Order;
 use tessel_node::now;
-use tessel_protocol::{Chain, Payee, Slot};
+use tessel_protocol::{Chain, Slot};
 
 use crate::journal::{self, Journal, Places, Terms};
 use crate::keyfile::KeyFile;
@@ -19,7 +19,7 @@ use crate::orders::{self, Fees};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named, Signer, Source};
-use crate::{fees, request};
+use crate::{crossings, fees, request};
 pub use delivery::{Delivery, Sent, show};
 use payment::Payment;
 
@@ -73,9 +73,6 @@ pub struct Arguments {
     // it once you have looked the first one up. See journal/104.
     #[arg(long)]
     again: bool,
-    /// Keep the journal in this folder alone, as for a key that is on a read-only disk.
-    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
-    journal: Option<PathBuf>,
     #[command(flatten)]
     books: Books,
     /// [default: the payer's next]
@@ -91,6 +88,10 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct Books {
+    /// Keep the journal in this folder alone, as for a key that is on a read-only disk. [default: KEY_FILE.signed and
+    /// ~/.local/state/tessel]
+    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
+    pub journal: Option<PathBuf>,
     /// You have made sure that none of the wallet's first N payments, of those that the journal lacks, was for an id
     /// that this command names. A command that needs this says so, and gives N.
     // It gains a way on after payments from elsewhere, or once a journal is lost. Off, since an id among them would be
@@ -139,8 +140,12 @@ impl Arguments {
             wallet::check_payee(to, chain)
         };
         check().context("nothing was sent")?;
-        if let Some(number) = self.order {
-            let order = Order { number, to: Payee { address: to, tag }, amount };
+        let places = Places { chain: chain.id(), wallet };
+        if let Some(order) = self.order.map(|it| terms.as_order(it)) {
+            crossings::check_orders(&[order], places, from.file(), self.books.journal.as_deref(), |_| {
+                "--order".into()
+            })
+            .context("nothing was sent")?;
             return orders::send(self.fees.apply(payer.payer(&nodes)), order, &nodes, &self.delivery, format)
                 .await;
         }
@@ -153,10 +158,19 @@ impl Arguments {
                     self.fees.max_fee,
                 )?;
             }
-            let places = Places { chain: chain.id(), wallet };
             let is_optional = self.id.is_none() && self.nonce.is_some();
-            let mut journal = Journal::open(places, from.file(), self.journal.as_deref(), is_optional)?;
+            let mut journal = Journal::open(places, from.file(), self.books.journal.as_deref(), is_optional)?;
             intent.abandoned.retain(|it| it.signed.transfer.chain == chain.id());
+            if let Some(name) = &self.id
+                && let Ok(number) = orders::read_number(name)
+                && journal.terms_by_name([name.clone()].into_iter())?(name).is_none()
+            {
+                let patience = Duration::from_secs(self.delivery.timeout.into());
+                crossings::check_new_ids(&[terms.as_order(number)], &nodes, wallet, patience, |_| {
+                    "--id".into()
+                })
+                .await?;
+            }
             let turn = self.take_turn(&mut journal, terms, deadline, format).await?;
             anyhow::Ok((journal, turn))
         };

@@ -41,6 +41,8 @@ pub struct State {
     pub is_of_old: bool,
     /// A path, and what is answered there in the node's place.
     pub old_answer: Option<(String, String)>,
+    /// Whether it is to say of each account that it was never paid.
+    pub denies_accounts: bool,
     /// Paths, and for how long the answers there and below are held back.
     pub held: (Vec<String>, Duration),
     /// A request is lost if it makes `heads` this long.
@@ -147,6 +149,10 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             let problem = serde_json::json!(Problem::new("catching_up", "it is catching up", true));
             return write!(client, "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\n{problem}");
         }
+    }
+    if path.starts_with("/v1/accounts/") && state.lock().unwrap().denies_accounts {
+        let problem = serde_json::json!(Problem::new("not_found", "there is none", false));
+        return write!(client, "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n{problem}");
     }
     if path == "/v1/failures" && state.lock().unwrap().is_pruned {
         let problem = serde_json::json!(Problem::new("history_unavailable", "that block is pruned", true));

@@ -1,8 +1,15 @@
 //! Numbered orders, settings and tagged addresses. No command here has a journal unless it says so.
 
-use serde_json::{Value, json};
+use std::time::{Duration, Instant};
 
-use crate::gateway::{Scene, Transfers};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tessel_client::{Nodes, PayError, Payer, Verifier};
+use tessel_node::{devnet::free_addresses, founding::read_chain};
+use tessel_protocol::{Choice, Wallet, mark_of_old_orders};
+
+use crate::devnet;
+use crate::gateway::{Gateway, Scene, Transfers};
 use crate::shell::Shell;
 
 impl Scene {
@@ -87,6 +94,85 @@ fn b1560_orders_that_have_lost_their_header_are_not_paid_again_as_ids() {
 }
 
 #[test]
+fn b1770_a_number_is_not_paid_both_as_an_order_and_as_an_id() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let pay = |text: &str| {
+        shell.write("rows.csv", text);
+        scene.line("pay rows.csv")
+    };
+    shell.ok(&pay("order,to,amount\n17,dev:1,5\n"));
+    for text in ["id,to,amount\nw-7,dev:1,6\n17,dev:1,5\n", "id,order,to,amount\na,,dev:1,6\nb,017,dev:1,5\n"]
+    {
+        shell.fails(&pay(text), "line 3: this may be order 17");
+    }
+    shell.fails(&scene.line("send --to dev:1 --amount 5 --id 17"), "may be order 17");
+
+    shell.ok(&pay("id,to,amount\n#17,dev:1,7\n#18,dev:1,8\n"));
+    shell.ok(&scene.line("send --to dev:1 --amount 9 --id 19"));
+    shell
+        .fails(&pay("order,to,amount\n20,dev:1,6\n18,dev:1,8\n"), "line 3: the journal has an equal payment");
+    shell.fails(&scene.line("send --to dev:1 --amount 9 --order 19"), "with the id 19");
+    shell.ok(&scene.line("send --to dev:1 --amount 10 --order 19"));
+    assert_eq!(scene.paid(), [(0, 1), (5, 1), (7, 1), (8, 1), (9, 1), (10, 1)].into());
+}
+
+#[test]
+fn b1563_after_a_fork_an_account_that_paid_orders_takes_none_until_its_owner_has_closed_them() {
+    let (shell, address) = (Shell::new(), free_addresses(1).unwrap()[0]);
+    let (devnet, old) = devnet::start(&shell, "--validators 1 --wallets 3 --slot-ms 400");
+    for payer in 0..2 {
+        shell.ok(&format!("account set --from dev:{payer} --orders --node {}", old[0]));
+    }
+    shell.ok(&format!("send --from dev:0 --to dev:2 --amount 5 --order 1 --node {}", old[0]));
+    // The store applies a block a little after it is final.
+    shell.ok(&format!("send --from dev:2 --to dev:2 --amount 1 --node {}", old[0]));
+    devnet.stop(Signal::SIGTERM);
+    shell.ok("state --home net/validator-0 --balances after.csv");
+    shell.ok(&format!("keys new --home v0 --name v0 --address {address}"));
+    let start = tessel_node::now().0 / 1_000;
+    // After one node's denial, the next has two slots to answer.
+    let options = format!("--start {start} --slot-ms 40000 --blocks-per-slot 40 --newest-rules");
+    shell.ok(&format!("genesis --name devnet --balances after.csv {options} --out anew v0/entry.json"));
+    if shell.json(&format!("init --home v0 --network anew --udp {address} --http {address}"))["marks"]
+        .is_null()
+    {
+        shell.ok("signer begin --home v0");
+    }
+    let (mut node, url) = (shell.start("node --home v0"), format!("http://{address}"));
+    node.wait_until(|| shell.answers(&url) && shell.status(&url).1["height"].as_u64() > Some(0));
+
+    let set =
+        |options: &str| format!("account set --orders {options} --node {url} --genesis anew/genesis.json");
+    for options in ["--from dev:0", "--from dev:0 --out unsigned.json"] {
+        shell.fails(&set(options), "--old-orders-closed");
+    }
+    let liar = Gateway::to(&url);
+    liar.state().denies_accounts = true;
+    let chain = read_chain(&shell.path("anew/genesis.json")).unwrap();
+    let refused =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let verifier = Verifier::new(chain.into()).noting_forks_in(None);
+            let payer = Payer::new(Nodes::new(&[&liar.url, &url], &verifier).unwrap(), Wallet::dev(0));
+            payer
+                .set(|old| Choice { takes_orders: true, ..old }, Instant::now() + Duration::from_secs(600))
+                .await
+        });
+    assert!(matches!(&refused, Err(PayError::Refused(it)) if it.code == "old_orders"), "{refused:?}");
+
+    // The SDK's test has this too.
+    assert_eq!(
+        mark_of_old_orders(Wallet::dev(27).address()).to_string(),
+        "tsl1csnuczua2ygxa832pvtnr9yd7ldnak9pdxfcnfyvtl8h9lpddqnquz3375"
+    );
+    // A stranger cannot mark an account, and one that paid no order has no mark.
+    let mark = mark_of_old_orders(Wallet::dev(1).address());
+    shell.ok(&format!("send --from dev:2 --to {mark} --amount 1 --node {url} --genesis anew/genesis.json"));
+    for options in ["--from dev:1", "--from dev:0 --old-orders-closed", "--from dev:0"] {
+        shell.ok(&set(options));
+    }
+}
+
+#[test]
 fn a_cancelled_order_is_never_paid_and_a_paid_one_is_not_cancelled() {
     let scene @ Scene { shell, .. } = &Scene::taking_orders();
     let send = |order, amount| format!("send --from dev:0 --to dev:1 --amount {amount} --order {order}");
@@ -150,6 +236,8 @@ fn a_file_whose_numbers_may_have_changed_pays_nothing() {
         ("w-7,dev:1,5", "call the column `id`"),
         ("1.23457E+17,dev:1,5", "rounded"),
         ("123456789012346000,dev:1,5\n223456789012346000,dev:1,5", "every long number ends in zeros"),
+        // B1431
+        ("123456789012346000,dev:1,5", "every long number ends in zeros"),
         ("1,dev:1,5\n#2,dev:1,5", "line 3: it may be a comment"),
     ] {
         shell.write("bad.csv", format!("order,to,amount\n{rows}\n"));

@@ -5,6 +5,7 @@
 
 mod fees;
 mod lines;
+mod old_orders;
 mod repeats;
 mod rounds;
 
@@ -86,6 +87,7 @@ pub struct Payer {
     account: Address,
     max_fee: Option<u64>,
     fee: Option<u64>,
+    has_closed_old_orders: bool,
     shared: Arc<Shared>,
 }
 
@@ -107,7 +109,7 @@ impl Payer {
         let (account, room, lines) = (key.address(), Semaphore::new(window), lines::Lines::to(&nodes));
         let ((market, repeats), look_ups) = (Default::default(), Semaphore::new(LOOK_UPS_AT_ONCE));
         let shared = Arc::new(Shared { nodes, key, window, room, lines, market, repeats, look_ups });
-        Self { account, max_fee: None, fee: None, shared }
+        Self { account, max_fee: None, fee: None, has_closed_old_orders: false, shared }
     }
 
     /// Pays from the account whose spending key this payer has.
@@ -123,6 +125,13 @@ impl Payer {
     /// Burns exactly this for each, whatever the nodes say.
     pub fn with_fee(self, fee: u64) -> Self {
         Self { fee: Some(fee), ..self }
+    }
+
+    /// Lets [`Self::set`] allow orders although the account has paid some before a fork.
+    // It gains orders on the chain that follows a fork. Off, since that chain would pay each old number again. Give it once
+    // your books have closed those. See journal/616.
+    pub fn with_old_orders_closed(self) -> Self {
+        Self { has_closed_old_orders: true, ..self }
     }
 
     pub fn account(&self) -> Address {
@@ -182,6 +191,9 @@ impl Payer {
         let settings = proof.and_then(|it| it.settings);
         let (mut number, mut present) =
             settings.map_or_else(Default::default, |it| (it.changes, it.policy.choice()));
+        if change(present).takes_orders && !present.takes_orders && !self.has_closed_old_orders {
+            nodes.check_no_old_orders(self.account, deadline).await?;
+        }
         // A node that lags proves old settings. The receipt of each change that it has missed then shows the next.
         loop {
             // By chance, or the receipt of an equal change that has since been undone could pass for this one's.

@@ -89,6 +89,15 @@ impl Journal {
         Ok(ids)
     }
 
+    /// Tells what any of these names pays, as it is spelt, if the journal has it.
+    pub fn terms_by_name(
+        &self,
+        names: impl Iterator<Item = String>,
+    ) -> Result<impl Fn(&str) -> Option<Terms>> {
+        let known = self.terms_of(&names.map(|it| hash(&it)).collect())?;
+        Ok(move |name: &str| known.get(&hash(name)).copied())
+    }
+
     /// For before an id is paid. bf61214a looks a name up as it is spelt, so it would pay one again that is filed otherwise.
     pub fn bar_earlier_builds<'a>(&self, mut ids: impl Iterator<Item = (&'a str, Hash)>) -> Result<()> {
         if ids.any(|(name, id)| hash(name) != id) {
