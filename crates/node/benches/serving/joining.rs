@@ -1,25 +1,18 @@
 //! A follower that joins from nothing while the load goes on.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use parking_lot::Mutex;
 use tessel_protocol::Height;
 use tessel_replica::Limits;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::node::{Node, stranger};
 use crate::parts::summary;
+use crate::wire::{BYTE_TIME, Wire};
 
-/// 200 Mbit/s.
-const BYTE_TIME: Duration = Duration::from_nanos(40);
 /// Enough for a block in every beat.
 const QUIET_PER_SECOND: u32 = 1_000;
 const LONGEST_JOIN: Duration = Duration::from_secs(300);
@@ -28,40 +21,6 @@ const ACCOUNTS_PER_TRANSFER: u32 = 3;
 const BLOCKS_PER_SECOND: u32 = 5;
 /// A follower within a second of its upstream has joined.
 const LEVEL_BLOCKS: u32 = BLOCKS_PER_SECOND;
-
-/// A link that all of a follower's calls share, for what they bring.
-struct Downlink {
-    free_at: Mutex<Instant>,
-    bytes: AtomicU64,
-}
-
-impl Downlink {
-    async fn serve(self: Arc<Self>, listener: TcpListener, node: SocketAddr) -> Result<()> {
-        loop {
-            let (follower, upstream) = (listener.accept().await?.0, TcpStream::connect(node).await?);
-            follower.set_nodelay(true).and(upstream.set_nodelay(true))?;
-            let ((mut asks, mut back), (mut answers, mut on)) =
-                (follower.into_split(), upstream.into_split());
-            tokio::spawn(async move { tokio::io::copy(&mut asks, &mut on).await });
-            let (link, mut buffer) = (Arc::clone(&self), vec![0; 1 << 16]);
-            tokio::spawn(async move {
-                while let count @ 1.. = answers.read(&mut buffer).await? {
-                    sleep_until(link.book(count as u32)).await;
-                    back.write_all(&buffer[..count]).await?;
-                }
-                anyhow::Ok(())
-            });
-        }
-    }
-
-    /// When so many more bytes have passed. It makes up for a timer that was a little late.
-    fn book(&self, bytes: u32) -> Instant {
-        self.bytes.fetch_add(bytes.into(), Relaxed);
-        let mut free_at = self.free_at.lock();
-        *free_at = (Instant::now() - Duration::from_millis(5)).max(*free_at) + bytes * BYTE_TIME;
-        *free_at
-    }
-}
 
 /// A follower takes a snapshot only of a chain that is nine minutes old, and whose bodies would be more work. So the chain
 /// runs quietly, and then under the load. The follower starts halfway between two snapshots.
@@ -80,19 +39,16 @@ pub async fn joining(node: &Node, program: &str, per_second: u32) -> Result<()> 
         })
     });
 
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let url = format!("http://{}", listener.local_addr()?);
-    let link = Arc::new(Downlink { free_at: Instant::now().into(), bytes: 0.into() });
-    tokio::spawn(Arc::clone(&link).serve(listener, node.address));
+    let wire = Wire::to(node.address).await?;
     let join = async {
         while node.height().await? < start {
             sleep(Duration::from_secs(1)).await;
         }
-        let (follower, began) = (node.follower(program, url)?, Instant::now());
+        let (follower, began) = (node.follower(program, wire.url.clone())?, Instant::now());
         for turn in 0.. {
             sleep(Duration::from_millis(500)).await;
             let (tip, status) = (node.height().await?, follower.status().await.unwrap_or_default());
-            let (took, bytes) = (began.elapsed(), link.bytes.load(Relaxed));
+            let (took, bytes) = (began.elapsed(), wire.bytes()[1]);
             let height = Height(status["height"].as_u64().unwrap_or(0) as u32);
             let is_level = status["phase"] == "running" && tip <= height + LEVEL_BLOCKS;
             if turn % 10 == 0 || is_level {

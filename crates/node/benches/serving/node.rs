@@ -10,11 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tempfile::TempDir;
-use tessel_client::{Client, Outcome, Verifier};
+use tessel_client::{Client, Outcome, Pipeline, Verifier};
 use tessel_node::Config;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_protocol::{Account, Address, Chain, Hash, Height, Parameters, Rules, SignedTransfer, Slot};
-use tessel_protocol::{Transfer, ValidatorId, Wallet};
+use tessel_protocol::{ChainId, Transfer, ValidatorId, Wallet};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -22,14 +22,22 @@ use crate::link::PROXY;
 
 /// The first accounts. The rest have no keys.
 pub const WALLETS: u32 = 200_000;
+/// So many transfers are sent, and timed, together.
+pub const GROUP: u32 = 100;
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Node {
     pub address: SocketAddr,
     pub chain: Arc<Chain>,
     pub client: Client,
+    pub signer: Arc<Signer>,
     process: Child,
     folder: Arc<TempDir>,
+}
+
+pub struct Signer {
+    chain: ChainId,
+    wallets: Vec<Wallet>,
 }
 
 impl Drop for Node {
@@ -48,13 +56,12 @@ pub fn keyless(number: u32) -> Address {
 }
 
 impl Node {
-    pub fn start(program: &str, accounts: u32) -> Result<Self> {
+    pub fn start(program: &str, accounts: u32, rules: Rules) -> Result<Self> {
         ensure!(accounts >= 2 * WALLETS, "give at least {} accounts", 2 * WALLETS);
         let address = |number| if number < WALLETS { Wallet::dev(number).address() } else { keyless(number) };
         let account = |number| Account { address: address(number), balance: 1_000_000_000, nonce: 0 };
         let (start, slot_ms) = (tessel_node::now(), 4_000);
-        let parameters =
-            Parameters { rules: Rules::USUAL, ..Parameters::paced(slot_ms, None, Some(40_000_000)) };
+        let parameters = Parameters { rules, ..Parameters::paced(slot_ms, None, Some(40_000_000)) };
         let plan = Plan { seed: 1, validators: 1, wallets: 0, start, slot_ms, parameters };
         let devnet = Devnet::with_accounts(plan, (0..accounts).into_par_iter().map(account).collect())?;
 
@@ -87,7 +94,9 @@ impl Node {
         let mut command = Command::new(program);
         let process =
             command.args(["node", "--home"]).arg(home).stderr(Stdio::null()).stdout(Stdio::null()).spawn()?;
-        Ok(Self { address, chain, client, process, folder })
+        let signer =
+            Signer { chain: chain.id(), wallets: (0..WALLETS).into_par_iter().map(Wallet::dev).collect() };
+        Ok(Self { address, chain, client, signer: signer.into(), process, folder })
     }
 
     pub async fn until_ready(&self) -> Result<()> {
@@ -118,53 +127,87 @@ impl Node {
         numbers: Range<u32>,
         payee: impl Fn(u32) -> Address + Sync,
     ) -> Vec<SignedTransfer> {
-        let wallets: Vec<_> = (0..numbers.end.min(WALLETS)).into_par_iter().map(Wallet::dev).collect();
-        let sign = |number: u32| {
-            let (wallet, nonce) = (&wallets[(number % WALLETS) as usize], (number / WALLETS).into());
-            let (chain, from, to, amount) =
-                (self.chain.id(), wallet.address(), payee(number), 1 + u64::from(number % 99_991));
-            wallet.sign(Transfer {
-                chain,
-                from,
-                to,
-                amount,
-                fee: 1,
-                nonce,
-                last_valid_slot: Slot(10_000),
-                tag: None,
-            })
-        };
-        numbers.into_par_iter().map(sign).collect()
+        numbers.into_par_iter().map(|number| self.signer.sign(number, payee(number))).collect()
     }
 
-    /// Streams them at a rate. Returns the wait for each hundred that were all paid, and the height of the last.
     pub async fn pay(
         &self,
         transfers: &[SignedTransfer],
         per_second: u32,
     ) -> (Vec<Option<Duration>>, Height) {
-        let (pipeline, began, mut waits) = (self.client.pipeline(), Instant::now(), JoinSet::new());
-        for (number, some) in (0..).zip(transfers.chunks(100)) {
-            let due = began + Duration::from_secs(100) * number / per_second;
-            sleep_until(due).await;
-            let tickets = Vec::from_iter(some.iter().map(|&signed| pipeline.submit(signed)));
-            waits.spawn(timeout(PATIENCE, async move {
-                let mut height = Height(0);
-                for ticket in tickets {
-                    let Ok(Outcome::Finalized { receipt }) = ticket.settled().await else { return None };
-                    height = receipt.finality.header.height;
-                }
-                Some((due.elapsed(), height))
-            }));
-        }
-        let ends = Vec::from_iter(waits.join_all().await.into_iter().map(|end| end.ok().flatten()));
-        let last = ends.iter().flatten().map(|end| end.1).max().unwrap_or_default();
-        (ends.into_iter().map(|end| Some(end?.0)).collect(), last)
+        pay(&self.client, transfers, per_second).await
     }
 
     pub fn peak_megabytes(&self) -> Result<u64> {
+        self.megabytes("VmHWM:")
+    }
+
+    pub fn megabytes(&self, field: &str) -> Result<u64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
-        let line = status.lines().find(|line| line.starts_with("VmHWM:")).context("the node has died")?;
+        let line = status.lines().find(|line| line.starts_with(field)).context("the node has died")?;
         Ok(line.trim_matches(|it: char| !it.is_ascii_digit()).parse::<u64>()? * 1_024 / 1_000_000)
     }
+}
+
+impl Signer {
+    /// The transfer with this number. The wallets take turns.
+    pub fn sign(&self, number: u32, to: Address) -> SignedTransfer {
+        let (wallet, nonce) = (&self.wallets[(number % WALLETS) as usize], (number / WALLETS).into());
+        let (chain, from, amount) = (self.chain, wallet.address(), 1 + u64::from(number % 99_991));
+        wallet.sign(Transfer {
+            chain,
+            from,
+            to,
+            amount,
+            fee: 1,
+            nonce,
+            last_valid_slot: Slot(10_000),
+            tag: None,
+        })
+    }
+}
+
+/// Streams them at a rate. Returns the wait for each hundred that were all paid, and the height of the last.
+pub async fn pay(
+    client: &Client,
+    transfers: &[SignedTransfer],
+    per_second: u32,
+) -> (Vec<Option<Duration>>, Height) {
+    let (pipeline, began, mut waits) = (client.pipeline(), Instant::now(), JoinSet::new());
+    for (number, some) in (0..).zip(transfers.chunks(GROUP as usize)) {
+        let due = began + Duration::from_secs(GROUP.into()) * number / per_second;
+        sleep_until(due).await;
+        waits.spawn(paid(&pipeline, some, due));
+    }
+    let ends = waits.join_all().await;
+    let last = ends.iter().flatten().map(|end| end.1).max().unwrap_or_default();
+    (ends.into_iter().map(|end| Some(end?.0)).collect(), last)
+}
+
+/// Submits them at once, and again any that is refused for now. Gives the wait and the height of the last.
+pub fn paid(
+    pipeline: &Pipeline,
+    transfers: &[SignedTransfer],
+    due: Instant,
+) -> impl Future<Output = Option<(Duration, Height)>> + use<> {
+    let (pipeline, mut height) = (pipeline.clone(), Height(0));
+    let mut tickets = Vec::from_iter(transfers.iter().map(|&signed| (signed, pipeline.submit(signed))));
+    let all = async move {
+        loop {
+            let mut refused = Vec::new();
+            for (signed, ticket) in tickets {
+                match ticket.settled().await {
+                    Ok(Outcome::Finalized { receipt }) => height = height.max(receipt.finality.header.height),
+                    Ok(Outcome::Refused(problem)) if problem.retry => refused.push(signed),
+                    _ => return None,
+                }
+            }
+            if refused.is_empty() {
+                return Some((due.elapsed(), height));
+            }
+            sleep(Duration::from_millis(250)).await;
+            tickets = refused.into_iter().map(|signed| (signed, pipeline.submit(signed))).collect();
+        }
+    };
+    async { timeout(PATIENCE, all).await.ok().flatten() }
 }
