@@ -1,5 +1,6 @@
 // Submitting many transfers, and checking the receipts that come back.
 
+import { statusesIn } from "./bundles.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
 import { type Finality, type Receipt, type SignedTransfer, transferId } from "./formats.js";
@@ -8,7 +9,7 @@ import { withHandovers } from "./handovers.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { verifyAccount, verifyReceipt, verifyReceiptIn } from "./proofs.js";
 import { hasUsed, paysAs, serialOf } from "./serial.js";
-import { breathe } from "./steps.js";
+import { breathe, paced } from "./steps.js";
 
 export const MAX_BATCH_TRANSFERS = 1000;
 /** The headers that one batch's receipts should hold together: about 5 MB among 1,200 validators. */
@@ -173,13 +174,14 @@ export class Batches {
       if (waitMs === 0) this.#batchSize = Math.ceil(transfers.length / BATCH_FACTOR);
       throw trouble;
     });
-    ensure(Array.isArray(answer.transfers), "the answer is no batch");
-    const taken = answer.transfers
+    const statuses = answer.transfers ?? (await paced(statusesIn(answer.updates, transfers)));
+    ensure(Array.isArray(statuses), "the answer is no batch");
+    const taken = statuses
       .slice(0, transfers.length)
       .filter((each) => each?.receipt || each?.status === "pending");
     const runs = taken.map(({ receipt }) => receipt?.finality?.descendants).filter(Array.isArray);
     const fitting = Math.ceil(BATCH_HEADERS / (1 + Math.max(0, ...runs.map((run) => run.length))));
     if (taken.length > 0) this.#batchSize = Math.min(BATCH_FACTOR * size, fitting, MAX_BATCH_TRANSFERS);
-    return answer.transfers;
+    return statuses;
   }
 }

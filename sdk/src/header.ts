@@ -37,8 +37,10 @@ export function checkProvable(chain: Chain, header: Header): void {
   ensure(roleOf(header) !== "trailing", "the block trails the one that closed its epoch");
 }
 
+export const versionOf = (header: Header): number => (header.extension ? 4 : 3);
+
 export function checkVersion({ version }: { version: number }, header: Header): void {
-  ensure(version === (header.extension ? 4 : 3), "the proof's version is not that of its header");
+  ensure(version === versionOf(header), "the proof's version is not that of its header");
 }
 
 export function linkOf(header: Header): Vote {

@@ -17,6 +17,7 @@ const MAX_SHORT_BYTES = 1 << 20;
 const MAX_STREAM_BYTES = 4 << 20;
 const MAX_LINES = 10_000;
 const STREAM = "/v1/feed/accounts";
+const BATCH = "/v1/transfers/batch";
 const MAX_QUOTED_CHARS = 1000;
 /** How gateways refuse a key or a password. */
 const UNAUTHORIZED = [401, 403];
@@ -59,6 +60,7 @@ export async function request(
   // A long run of descendants is then left out of each proof, to be fetched once.
   const headers: Record<string, string> = { ...node.headers, prefer: "return=minimal" };
   if (sent !== undefined) headers["content-type"] = "application/json";
+  if (path.startsWith(BATCH)) headers.accept = "application/json; form=compact";
   const isStream = path.startsWith(STREAM);
   const read = (chunks: AsyncIterable<Uint8Array>) =>
     readBody(chunks, maxBytesAt(path), isStream ? '{"event":"balances"' : undefined);

@@ -94,3 +94,39 @@ export function climb(content: Uint8Array, index: number, count: number, path: s
   ensure(used === path.length, "the path is too long");
   return toHex(node);
 }
+
+/**
+ * The path of each of these transfers of a block of `count`, from the `siblings` that are above none of them: from the
+ * leaves up, and on each level from the left. Nothing is verified.
+ */
+export function* unbundling(
+  leaves: { index: number; transfer: Transfer }[],
+  count: number,
+  siblings: string[],
+): Steps<string[][]> {
+  const paths = leaves.map((): string[] => []);
+  let level = new Map(leaves.map(({ index, transfer }) => [index, leaf(fromHex(transferId(transfer)))]));
+  let [places, used] = [leaves.map(({ index }) => index), 0];
+  const siblingOf = (place: number) => (place % 2 === 0 ? place + 1 : place - 1);
+  for (let width = count; width > 1; width = Math.ceil(width / 2)) {
+    yield;
+    for (const sibling of [...level.keys()].sort((one, other) => one - other).map(siblingOf)) {
+      if (sibling >= width || level.has(sibling)) continue;
+      ensure(used < siblings.length, "a bundle has too few siblings");
+      level.set(sibling, fromHex(siblings[used++]!));
+    }
+    const [texts, above] = [new Map<number, string>(), new Map<number, Uint8Array>()];
+    for (const [place, node] of level) {
+      texts.set(place, toHex(node));
+      const right = level.get(place + 1);
+      if (place % 2 === 0) above.set(place / 2, right ? parent(node, right) : node);
+    }
+    for (const [at, place] of places.entries()) {
+      const sibling = texts.get(siblingOf(place));
+      if (sibling) paths[at]!.push(sibling);
+    }
+    [level, places] = [above, places.map((place) => Math.floor(place / 2))];
+  }
+  ensure(used === siblings.length, "a bundle has too many siblings");
+  return paths;
+}

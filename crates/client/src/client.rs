@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
+use reqwest::{
+    Method, RequestBuilder,
+    header::{ACCEPT, CONTENT_TYPE},
+};
 use serde::de::DeserializeOwned;
 use tessel_protocol::{
     AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Receipt, Serial, Slot,
@@ -19,7 +22,10 @@ use crate::endpoint::PATIENCE;
 use crate::lookout::EVIDENCE_TIME;
 use crate::panel::Panel;
 use crate::parting::{is_past_the_close, seen_in};
-use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
+use crate::{
+    Batch, BatchAnswer, COMPACT_JSON, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome,
+    Pipeline,
+};
 use crate::{ID_PREFIX_BYTES, Problem, Standing, TransferStatus, Verifier};
 
 /// One node, whose receipts and proofs are checked before they are returned. Cheap to clone.
@@ -116,16 +122,15 @@ impl Client {
         batch: &[SignedTransfer],
         wait: Duration,
     ) -> Result<Vec<Outcome>, Error> {
-        let request = self.waiting(Method::POST, "/v1/transfers/batch", wait);
-        match self.call(request.json(&Batch { transfers: batch.to_vec() })).await {
-            Ok(BatchStatus { transfers }) if transfers.len() == batch.len() => {
+        let request = self.waiting(Method::POST, "/v1/transfers/batch", wait).header(ACCEPT, COMPACT_JSON);
+        match self.call::<BatchAnswer>(request.json(&Batch { transfers: batch.to_vec() })).await {
+            Ok(answer) => {
                 let mut outcomes = Vec::new();
-                for (signed, status) in batch.iter().zip(transfers) {
+                for (signed, status) in batch.iter().zip(answer.statuses(batch)?) {
                     outcomes.push(self.check(status, Asked::Sent(&signed.transfer)).await?);
                 }
                 Ok(outcomes)
             }
-            Ok(_) => Err(Error::nonsense("it answers for another number of transfers")),
             Err(Error::Node(problem)) => Ok(vec![Outcome::Refused(problem); batch.len()]),
             Err(error) => Err(error),
         }

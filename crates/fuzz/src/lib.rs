@@ -21,7 +21,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 18] = [
+pub static TARGETS: [Target; 19] = [
     Target { name: "datagram", run: peers::datagram, seeds: peers::datagram_seeds },
     Target { name: "message", run: peers::message, seeds: peers::message_seeds },
     Target { name: "body", run: peers::body, seeds: peers::body_seeds },
@@ -31,6 +31,7 @@ pub static TARGETS: [Target; 18] = [
     Target { name: "request", run: clients::request, seeds: clients::request_seeds },
     Target { name: "signatures", run: clients::signatures, seeds: clients::signature_seeds },
     Target { name: "answer", run: clients::answer, seeds: clients::answer_seeds },
+    Target { name: "bundles", run: clients::bundles, seeds: clients::bundle_seeds },
     Target { name: "evidence", run: clients::evidence, seeds: clients::evidence_seeds },
     Target { name: "record", run: disks::record, seeds: disks::record_seeds },
     Target { name: "store", run: disks::store, seeds: disks::store_seeds },

@@ -11,16 +11,20 @@ mod batches;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use reqwest::{Body, Method, header::CONTENT_TYPE};
+use reqwest::{
+    Body, Method,
+    header::{ACCEPT, CONTENT_TYPE},
+};
 use serde::de::IgnoredAny;
-use tessel_protocol::{FinalityProof, SignedTransfer};
+use tessel_protocol::{FinalityProof, SignedTransfer, Transfer};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::endpoint::{Lines, persist};
-use crate::{Client, Error, Inclusion, Outcome, Problem, Update};
+use crate::{COMPACT_LINES, Client, Error, Inclusion, Outcome, Problem, Update, compact_line};
 
 const MAX_UNSETTLED_TRANSFERS: usize = 200_000;
 const LINES_PER_WRITE: usize = 256;
@@ -206,16 +210,24 @@ impl Reader {
         self.client.check_unforked().await?;
         let request =
             self.client.endpoint().request(Method::POST, &self.client.with_choice("/v1/transfers/stream"));
-        let request = request.header(CONTENT_TYPE, "application/x-ndjson").body(lines_of(queue));
-        let mut updates = Lines::new(tokio::select! {
+        let is_compact = Arc::new(AtomicBool::new(false));
+        let request = request.header(CONTENT_TYPE, "application/x-ndjson").header(ACCEPT, COMPACT_LINES);
+        let request = request.body(lines_of(queue, Arc::clone(&is_compact)));
+        let response = tokio::select! {
             biased;
             response = self.client.endpoint().success(request) => response?,
             () = self.overtaken() => return Err(Error::Node(Problem::new(NO_STREAM, "it is held back", false))),
-        });
+        };
+        is_compact.store(response.headers().get(CONTENT_TYPE).is_some_and(|it| it == COMPACT_LINES), Relaxed);
+        let mut updates = Lines::new(response);
         loop {
             match updates.next().await? {
                 Update::Pending { lines } => self.accept(&lines),
                 Update::Finalized { finality, included } => self.finalize(*finality, included).await?,
+                Update::Bundle(bundle) => {
+                    let (finality, included) = bundle.open(|line| self.sent(line))?;
+                    self.finalize(*finality, included).await?
+                }
                 Update::Refused { problem, .. } | Update::Closed { problem } if problem.code == "halted" => {
                     return Err(Error::Node(problem));
                 }
@@ -264,6 +276,10 @@ impl Reader {
         Ok(())
     }
 
+    fn sent(&self, line: u64) -> Option<Transfer> {
+        lock(&self.unsettled).by_line.get(&line).map(|waiter| waiter.signed.transfer)
+    }
+
     fn take(&self, line: u64) -> Result<Waiter, Error> {
         let mut unsettled = lock(&self.unsettled);
         let waiter =
@@ -291,17 +307,21 @@ fn no_refusal(error: Error) -> Error {
     }
 }
 
-/// A body that writes whatever has queued up, in one piece.
-fn lines_of(queue: mpsc::UnboundedReceiver<SignedTransfer>) -> Body {
-    Body::wrap_stream(futures_util::stream::unfold(queue, |mut queue| async {
+/// A body that writes whatever has queued up, in one piece. Its lines are compact once the node has said that it reads those.
+fn lines_of(queue: mpsc::UnboundedReceiver<SignedTransfer>, is_compact: Arc<AtomicBool>) -> Body {
+    Body::wrap_stream(futures_util::stream::unfold((queue, is_compact), |(mut queue, is_compact)| async {
         let (mut transfers, mut text) = (Vec::new(), Vec::new());
         queue.recv_many(&mut transfers, LINES_PER_WRITE).await;
         for signed in &transfers {
-            serde_json::to_writer(&mut text, signed)
-                .expect("a transfer is valid JSON, and a vector takes it");
+            if is_compact.load(Relaxed) {
+                text.extend_from_slice(compact_line(signed).as_bytes());
+            } else {
+                serde_json::to_writer(&mut text, signed)
+                    .expect("a transfer is valid JSON, and a vector takes it");
+            }
             text.push(b'\n');
         }
-        (!text.is_empty()).then_some((Ok::<_, Infallible>(text), queue))
+        (!text.is_empty()).then_some((Ok::<_, Infallible>(text), (queue, is_compact)))
     }))
 }
 

@@ -1,5 +1,6 @@
 //! What requests and answers hold, beyond the protocol's own types.
 
+mod compact;
 mod feed;
 mod problem;
 mod readings;
@@ -11,6 +12,9 @@ mod upgrades;
 mod utc;
 mod validators;
 
+pub use compact::{
+    BatchAnswer, Bundle, COMPACT_FORM, COMPACT_JSON, COMPACT_LINES, Repeat, compact_line, read_compact_line,
+};
 pub use feed::{FeedUpdate, HandoverPage, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
 pub use readings::{Readings, Slowness};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessel_protocol::{Address, FinalityProof, Hash, Receipt, SignedTransfer, Transfer, TransferId, decimal};
 use utoipa::ToSchema;
 
-use crate::Problem;
+use crate::{Bundle, Problem};
 
 /// The most transfers in a [`Batch`], and the most inclusions in an [`Update`].
 pub const MAX_BATCH_TRANSFERS: usize = 1_000;
@@ -84,6 +84,8 @@ pub enum Update {
         finality: Box<FinalityProof>,
         included: Vec<Inclusion>,
     },
+    /// The same in the compact form, for a request that asks for that.
+    Bundle(Bundle),
     Refused {
         line: u64,
         problem: Problem,
@@ -111,9 +113,12 @@ pub struct Inclusion {
 }
 
 impl Inclusion {
-    /// A transfer that does not pay what was `sent` is ignored, so that the receipt will not verify.
     pub fn into_receipt(self, sent: Transfer, finality: Arc<FinalityProof>) -> Receipt {
-        let transfer = self.transfer.filter(|paid| paid.pays_as(&sent)).map_or(sent, |paid| *paid);
-        Receipt::new(transfer, self.index, self.path, finality)
+        Receipt::new(self.paid(sent), self.index, self.path, finality)
+    }
+
+    /// A transfer that does not pay what was `sent` is ignored, so that the receipt will not verify.
+    pub(super) fn paid(&self, sent: Transfer) -> Transfer {
+        self.transfer.as_deref().copied().filter(|paid| paid.pays_as(&sent)).unwrap_or(sent)
     }
 }

@@ -1,6 +1,7 @@
 //! What a client can send to a node, and a node to a client.
 
 use tessel_client::{AccountStatus, Batch, BatchStatus, BlockPage, FailureRequest, FeedUpdate, Inclusion};
+use tessel_client::{BatchAnswer, Bundle, compact_line, read_compact_line};
 use tessel_client::{NodeStatus, Outcome, Problem, TransferStatus, Update};
 use tessel_ledger::Pool;
 use tessel_protocol::json::read_plain;
@@ -21,6 +22,7 @@ pub fn request(input: &[u8]) -> bool {
     assert_eq!(read_plain::<SignedTransfer>(input, 0).ok(), strict_json(input));
     assert_eq!(read_plain::<Batch>(input, 1).ok(), strict_json(input));
     let submitted = strict_json(input)
+        .or_else(|| read_compact_line(input).inspect(|it| assert_eq!(compact_line(it).as_bytes(), input)))
         .map(|one| vec![one])
         .or_else(|| strict_json(input).map(|batch: Batch| batch.transfers));
     submitted.map(|transfers| admit(&transfers)).is_some()
@@ -45,6 +47,7 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
     let texts = [transfer.from.to_string(), transfer.id().to_string()].map(String::into_bytes);
     let bodies = [
         one,
+        compact_line(&transfers[0]).into_bytes(),
         to_json(&Batch { transfers }),
         to_json(&FailureRequest { transfer, rival: Some(transfer.id()) }),
     ];
@@ -120,6 +123,46 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         to_json(&BatchStatus { transfers: vec![status] }),
         to_json(&Update::Finalized { finality: block.proof.clone().into(), included }),
     ]
+}
+
+/// The compact answer to a batch of the sample block's transfers. A receipt from it that verifies is the true one.
+pub fn bundles(input: &[u8]) -> bool {
+    let (block, batch) = (SAMPLE.block(), bundled());
+    let Ok(answer) = serde_json::from_slice::<BatchAnswer>(input) else { return false };
+    let Ok(statuses) = answer.statuses(&batch) else { return false };
+    assert_eq!(statuses.len(), batch.len());
+    for status in statuses {
+        if let Outcome::Finalized { receipt } = status.outcome
+            && receipt.finality.header == block.proof.header
+            && receipt.verify(&SAMPLE.chain).is_ok()
+        {
+            let truth = block.receipt(receipt.index).expect("the block has it");
+            assert_eq!((receipt.transfer, receipt.path), (truth.transfer, truth.path));
+        }
+    }
+    true
+}
+
+fn bundled() -> Vec<SignedTransfer> {
+    let unsigned = |&transfer| SignedTransfer::new(transfer, WalletSignature([0; 64]));
+    SAMPLE.block().transfers.list().iter().map(unsigned).collect()
+}
+
+pub fn bundle_seeds() -> Vec<Vec<u8>> {
+    let (block, count) = (SAMPLE.block(), bundled().len() as u32);
+    let inclusion = |index: u32| Inclusion {
+        line: index.into(),
+        index,
+        path: block.transfers.path(index),
+        transfer: None,
+    };
+    let seed = |step: u32| {
+        let (paid, pending): (Vec<u32>, Vec<u32>) = (0..count).partition(|index| index % step == 0);
+        let bundle = Bundle::new(block.proof.clone().into(), paid.into_iter().map(inclusion).collect());
+        let lines = pending.into_iter().map(u64::from).collect();
+        to_json(&serde_json::json!({ "updates": [Update::Pending { lines }, Update::Bundle(bundle)] }))
+    };
+    [1, 2, 3].map(seed).into()
 }
 
 /// An evidence file. Whatever it convicts, it convicts by two messages that conflict.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
-use tessel_client::Batch;
+use tessel_client::{Batch, read_compact_line};
 use tessel_protocol::{SignedTransfer, json};
 use tokio::time::{Instant, timeout_at};
 
@@ -80,6 +80,15 @@ pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Rejectio
 
 pub fn transfer(text: &[u8]) -> Result<SignedTransfer, Rejection> {
     json::read_plain(text, 0).map_err(explain)
+}
+
+/// A line of a stream, in either form.
+pub fn line(text: &[u8]) -> Result<SignedTransfer, Rejection> {
+    let unread = || Rejection::Malformed("this string is not a signed transfer's Borsh in base64".into());
+    match text.trim_ascii() {
+        line @ [b'"', ..] => read_compact_line(line).ok_or_else(unread),
+        _ => transfer(text),
+    }
 }
 
 pub fn batch(text: &[u8]) -> Result<Batch, Rejection> {

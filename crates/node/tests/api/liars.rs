@@ -20,12 +20,12 @@ pub async fn serve(liar: axum::Router) -> String {
 }
 
 /// A client of a node that says `answer` to everything.
-async fn deceived(stage: &Stage, answer: Value) -> Client {
+pub async fn deceived(stage: &Stage, answer: Value) -> Client {
     let url = serve(axum::Router::new().fallback(async move || format!("{answer}\n"))).await;
     Client::new(&url, stage.client.verifier().clone()).unwrap()
 }
 
-fn caught<T>(answer: Result<T, Error>) -> bool {
+pub fn caught<T>(answer: Result<T, Error>) -> bool {
     matches!(answer, Err(Error::Proof(_) | Error::Nonsense(_)))
 }
 

@@ -1,6 +1,7 @@
 //! The HTTP API, over real sockets: around a [`stage`] for its races and limits, and around real nodes.
 
 mod branches;
+mod compact;
 mod crowding;
 mod disks;
 mod failover;

@@ -17,6 +17,7 @@ mod statements;
 mod summary;
 pub(super) mod sync;
 mod transfers;
+mod updates;
 mod upgrades;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -168,7 +169,11 @@ async fn meter(State(api): Shared, Extension(caller): Called, request: Request, 
         rejection = caller.evicted() => rejection.into_response(),
     };
     api.metrics.count_request(route, response.status());
-    if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON_LINES) {
+    if response
+        .headers()
+        .get(CONTENT_TYPE)
+        .is_some_and(|kind| kind.as_bytes().starts_with(JSON_LINES.as_bytes()))
+    {
         caller.begin_stream();
     }
     // Nothing here is private or needs a cookie, so any page may read it.

@@ -10,14 +10,17 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
-use tessel_client::{Batch, BatchStatus, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, Sender, TransferStatus};
+use tessel_client::{
+    Batch, BatchStatus, COMPACT_JSON, ID_PREFIX_BYTES, MAX_BATCH_TRANSFERS, Sender, TransferStatus,
+};
 use tessel_protocol::{Address, Height, Serial, SignedTransfer, TransferId, decimal};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::accounts::Entered;
+use super::updates::{Form, group, word};
 use super::{Called, Choice, JSON, Shared, Wait, body_of, to_json, with_proof};
-use crate::api::callers::{Caller, with_claim};
+use crate::api::callers::{Caller, Permit, with_claim};
 use crate::api::errands::FETCHING;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
 use crate::api::history::is_used;
@@ -70,7 +73,8 @@ pub async fn submit(
 
 /// Submit up to 1,000 transfers, and wait until all are settled.
 ///
-/// Each is accepted or refused by itself, so read each one's `status`.
+/// Each is accepted or refused by itself, so read each one's `status`. With `Accept: application/json; form=compact` the
+/// answer is `{"updates": [...]}` instead, which names each transfer once, as a compact stream would.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", params(Wait, Choice), request_body = Batch,
     responses(
         (status = OK, body = BatchStatus, description = "Every transfer is finalized."),
@@ -80,6 +84,7 @@ pub async fn submit_batch(
     Extension(caller): Called,
     Query(wait): Query<Wait>,
     Query(choice): Query<Choice>,
+    form: Form,
     body: Body,
 ) -> Result<Response, Rejection> {
     let text = extract::bytes(&caller, body, MAX_BATCH_BYTES).await?;
@@ -97,12 +102,35 @@ pub async fn submit_batch(
     // A thousand receipts are 3 MB, so each is written out only when the client is ready for it.
     let longest = letters.iter().map(|letter| letter.answer.descendants()).max().unwrap_or(0);
     let room = [room, caller.reserve_proof(longest)?];
-    let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
-        let comma: &[u8] = if line > 0 { b"," } else { b"" };
-        with_claim([comma, &to_json(&answer.into_status(id, None))].concat(), permit)
+    let (kind, body) = match form {
+        Form::Plain => {
+            let item = |(id, Letter { answer, permit, .. })| {
+                (to_json(&answer.into_status(id, None)), Vec::from_iter(permit))
+            };
+            (JSON, list_of(r#"{"transfers":["#, ids.into_iter().zip(letters).map(item), room))
+        }
+        Form::Compact => {
+            let item = move |mut letters: Vec<Letter>| {
+                let permits = letters.iter_mut().filter_map(|letter| letter.permit.take()).collect();
+                (Vec::from_iter(word(letters, form).iter().map(to_json)).join(&b','), permits)
+            };
+            (COMPACT_JSON, list_of(r#"{"updates":["#, group(letters).into_iter().map(item), room))
+        }
+    };
+    Ok((status, [(CONTENT_TYPE, kind)], body).into_response())
+}
+
+/// An object that holds one list. Each item keeps its permits until it is written, and the end keeps the room.
+fn list_of(
+    start: &'static str,
+    items: impl Iterator<Item = (Vec<u8>, Vec<Permit>)> + Send + 'static,
+    room: [Claim; 2],
+) -> Body {
+    let items = items.enumerate().map(|(number, (text, permits))| {
+        let comma: &[u8] = if number > 0 { b"," } else { b"" };
+        with_claim([comma, &text].concat(), permits)
     });
-    let pieces = once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}", room)]);
-    Ok((status, [(CONTENT_TYPE, JSON)], body_of(stream::iter(pieces))).into_response())
+    body_of(stream::iter(once(start.into()).chain(items).chain([with_claim(b"]}", room)])))
 }
 
 #[derive(Deserialize, IntoParams)]
