@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_lanes::{BatchId, Bounds, Held, Report};
-use tessel_protocol::{Chain, Checkpoint, Header, Height};
+use tessel_protocol::{Chain, Checkpoint, Header, Height, ValidatorId};
 
 use crate::outline::{Citations, MOST_PAGES, page_of};
 
@@ -12,6 +12,8 @@ use crate::outline::{Citations, MOST_PAGES, page_of};
 pub struct Shelf {
     batches: BTreeMap<BatchId, Held>,
     bytes: usize,
+    /// The run of each packer's latest batch.
+    runs: BTreeMap<ValidatorId, u32>,
     /// Those that are whole, and have yet to be checked.
     unchecked: BTreeSet<BatchId>,
     /// The batches that each block has emptied, until it is final or abandoned.
@@ -44,6 +46,7 @@ impl Shelf {
         self.unchecked.extend(whole);
         held.iter().map(|held| &held.id).chain(&gone).for_each(|id| _ = self.unchecked.remove(id));
         for held in held {
+            self.runs.insert(held.id.packer, held.id.run);
             self.bytes += held.bytes;
             self.bytes -= self.batches.insert(held.id, held).map_or(0, |before| before.bytes);
         }
@@ -88,6 +91,12 @@ impl Shelf {
 
     pub fn lacks(&self, cited: &Citations) -> impl Iterator<Item = BatchId> {
         cited.ids().filter(|id| !self.batches.contains_key(id))
+    }
+
+    /// Whether one of these is from an earlier run of this validator's own lane, whose key it never learns (B1565).
+    /// The report of one that it has just packed may only be late.
+    pub fn lacks_for_good(&self, cited: &Citations, me: ValidatorId) -> bool {
+        self.lacks(cited).any(|id| id.packer == me && self.runs.get(&me) != Some(&id.run))
     }
 
     /// Whether all that it lacks of these wait only for this node to check them.

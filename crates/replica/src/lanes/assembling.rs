@@ -183,6 +183,13 @@ impl Assembling {
                         cx.notify(valid.map_or(Notice::Mismatch(round), |it| Notice::Assembled(it.into())));
                     }
                 }
+                (Progress::Waiting, Some(block))
+                    if is_wanted(block)
+                        && cx.peers.me().is_some_and(|me| cx.shelf.lacks_for_good(&outline.batches, me)) =>
+                {
+                    *progress = Progress::Over;
+                    cx.notify(Notice::Stalled(block.checkpoint));
+                }
                 (Progress::Waiting, _) if self.running.is_none() => {
                     // An outline may overtake the certificate that starts its round.
                     let is_due = (present..=present + 1).contains(&round)
