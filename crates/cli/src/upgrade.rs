@@ -157,7 +157,11 @@ async fn ask(client: &Client) -> Result<(Chain, Rules)> {
         "the node is {}, so it may not know the chain's parameters",
         status.phase
     );
-    ensure!(status.validator.is_some(), "this node's key has no seat, and only validators approve changes");
+    // A standby has no seat until it takes over, and must then approve what the active node did.
+    ensure!(
+        status.validator.is_some() || status.signer.is_some(),
+        "this node's key has no seat, and only validators approve changes"
+    );
     let upgrades: Upgrades =
         client.endpoint().get("/v1/upgrades").await.context("restart the node with this release")?;
     Ok((client.present_chain().await?, upgrades.newest_rules))
