@@ -84,6 +84,11 @@ impl Panel {
         Self { members: Vec::new(), run: rand::random(), clock: None }
     }
 
+    /// A node with no session sends nothing, so what went unanswered before this one began was not lost (B1751).
+    pub fn start_over(&mut self) {
+        self.members.iter_mut().for_each(|it| it.soundings.clear());
+    }
+
     pub fn respond(&self, token: u64, now: Instant) -> Option<Response> {
         self.clock.map(|(clock, at)| Response { token, run: self.run, clock: clock + (now - at) })
     }

@@ -91,6 +91,7 @@ impl Directory {
             silent_ticks: Some(0),
             is_sounded: false,
         });
+        self.panel.start_over();
         for id in Vec::from_iter(self.chain.validators().filter(|&id| id != self.me)) {
             let peer = &mut self.peers[id.index()];
             (peer.unanswered, peer.entry.sends_to) = (0, None);

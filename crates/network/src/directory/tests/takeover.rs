@@ -90,3 +90,21 @@ fn a_node_that_has_taken_over_notices_a_cut_within_a_second() {
     network.sound_for(9);
     assert!(network.nodes[&100].is_unheard());
 }
+
+#[test]
+fn b1751_what_a_node_did_not_send_between_two_sessions_is_no_loss() {
+    let mut network = Network::of_four();
+    let ticks = |seconds| Duration::from_secs(seconds).div_duration_f64(TICK) as u32;
+    network.take_over(100, 0, 1);
+    network.sound_for(ticks(30));
+    let mut muted = network.nodes.remove(&100).unwrap();
+    for _ in 0..ticks(8) {
+        muted.sound(network.now, tessel_protocol::Time(0));
+        muted.take_effects();
+        network.sound_for(1);
+    }
+    network.nodes.insert(100, muted);
+    network.take_over(100, 0, 2);
+    network.sound_for(ticks(30));
+    assert_eq!(network.nodes[&100].sounded(network.now, tessel_protocol::Time(0)).unwrap().loss, 0.0);
+}
