@@ -82,7 +82,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is slow ({{ $labels.cause }}). Give it a local SSD that nothing else keeps busy."
+          summary: "The disk or the remote signer of {{ $labels.instance }} is slow ({{ $labels.cause }}). Give it a local SSD that nothing else keeps busy."
 
       - alert: TesselSlowProcessor
         expr: tessel_slow{cause=~"stolen|throttled|crowded|overloaded"} == 1

@@ -22,7 +22,7 @@ pub const CAUSES: [Cause; 9] = [
         follows_from: &[],
         advice: |_, ms| {
             format!(
-                "its disk takes {ms} ms to sync a vote; give its folder `data` a local SSD that nothing else keeps busy"
+                "it takes {ms} ms to sync a vote; give its signing record a local SSD that nothing else keeps busy, and keep any remote signer near"
             )
         },
     },

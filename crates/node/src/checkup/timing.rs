@@ -30,7 +30,7 @@ impl Timing {
         outcome
     }
 
-    fn add(&self, time: Duration) {
+    pub fn add(&self, time: Duration) {
         let mut total = self.0.lock();
         *total = Total { count: total.count + 1, time: total.time + time.min(LONGEST) };
     }

@@ -14,6 +14,7 @@ use tessel_protocol::Handover;
 use tessel_signer::remote::{Call, Errand, Line, Notice, PULSE_GAP, Proof, Pulse, Reply, Served, Session};
 
 use super::{Connection, NodeKey, Response};
+use crate::checkup::Timing;
 use crate::handle::Handle;
 
 /// The core thread waits for this long beyond twice an errand's usual time. It then goes on without that signature, and
@@ -83,15 +84,22 @@ impl SignerLine {
         Arc::new(Self { address: address.into(), key, state, herald, tasks, queue: Some(queue).into() })
     }
 
-    /// Begins to ask for sessions. It calls `wake` when one begins or ends.
+    /// Begins to ask for sessions. It calls `wake` when one begins or ends, and counts each errand as one of the `syncs`.
     pub(crate) fn attend(
         self: &Arc<Self>,
         node: Handle,
+        syncs: Arc<Timing>,
         wake: impl Fn() + Send + 'static,
     ) -> Result<Attending> {
         let queue = self.queue.lock().take().context("the line is in use")?;
-        let mut caller =
-            Caller { line: Arc::clone(self), node, connection: None, takeover: None, was_active: false };
+        let mut caller = Caller {
+            line: Arc::clone(self),
+            node,
+            syncs,
+            connection: None,
+            takeover: None,
+            was_active: false,
+        };
         thread::Builder::new().name("signer".into()).spawn(move || caller.keep_up(&queue, wake))?;
         Ok(Attending(self.tasks.clone()))
     }
@@ -162,6 +170,7 @@ impl Line for SignerLine {
 struct Caller {
     line: Arc<SignerLine>,
     node: Handle,
+    syncs: Arc<Timing>,
     connection: Option<Connection>,
     /// Until peers have been told.
     takeover: Option<Takeover>,
@@ -223,6 +232,7 @@ impl Caller {
     fn run(&mut self, errand: Box<Errand>, reply: SyncSender<Served>) -> Result<()> {
         let began = Instant::now();
         let replied = self.call(&Call::Errand(errand));
+        replied.iter().for_each(|_| self.syncs.add(began.elapsed()));
         let mut state = self.line.state.lock();
         (state.usual, state.is_overdue) = ((7 * state.usual + began.elapsed().min(LONGEST_USUAL)) / 8, false);
         if let Ok(Reply::Served(served)) = &replied {

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tessel_node::remote::{Door, NodeKey, Response};
 use tessel_protocol::Statement;
@@ -17,7 +17,11 @@ pub struct Cuts {
     pub replies: AtomicBool,
     pub to_peers: AtomicBool,
     pub from_peers: AtomicBool,
+    /// Each errand takes `SLOW_MS` longer.
+    pub is_slow: AtomicBool,
 }
+
+pub const SLOW_MS: u32 = 40;
 
 impl Cuts {
     pub fn mend(&self) {
@@ -56,6 +60,9 @@ pub fn tap(
             let call: Call = near.receive()?;
             if cuts.calls.load(SeqCst) {
                 continue;
+            }
+            if matches!(call, Call::Errand(_)) && cuts.is_slow.load(SeqCst) {
+                thread::sleep(Duration::from_millis(SLOW_MS.into()));
             }
             let response: Response = far.send(&call).and_then(|()| far.receive())?;
             if let (Call::Errand(errand), Reply::Served(served)) = (call, &response.reply)

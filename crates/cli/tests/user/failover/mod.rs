@@ -6,6 +6,7 @@ mod drill;
 use std::fs::Permissions;
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{array, fs, thread};
@@ -23,7 +24,7 @@ use tessel_signer::Request;
 use tessel_signer::remote::{Call, Ending, Errand, Notice, Order, Pulse, Reply, Session};
 use tokio::runtime::Runtime;
 
-use self::cables::{Cuts, Signed, Tape, relay, tap};
+use self::cables::{Cuts, SLOW_MS, Signed, Tape, relay, tap};
 use self::drill::judge;
 use crate::shell::{Background, Shell, until};
 
@@ -210,6 +211,31 @@ fn a_node_says_how_it_stands_with_its_signer() {
     signer.signal(Signal::SIGCONT);
     until(|| (0..2).any(|node| site.status(node).unwrap().signer.unwrap().state == SignerState::Active));
     site.shows_that_the_seat_counts(others);
+}
+
+#[test]
+fn b1750_a_standby_approves_a_change_once_it_takes_over() {
+    let site = Site::new(1_000, 20);
+    let (_signer, _others, first) = (site.serve(), site.start_others(), site.start("a"));
+    let is_in = |node, state| site.status(node).is_some_and(|it| it.signer.unwrap().state == state);
+    let approve = |home: &str| {
+        let line = format!("upgrade approve --home net/{home} --least-fee 2");
+        until(|| site.shell.output(line.split(' '), []).status.success());
+    };
+    until(|| is_in(0, SignerState::Active));
+    let _second = site.start("b");
+    approve("b");
+    drop(first);
+    (1..4).for_each(|number| approve(&format!("validator-{number}")));
+    until(|| site.status(1).is_some_and(|it| it.fees.least == 2));
+}
+
+#[test]
+fn b1752_a_node_measures_a_slow_signer() {
+    let site = Site::new(1_000, 20);
+    site.cuts[0].is_slow.store(true, SeqCst);
+    let _running = (site.serve(), site.start_others(), site.start("a"));
+    until(|| site.status(0).is_some_and(|it| it.readings.sync_ms >= Some(SLOW_MS)));
 }
 
 #[test]
