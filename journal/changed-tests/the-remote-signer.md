@@ -20,3 +20,9 @@ Two became a little weaker. `no_nodes_word…` ignores a rebooted signer's answe
 And it asserts that `NoteHeld` is refused only where there is no record, which is not where the other test lost it.
 
 It now asserts again that a rebooted signer with a record refuses `Cross` and `NoteHeld`.
+
+## A test of takeovers that failed one time in five
+
+`after_the_signers_numbers_have_gone_back_only_one_move_takes_the_contest` failed in 12 of 60 runs, whatever the load. It stopped the seat's second node, and left the first running beside the third.
+The first greets each peer again at a random time. If that fell within the contest, it began a contest of its own, and the peer moved after 12.9 s instead of 6.4. A real node with no session sends nothing.
+The test now stops both earlier nodes. Its times and assertions are unchanged, and it passed 300 times of 300.

@@ -68,7 +68,8 @@ fn after_the_signers_numbers_have_gone_back_only_one_move_takes_the_contest() {
     let mut network = Network::of_four();
     network.take_over(100, 0, u64::MAX);
     network.run(1);
-    network.nodes.remove(&100);
+    // The first node has no session either. Its next greeting, at a random time, would begin a contest of its own.
+    network.nodes.retain(|_, node| node.me.0 != 0);
     network.take_over(200, 0, 5);
     network.run(7);
     assert_eq!(network.ports_of(0), [200; 3]);
@@ -95,6 +96,7 @@ fn a_node_that_has_taken_over_notices_a_cut_within_a_second() {
 fn b1751_what_a_node_did_not_send_between_two_sessions_is_no_loss() {
     let mut network = Network::of_four();
     let ticks = |seconds| Duration::from_secs(seconds).div_duration_f64(TICK) as u32;
+    network.nodes.remove(&1);
     network.take_over(100, 0, 1);
     network.sound_for(ticks(30));
     let mut muted = network.nodes.remove(&100).unwrap();
