@@ -452,7 +452,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
 | [616](616-two-more-ways-to-pay-an-order-again.md) | How is an order kept from being paid again after a fork, or by an id? | By a mark in the new genesis, and by looking the number up | Yes, but for the SDK's queue |
-| [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | Found, and not mended |
+| [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | The second is mended |
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | Yes. It mends the recovery after a stall, and pays less on very slow processors | Yes |
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
 | [570](570-attacks-on-terms-as-built.md) | Can terms, or the declining of turns, be broken? | Not their safety. But one liar can stop the chain for 25 s, and one packer can end any term | One hole is mended, and five are open |
@@ -1133,7 +1133,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1563](616-two-more-ways-to-pay-an-order-again.md) | A chain that is founded after a fork pays orders again | Fixed |
 | [B1770](616-two-more-ways-to-pay-an-order-again.md) | One payment is made both as an order and by an id | In part |
 | [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
-| [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Open |
+| [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Fixed for a seat's own batches |
 | [B1550](557-joining-under-load.md) | A follower paced a large snapshot as if its stream were a slow link | Fixed |
 | [B1580](565-terms-as-built.md) | A dragging incumbent keeps some transfers waiting for 10 s | Open |
 | [B1581](565-terms-as-built.md) | Hostile lanes keep some transfers from an honest incumbent for 20 s | Open |
