@@ -27,7 +27,7 @@ With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot
 - Of four validators one lied, and one was ten seconds behind. All clocks then jumped by a day, for ten seconds. Final blocks refuted the slow one's time, so it believed the whole day, and with the liar it was witness enough.
   The chain stopped for a day. A final block must now bear out half of a jump: `a_validator_that_is_a_little_behind_is_no_witness_for_a_jump`.
 - With nobody lying, three of four came back from an outage with clocks that were 100, 85 and 70 s behind, and were put right. Each kept its own old time, so only the slowest could lead, and nothing was final
-  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What was left is [B84](B84-slow-clocks-that-are-put-right.md).
+  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `once_vouched_for_a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What was left is [B84](B84-slow-clocks-that-are-put-right.md).
 
 **Attacked again.** The random stories of [B76](B76-booting-under-a-wrong-clock.md) found no gap that partial belief leaves. Running clocks of real nodes were set to 1970, to before it, to 2250 and an hour back, all at once. No node ended, and each time the chain went on within a second of their being put right.
 

@@ -9,6 +9,6 @@ and so sat out nine rounds more while they made blocks. If others then stopped, 
 
 **Fix.** [The entry vote](85-the-entry-vote.md), which has the cost. Such a validator sits out only the round that it finds.
 
-**Test.** `validators_that_are_needed_just_after_a_reboot_vote_in_time`, in `lab/tests/lateness.rs`. Six of its eight seeds were late before.
+**Test.** `with_operators_validators_that_are_needed_just_after_a_reboot_vote_in_time`, in `lab/tests/lateness.rs`. Six of its eight seeds were late before.
 
 **Found by** the fourth run of the check of the promises.

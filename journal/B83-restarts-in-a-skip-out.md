@@ -9,6 +9,6 @@ And the next two leaders then kept their turn, against [colluders](B82-a-plea-to
 
 **Fix.** [The entry vote](85-the-entry-vote.md) replaced the skip-out, and has the figures. Each round of a run now gets a skip vote, so those of validators who disagree on its end still add up.
 
-**Tests.** `five_restarts_and_power_cuts_in_a_row_cost_under_five_slots`, which took 42 s at first, and `three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots`, which was the expected failure. Both are in `lab/tests/lateness.rs`.
+**Tests.** `with_operators_five_restarts_and_power_cuts_in_a_row_cost_under_five_slots`, which took 42 s at first, and `with_operators_three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots`, which was the expected failure. Both are in `lab/tests/lateness.rs`.
 
 **Found by** an independent attack on the keep vote.

@@ -259,7 +259,7 @@ fn aim_at_a_snapshot(mut scenario: Scenario, seed: u64) -> Scenario {
 /// Peers that apply many blocks at once save only the last snapshot among them. A node that had begun
 /// an earlier one once waited for it as long as the chain waited for that node.
 #[test]
-fn a_snapshot_that_every_peer_passed_over_is_given_up() {
+fn once_disks_are_vouched_for_a_snapshot_that_every_peer_passed_over_is_given_up() {
     let scenario = vouched(pass_over_a_snapshot());
     (0..60).into_par_iter().for_each(|seed| drop(simulate(&scenario, seed, &[])));
 }

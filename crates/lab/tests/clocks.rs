@@ -165,7 +165,7 @@ fn put_right_after_an_outage(validators: u16, behind_s: &[(u16, u32)]) -> Scenar
 }
 
 #[test]
-fn a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
+fn once_vouched_for_a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
     keeps_time(&vouched(behind_by_different_amounts()), 500);
 }
 

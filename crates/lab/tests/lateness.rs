@@ -189,7 +189,7 @@ fn needed_just_after_a_reboot() -> Scenario {
 }
 
 #[test]
-fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
+fn with_operators_validators_that_are_needed_just_after_a_reboot_vote_in_time() {
     for scenario in with_operators(needed_just_after_a_reboot()) {
         (0..8).into_par_iter().for_each(|seed| {
             let report = simulate(&scenario, seed);
@@ -264,7 +264,7 @@ fn five_outages() -> Scenario {
 
 /// They once disagreed on how many rounds to skip for those who had rebooted, and waited each out (B83).
 #[test]
-fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
+fn with_operators_five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
     let took = with_operators(five_outages()).map(|scenario| last_recovery_ms(&scenario, 290));
     assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
@@ -284,7 +284,7 @@ fn three_power_cuts() -> Scenario {
 
 /// Two rounds were once waited out, in which the one who had just lost power could not vote (B83).
 #[test]
-fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
+fn with_operators_three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
     for scenario in with_operators(three_power_cuts()) {
         let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
         assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
