@@ -5,7 +5,7 @@ import time
 from asyncio import sleep
 
 from harness.nemesis import FINALIZE_VOTES, KEEPS, REPEATED_KEEPS, Nemesis
-from harness.stage import story
+from harness.stage import Missed, story
 from stories.witnesses import expect_a_wait
 
 SLOW = (1.9, 1.9)
@@ -239,7 +239,7 @@ async def before_a_vote(s, choose):
     """Returns a validator, its round, and a task that ends as it votes there, in about half a second.
 
     `choose` takes a round and its leader, and names the validator, or None to wait for another round."""
-    while True:
+    for _ in range(50):
         leader, proposal = await s.event(lambda _, event: event["event"] == "proposed", timeout=120)
         block = proposal["checkpoint"]
         if not (victim := choose(block["round"], leader)):
@@ -249,9 +249,10 @@ async def before_a_vote(s, choose):
             return node == victim and event.get("vote", {}).get("target") == block
 
         vote = asyncio.create_task(s.event(is_its_vote))
-        # A block in shards takes two hops. A small one takes one, and will not do.
-        if not (await asyncio.wait([vote], timeout=3.2))[0]:
+        # The block takes one hop of 1.9 s.
+        if not (await asyncio.wait([vote], timeout=1.3))[0]:
             return victim, block["round"], vote
+    raise Missed("no round of fifty would do")
 
 
 @story(cores=0.5)
