@@ -22,9 +22,16 @@ def finality_resumes(record):
 
 
 def final_within_three_slots(record):
-    """Every block, within three slots of the start of its own."""
+    """Every block, within three slots of the start of its own, unless its quorum was killed in its first second."""
+
+    def is_cut_short(beat):
+        since = record.beat_start(beat)
+        alive = [node for node in record.validators if not record.between(node, "kill", since, since + 1)]
+        return len(alive) < record.verifier.quorum
+
+    beats = {(report.height, report.beat) for report in record.reports if report.beat}
+    slots = {(height, record.calendar.slot(beat)) for height, beat in beats if not is_cut_short(beat)}
     for mark in record["calm"]:
-        slots = {(report.height, record.calendar.slot(report.beat)) for report in record.reports if report.beat}
         blocks = [(height, s) for height, s in slots if mark["since"] <= record.slot_start(s) < mark["at"] - 4]
         if not blocks:
             yield f"nothing was final in the calm before {mark['at']:.2f}"
