@@ -110,13 +110,13 @@ async def lone_offences(clients):
     return true, false
 
 
-def forged_fork(clients):
-    """Two finalize certificates for one round, by the keys of all validators."""
+def forged_fork(clients, round: int = 4):
+    """Two finalize certificates for one round, by the keys of all validators. They sign for the origin `clients.chain`."""
     names = clients.network.validators
     offenders, signers = [Offender(clients, name) for name in names], f.uint(1, 2 ** len(names) - 1).hex()
 
     def certificate(byte):
-        vote = {"kind": "finalize", "target": {"round": 4, "hash": byte * 32}}
+        vote = {"kind": "finalize", "target": {"round": round, "hash": byte * 32}}
         shares = [G2Element.from_bytes(bytes.fromhex(each.sign(b"\0" + f.vote(vote)))) for each in offenders]
         return {"vote": vote, "signers": signers, "signature": bytes(PopSchemeMPL.aggregate(shares)).hex()}
 

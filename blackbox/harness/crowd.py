@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import json
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from contextlib import suppress
 
 import aiohttp
@@ -20,7 +20,7 @@ FOR_EVER = 1_000_000
 SPARE = 600
 # This one is left to the SDK's withdrawal queue.
 HOT = 999
-TICK_S, SECOND_NODE_S = 0.1, 12
+TICK_S = 0.1
 BROKEN = (TimeoutError, aiohttp.ClientError, OSError)
 
 
@@ -55,7 +55,9 @@ class Crowd:
         self.payees = {}
         self.tasks, self.streams, self.errors = set(), {}, []
         self.rate, self.extras, self.targets = 0, 0, None
-        self.busy_share, self.most_backlog_s = 0.3, 30
+        self.busy_share, self.most_backlog_s, self.second_node_s = 0.3, 30, 12
+        # Signed ahead, for a load that leaves no time to sign.
+        self.stock = deque[int]()
         # With `loyal`, each wallet keeps to one of the targets. Without `insists`, nothing is sent a second time.
         self.loyal, self.insists = False, True
         cluster.listeners.append(self.on_event)
@@ -262,7 +264,7 @@ class Crowd:
 
     def dispatch(self, numbers, node=None):
         """Sends transfers that must be paid. Each goes to a second node too if the first has no receipt in time."""
-        self.due |= dict.fromkeys(numbers, time.time() + SECOND_NODE_S)
+        self.due |= dict.fromkeys(numbers, time.time() + self.second_node_s)
         node = node or self.any_node()
         if self.rng.random() < 0.2:
             self.spawn(self.batch(node, numbers, self.rng.choice([0, 8000, 8000])))
@@ -271,6 +273,11 @@ class Crowd:
             self.streams[node] = asyncio.Queue()
             self.spawn(self.stream(node, self.streams[node]))
         self.streams[node].put_nowait(numbers)
+
+    def draw(self, wallets: range = range(SPARE)) -> int:
+        """Signs a transfer of the load."""
+        is_busy = not self.loyal and self.rng.random() < self.busy_share
+        return self.sign(0 if is_busy else self.rng.choice(wallets))
 
     async def load(self):
         owed, last, swept = 0, time.time(), 0
@@ -283,10 +290,9 @@ class Crowd:
             if self.loyal:
                 place = self.rng.randrange(len(self.targets))
                 node, wallets = self.targets[place], wallets[place :: len(self.targets)]
-            is_busy = lambda: not self.loyal and self.rng.random() < self.busy_share
-            fresh, late = [self.sign(0 if is_busy() else self.rng.choice(wallets)) for _ in range(count)], []
+            fresh, late = [self.stock.popleft() if self.stock else self.draw(wallets) for _ in range(count)], []
             if now - swept > 0.5 and self.insists:
-                swept, late = now, [number for number, when in self.due.items() if when < now][:3000]
+                swept, late = now, [number for number, when in self.due.items() if when < now][: max(3000, self.rate)]
             self.note_signed()
             for numbers, to in (fresh, node), (late, None):
                 for first in range(0, len(numbers), 150):
