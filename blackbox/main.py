@@ -26,6 +26,7 @@ from stories.exchanges import SDK
 RANDOM = ["nemesis_quick", "nemesis", "nemesis_small", "slow_restarts"]
 SLOW = {f"test_{name}": command for name, command in verdicts.ALSO["slow_tests"].items()}
 TESTS = {f"test_{name}": command for name, command in verdicts.ALSO["tests"].items()} | SLOW
+TESTS["test_named"] = "cargo test --workspace --tests --no-fail-fast -- " + " ".join(verdicts.NAMED)
 TICK_S = 0.2
 
 
@@ -102,6 +103,23 @@ class Test(Run):
         return {"passes": [] if is_good else failed or [f"see {self.folder}.log"]}
 
 
+class NamedTests(Test):
+    """Each has a verdict of its own."""
+
+    @property
+    def needs(self):
+        return 8
+
+    def summary(self) -> str:
+        failed = [name for name, breaches in self.found().items() if breaches]
+        return f"{self.story}: {len(verdicts.NAMED) - len(failed)} passed, and these did not: {failed}\n"
+
+    def found(self) -> dict[str, list[str]]:
+        text = Path(f"{self.folder}.log").read_text(errors="replace")
+        words = {name: set(re.findall(rf"(?m)^test (?:\S+::)?{name} \.\.\. (\w+)", text)) for name in verdicts.NAMED}
+        return {name: [] if said == {"ok"} else [", ".join(said) or "it did not run"] for name, said in words.items()}
+
+
 def shares_of(free: dict[int, float], needs: float) -> dict[int, float]:
     """Whole cores, and any rest from the fullest core that has room for it. There are none if too few are free."""
     shares, left = dict[int, float](), min(needs, len(free))
@@ -164,7 +182,8 @@ def lacking(story):
 
 
 def run_of(story: str, seed: int, out: Path, is_played: bool) -> Run:
-    return Test(story, seed, out, True) if story in TESTS else Run(story, seed, out, is_played)
+    test = NamedTests if story == "test_named" else Test
+    return test(story, seed, out, True) if story in TESTS else Run(story, seed, out, is_played)
 
 
 def runs_in(out: Path) -> list[Run]:

@@ -12,6 +12,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 ALSO = tomllib.loads((HERE / "also.toml").read_text())
+NAMED = sorted({name for key, also in ALSO.items() if key.startswith("P") for name in also.get("named", [])})
+GAPS = {"why": "", "leaves": "Not checked: "}
 # About how long each story takes, with its checks.
 SECONDS = HERE / "seconds.json"
 # What a check of the check itself finds is no verdict on a promise.
@@ -55,6 +57,7 @@ class Report:
         also = ALSO.get(number, {})
         checks = checks + [tuple(each.split("@")) for each in also.get("checks", [])]
         checks += [("passes", f"test_{name}") for name in also.get("tests", [])]
+        checks += [(name, "test_named") for name in also.get("named", [])]
         counted = [
             (run.name, check, found[check])
             for run, found in self.results
@@ -68,7 +71,7 @@ class Report:
         elif counted and bugs:
             verdict = "open bug"
         elif counted:
-            verdict = "held" if any(check != "passes" for _, check, _ in counted) else "tests pass"
+            verdict = "held" if any(not name.startswith("test_") for name, *_ in counted) else "tests pass"
         else:
             verdict = "not run" if checks else "not checked"
         words = words.partition(" *")[0]
@@ -85,8 +88,8 @@ class Report:
             bugs = f" [open: {', '.join(row['open_bugs'])}]" if row["open_bugs"] else ""
             yield f"{row['number']:4} {row['verdict']:12} {row['words'][:110]}{bugs}"
             yield from (f"{'':17} {name}, {check}: {first}" for name, check, first in row["breaches"][:3])
-            if row["verdict"] == "not checked" and (why := ALSO.get(row["number"], {}).get("why")):
-                yield f"{'':17} {why}"
+            also = ALSO.get(row["number"], {})
+            yield from (f"{'':17} {words}{also[key]}" for key, words in GAPS.items() if key in also)
         yield from self.others
         yield tally(self.rows)
 
