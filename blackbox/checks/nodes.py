@@ -72,13 +72,22 @@ def votes_never_conflict(record):
 
 
 def no_node_fails(record):
-    """A node whose disk is damaged is judged by `damage_is_explained`. One that lacks the chain's rules must end."""
+    """A node whose disk is damaged is judged by `damage_is_explained`. One that lacks the chain's rules must end.
+
+    So must one that sees its key run twice, if the story has doubled that key."""
+
+    def is_displaced(event):
+        if event["node"] in record.upstreams or event["code"] != 1 or "do-not-sign" not in event["said"]:
+            return False
+        number = record.number(event["node"])
+        return any(number in each["numbers"] and each["at"] < event["at"] for each in record["doubled"])
 
     def is_outdated(event):
         return any(event["node"] in it["nodes"] and it["words"] in str(event["said"]) for it in record["outdated"])
 
-    for event in (event for event in record["exited"] if not record.is_damaged(event) and not is_outdated(event)):
-        yield f"{record.where(event)}: ended with {event['code']}: {event['said']}"
+    for event in record["exited"]:
+        if not (record.is_damaged(event) or is_outdated(event) or is_displaced(event)):
+            yield f"{record.where(event)}: ended with {event['code']}: {event['said']}"
     for event in (event for event in record["error"] if not record.is_damaged(event)):
         yield f"{record.where(event)}: {event['path']} gave {event['http']} {event['said']}"
     for event in record["feed_closed"]:
