@@ -96,6 +96,6 @@ async def fork_of_an_old_chain(s: CrowdStage) -> None:
     await feed.start()
     await until(lambda: feed.process.returncode is not None, 3 * RETURN_S)
     await feed.kill()
-    s.note("fork_shown", node="the feed", said=feed.log.read_text()[-2000:])
+    s.note("fork_shown", node="the feed", said=feed.log.read_text()[:2000])
     s.expect(feed.read()["balances"] == credited, "the feed has credited beside a node that had halted")
     await expect_a_halt(s, "v0", "which the feed should tell")
