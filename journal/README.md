@@ -102,6 +102,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed when starters began to listen](changed-tests/starting.md)
 - [Changed tests of the store](changed-tests/store.md)
 - [Tests that changed when the strict forms were put back](changed-tests/strict-forms.md)
+- [Stories and checks of the black box that lanes had outdated](changed-tests/the-black-box-after-lanes.md)
 - [Tests that changed with the journal of payments](changed-tests/the-journal-of-payments.md)
 - [Tests of the search for bodies](changed-tests/the-search-for-bodies.md)
 - [A second reading of the changes from 3d151faf to bb79dd1a](changed-tests/third-reading.md)
@@ -456,6 +457,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | Yes. It mends the recovery after a stall, and pays less on very slow processors | Yes |
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
 | [570](570-attacks-on-terms-as-built.md) | Can terms, or the declining of turns, be broken? | Not their safety. But one liar can stop the chain for 25 s, and one packer can end any term | One hole is mended, and five are open |
+| [605](605-every-promise-and-its-check.md) | What checks each promise, and do they hold with lanes, terms and remote signers? | Single tests by name, and eight more stories | Eleven of 335 have no check, and 44 have one in part |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 | [557](557-joining-under-load.md) | Does a follower join from nothing at the peak? | Yes, in twice its link's time among 10 million accounts | Yes |
