@@ -452,6 +452,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [560](560-a-strangers-trial-of-orders.md) | Do orders, spending keys and the remote signer work for a stranger? | Yes, but orders were paid again in two ways | One is mended, and one is stated |
 | [561](561-cut-files-and-rounded-ids.md) | Which cut files and rounded ids can be told from whole ones? | About half of the cuts in an amount, by signs that under 0.1% of whole files show | In part |
 | [562](562-still-three-payers.md) | Can text ids have one payer, and one rule that a person can state? | Each short rule pays twice or refuses ordinary ids, and no merger leaves less code | No |
+| [615](615-what-is-shown-of-orders.md) | What has been shown of orders, tags and spending keys? | Each order once amid faults, and no theft after a change of key | Not the speed, on three cores, and the clients are no smaller |
 | [616](616-two-more-ways-to-pay-an-order-again.md) | How is an order kept from being paid again after a fork, or by an id? | By a mark in the new genesis, and by looking the number up | Yes, but for the SDK's queue |
 | [563](563-slow-failovers.md) | Why do some failovers of a needed seat take over 2 s? | The new node follows no deputy, and cannot read its predecessor's batches | The second is mended |
 | [550](550-judging-wallets-and-not-nodes.md) | Can a strict lane go by wallets, and not by nodes? | Yes. It mends the recovery after a stall, and pays less on very slow processors | Yes |

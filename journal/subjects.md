@@ -360,6 +360,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [Do orders, spending keys and the remote signer work for a stranger?](560-a-strangers-trial-of-orders.md) (560)
 - [Which cut files and rounded ids can be told from whole ones?](561-cut-files-and-rounded-ids.md) (561)
 - [Can text ids have one payer, and one rule that a person can state?](562-still-three-payers.md) (562)
+- [What has been shown of orders, tags and spending keys?](615-what-is-shown-of-orders.md) (615)
 - [How is an order kept from being paid again after a fork, or by an id?](616-two-more-ways-to-pay-an-order-again.md) (616)
 - [Why do some failovers of a needed seat take over 2 s?](563-slow-failovers.md) (563)
 - [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
