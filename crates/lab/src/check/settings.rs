@@ -18,7 +18,11 @@ pub enum Series {
 
 impl Series {
     pub fn of(transfer: &Transfer) -> Self {
-        match transfer.nonce {
+        Self::of_nonce(transfer.nonce)
+    }
+
+    pub fn of_nonce(nonce: u64) -> Self {
+        match nonce {
             ..FIRST_CHANGE => Self::Plain,
             nonce @ FIRST_CHANGE..FIRST_ORDER => Self::Change(nonce - FIRST_CHANGE),
             nonce => Self::Order(nonce - FIRST_ORDER),

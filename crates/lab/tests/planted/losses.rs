@@ -44,6 +44,22 @@ fn a_transfer_that_is_refused_for_want_of_funds_that_it_has() {
     assert!(refused(1_000_000_000).keeps(Promise::Acknowledgment));
 }
 
+/// Its nonce is ahead, so no block has left it payable.
+#[test]
+fn b1820_a_plain_transfer_that_is_refused_for_a_setting_that_nobody_has() {
+    let mut case = with_a_new_row();
+    case.scenario.transfers[NEW_ROW as usize].nonce = 1;
+    case.say(NEW_ROW, 21, Reply::Refused(Reason::Forbidden));
+    case.breaks(Promise::Acknowledgment, "for a setting, and none bears on it");
+}
+
+#[test]
+fn b1820_a_transfer_that_is_taken_for_a_repeat_and_was_never_paid() {
+    let mut case = with_a_new_row();
+    case.say(NEW_ROW, 21, Reply::Refused(Reason::Repeat));
+    case.breaks(Promise::Acknowledgment, "as a repeat");
+}
+
 /// B1501. Another transfer has taken the nonce, in a block whose report a power cut has cost.
 #[test]
 fn a_refusal_may_rest_on_a_block_that_a_crash_kept_from_being_reported_and_on_no_later_one() {

@@ -8,7 +8,9 @@ use tessel_lab::stores::StoredBlock;
 use tessel_ledger::{Draft, State};
 use tessel_network::shards;
 use tessel_node::devnet::{Devnet, Plan};
-use tessel_protocol::{Beat, BodyRef, Header, Rules, Transfer, Wallet};
+use tessel_protocol::{
+    Beat, BodyRef, Header, Incumbents, Office, Parameters, Rules, Transfer, Wallet, fixture,
+};
 
 use super::*;
 
@@ -19,7 +21,7 @@ static DEVNET: LazyLock<Devnet> = LazyLock::new(|| {
         wallets: 5,
         start: Time(0),
         slot_ms: 4000,
-        parameters: tessel_protocol::fixture::PARAMETERS,
+        parameters: fixture::PARAMETERS,
     })
     .unwrap()
 });
@@ -137,6 +139,45 @@ fn a_header_that_is_not_what_its_body_gives() {
     flawed("counts 3 transfers, and its body holds 0", |block| {
         (block.header.body, block.body) = (BodyRef::EMPTY, Some(Bytes::new()))
     });
+}
+
+/// Each block names what voters would admit, but for the last, which `change` is given.
+fn flaws_of_terms(rounds: &[u32], change: impl Fn(&mut Header)) -> Vec<String> {
+    let parameters = Parameters { rules: Rules::V10, ..Parameters::DEFAULT };
+    let chain = Arc::new(Chain::new(fixture::genesis_with(4, parameters)).unwrap());
+    let (incumbents, mut headers) = (Incumbents::of(&chain), Vec::new());
+    for &round in rounds {
+        let office = Office::of(&chain, headers.last());
+        let mut header = fixture::header(&chain, headers.last(), round);
+        header.proposer = incumbents.draw(office.term);
+        header.extension.as_mut().unwrap().reserved =
+            Some(office.spell_child(&incumbents, header.round, header.proposer, false));
+        headers.push(header);
+    }
+    change(headers.last_mut().unwrap());
+    let stored = headers.into_iter().map(|header| StoredBlock { header, body: Some(Bytes::new()) });
+    let executions = execute(&Epochs::new(&chain), Vec::new(), &Vec::from_iter(stored));
+    assert_eq!(executions.len(), rounds.len());
+    executions.into_iter().filter_map(|it| it.flaw).collect()
+}
+
+#[test]
+fn b1821_a_header_that_names_a_term_which_is_not_due() {
+    let flip = |byte: usize, bits: u8| {
+        move |it: &mut Header| it.extension.as_mut().unwrap().reserved.as_mut().unwrap().0[byte] ^= bits
+    };
+    let is_flawed = |flaws: Vec<String>| matches!(&flaws[..], [only] if only.contains("its term"));
+    // Going on, losing a round, waiting for an opening, passing over one, and outlasting a period.
+    for rounds in [&[1, 2][..], &[1, 3], &[2, 5], &[2, 9], &[2, 10], &[57, 64, 65], &[65, 73, 74]] {
+        assert_eq!(flaws_of_terms(rounds, |_| {}), [""; 0], "{rounds:?}");
+        for (byte, bits) in [(0, 1), (4, 1), (8, 1), (8, 4), (31, 1)] {
+            assert!(is_flawed(flaws_of_terms(rounds, flip(byte, bits))), "{rounds:?}, byte {byte}");
+        }
+    }
+    assert_eq!(flaws_of_terms(&[1, 2], flip(8, 3)), [""; 0], "an incumbent may resign");
+    for rounds in [&[1][..], &[1, 2]] {
+        assert!(is_flawed(flaws_of_terms(rounds, |it| it.proposer.0 ^= 1)), "{rounds:?}");
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! The checker's own reckoning of when an epoch closes and on what, as docs/protocol/epochs.md gives it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tessel_protocol::{Approval, Chain, ChangeCertificate, Extension, Hash, Parameters, Role, Rules};
 use tessel_protocol::{Header, Slot, Terms, encode};
 
+use super::term::Tenure;
 use crate::epochs::Epochs;
 
 const PERIOD_SLOTS: u32 = 8;
@@ -19,6 +20,7 @@ pub struct Epoch {
     origin: Hash,
     /// The origin's slot.
     began: u32,
+    tenure: Tenure,
     pub parameters: Parameters,
 }
 
@@ -29,6 +31,7 @@ impl Epoch {
             number: 0,
             origin: chain.origin().hash,
             began: 0,
+            tenure: Tenure::first(Slot(0)),
             parameters: *chain.parameters(),
         }
     }
@@ -63,9 +66,11 @@ impl Epoch {
         Slot(slot): Slot,
         changed: Option<Parameters>,
         epochs: &Epochs,
-    ) -> Option<Extension> {
+    ) -> Result<Option<Extension>> {
         let Self { number, origin: previous_origin, began, parameters: old, .. } = *self;
         let (origin, has_seats, mut role) = (block.checkpoint().hash, old.rules >= Rules::V6, Role::Plain {});
+        let reserved = (old.rules >= Rules::V10).then(|| self.tenure.pass(&self.keys, block, Slot(slot)));
+        let reserved = reserved.transpose().context("its term")?;
         if changed.is_some() || (old.epoch_slots > 0 && slot - began >= old.epoch_slots) {
             let next = epochs.begun_by(origin);
             let reseating = next.filter(|_| has_seats && changed.is_none());
@@ -75,11 +80,11 @@ impl Epoch {
             let terms = Terms { epoch: number + 1, previous_origin, blocks, parameters, left, seated };
             role = Role::Closing { terms: terms.hash() };
             let keys = next.map_or(&self.keys, |(chain, _)| chain).clone();
-            *self = Self { keys, number: terms.epoch, origin, began: slot, parameters };
+            let tenure = Tenure::first(Slot(slot));
+            *self = Self { keys, number: terms.epoch, origin, began: slot, tenure, parameters };
         }
         let registry = if has_seats { block.registry() } else { Hash::ZERO };
-        let reserved = (old.rules >= Rules::V10).then_some(Hash::ZERO);
         let extension = Extension { epoch: number, registry, role, heard: None, reserved };
-        (old.rules != Rules::V3 || role != Role::Plain {}).then_some(extension)
+        Ok((old.rules != Rules::V3 || role != Role::Plain {}).then_some(extension))
     }
 }

@@ -1,22 +1,30 @@
 //! E14: what the checker asks of a block's wages. It has no registry, so `spec/Seats.tla` says exactly who gets how much.
 
 use anyhow::{Result, ensure};
-use tessel_protocol::{Chain, Header, Role, Rules, Transfer, ValidatorId};
+use tessel_protocol::{Chain, Header, Role, Rules, ShareChange, Transfer, ValidatorId};
 
 use crate::check::settings::FIRST_ORDER;
 
 const NUMBERS_PER_EPOCH: u64 = 2_048;
+const MOST_SHARE: u8 = 90;
 
 #[derive(Clone)]
 pub struct Purse {
     /// In percent.
-    pub share: u8,
+    share: u8,
     /// At least so much of `burned` can never be shared. An epoch that pays nobody, or a deposit, may have added to it.
     settled: u64,
 }
 
 impl Purse {
     pub const FIRST: Self = Self { share: 50, settled: 0 };
+
+    pub fn change(&mut self, rules: Rules, ShareChange { from, to }: ShareChange) -> Result<()> {
+        let follows = rules >= Rules::V9 && from == self.share && to != from && to <= MOST_SHARE;
+        ensure!(follows, "a share of {}% cannot go from {from}% to {to}% under these rules", self.share);
+        self.share = to;
+        Ok(())
+    }
 
     /// `chain` is in the block's epoch, and `burned` is its parent's.
     pub fn pay(
