@@ -141,6 +141,7 @@ Bugs: [B240](B240-what-cannot-follow-a-handover.md), [B241](B241-evidence-withou
 
 - [Lanes](401-lanes.md) (401), and [what a lying third can do to them](460-liars-against-lanes.md) (460), and [the defences](404-defending-the-lanes.md) (404)
 - [A second reading of the lanes](520-a-second-reading-of-the-lanes.md) (520), and [judging wallets and not nodes](550-judging-wallets-and-not-nodes.md) (550)
+- [A second reading of the lab's checker, and three attacks on strict lanes](628-a-second-reading-of-the-checker.md) (628), with B1820 to B1824
 - [Fewer wake-ups](487-fewer-wake-ups.md) (487), [datagrams for tunnels](488-datagrams-for-tunnels.md) (488), [a leaner wire](535-a-leaner-wire.md) (535), and [a share of the lanes for each peer](489-a-share-of-the-lanes.md) (489)
 - [Long messages instead of a second transport](09-long-messages.md) (9)
 - [Sealing datagrams with no handshake](10-sealed-datagrams.md) (10)

@@ -1,6 +1,6 @@
 # Tests that failed after slow validators, wider shards and terms
 
-The whole suite was run at a4eaa37b. These changes have had no second reader.
+The whole suite was run at a4eaa37b. [A second reader](#second-reader) has checked these changes.
 
 | Test | Cause | Now |
 |---|---|---|
@@ -13,6 +13,11 @@ The whole suite was run at a4eaa37b. These changes have had no second reader.
 **B1600. Every simulated node stopped at an ejection, with `a quorum has closed epoch 1 on terms that its rules do not allow`.** The first guess was a fault in the product, since an honest leader had made those terms and all had voted for them.
 But the simulator left its validators nameless unless the scenario had seats, and terms that change the set need distinct names. A `change` that brings epochs lets a convicted validator be ejected with no seats. A real genesis with a repeated name is refused.
 Such scenarios now have names, so their seeds draw other leaders. `b1600_…` in `lab/tests/epochs.rs` causes the ejection by design, and its scenario stopped every node before.
+
+## Second reader
+
+By reading the diffs. All five are fair. `known_b59_…` has only to show that the bug is still there, and the next three keep every assertion and the same planted bug.
+With names, the seeds of scenarios that vote for epochs draw other leaders, so seed 22 may no longer reach an ejection. `b1600_…` always does.
 
 ## The length of a lane's messages
 

@@ -67,7 +67,7 @@ It covered the table of weaker tests.
 ## Changed after that
 
 A second reader has checked three. The black box's forgery is one byte over the slot with its header, as it was. `known_b852_…` allows the same quarter of twelve times as many seeds, with the same bound on each.
-`known_b54_…` still fails if no run is late. The other rows have had no second reader.
+`known_b54_…` still fails if no run is late. [The third reading](#the-third-reading) has the other rows.
 
 | Test | Change |
 |---|---|
@@ -85,3 +85,21 @@ A second reader has checked three. The black box's forgery is one byte over the 
 | `known_b54_…` | Its eight seeds are in time now. It searches the same rows from the same first seed until a run is late |
 | `known_b850_a_power_cut_waits_for_a_validator_whose_link…` | Seed 15355 is in time again, so `strict_those_seeds…` plays it with nobody vouching, as it first did. B850 has other tests |
 | `random_scenarios_keep_every_promise…` | Its 500 seeds keep every promise, but none reaches a fork by surround votes. It then goes on to later seeds that have twins, until one does. Four of the first five sets of 16 have one |
+
+## The third reading
+
+It covered the rest, by reading the old tests beside the new.
+
+| Tests | Finding |
+|---|---|
+| `a_third_that_relays_nothing…` | **Weaker, and so is the product,** as its row says. The old run is kept whole as the known failure |
+| `a_tenth_more_replaces…` | **Weaker, and not listed above.** It required that only the winner was sent again. It now requires that the winner is first, since the pool releases the outbid rivals too |
+| `a_backlog_drains…` | The bound of 16 blocks is the same. **That each is spread once can hardly fail,** since the test never has the pool review what it packed. The bound on what one block is offered is gone |
+| `fees_that_are_never_paid…` | The waits have the same bounds. Its proof that the attack bites now counts what pools accept, which holds even if no claim reaches a packer |
+| The meter | **Weaker, and not listed above.** It charged a peer for the checks of its transfers. It charges nobody for the lanes' jobs, and of their messages only for shards, repairs and greetings. So it would not have seen B1594's requests |
+| The six of `unchecked.rs`, and the others of that row | Not one for one, as it says. [Entry 628](../628-a-second-reading-of-the-checker.md) has two attacks that their successors lack |
+| `b1130_…`, `b191_…`, the three `known_b59_…` | Fair. The first still needs 100 refusals, and the runs that once showed B59 and B191 must now keep their promises |
+| `relays_that_return_their_shards…`, `no-snapshot`, seed 15355, `random_scenarios_keep…`, `schemathesis_…` | Stricter. Each keeps its old runs and assertions, but for the one expectation that its row names |
+| `b679_a_payroll…`, `b682_…`, `b942_…`, the bursts, the gaps, and the order of release | As strict, for rules that now send once. `b942_` no longer has full blocks, and goes by the order alone |
+| `blocks_shrink…` | As strict. It pins other values |
+| `following.rs`, `batches.rs`, `false_parts`, `known_b60…`, `b1320_…`, `operators_change…` and the two planted bugs | Not compared line by line |

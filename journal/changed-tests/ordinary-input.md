@@ -13,4 +13,7 @@ See [475](../475-one-rule-for-ids.md).
 ## Second reader
 
 The first two rows were read, after [entry 561](../561-cut-files-and-rounded-ids.md). They are weaker because the product takes more files, and `known_b832` shows exactly what is lost.
-A cut within the last cell is refused again where the rows above show it, and with `--total` every cut at any byte is, which is as strict as the old test. The last three rows were not read.
+A cut within the last cell is refused again where the rows above show it, and with `--total` every cut at any byte is, which is as strict as the old test.
+
+Another has read the last three rows, and finds them fair. `known_b1161_…` shows the same loss, and `b1110_…` has the same assertion. The guides' tests still pin every balance.
+Only the order of the first two payments is free now, as that of orders is. Paying by ids is no longer run from a guide, and has the rest of `payroll.rs`.

@@ -12,4 +12,7 @@
 ## Second reader
 
 By reading the diffs. The two unit tests still pin exact times, and those follow from the rule: 1,750 ms, and then a quarter of that for each of three nodes. A new test holds the first node to all its time.
-The third test's limit is the client's shortest patience, which has shrunk with it. The change to the lab's clients was not read.
+The third test's limit is the client's shortest patience, which has shrunk with it.
+
+Another has read the change to the lab's clients. No limit moved, and a node that has accepted a row is still held to its word. **It covers a little less:** `behind` is not recorded, so a healthy node that always said it would break no promise, and only lengthen waits.
+Nodes that are catching up also hold fewer rows. Scenarios with `"second_node": "never"` still give them all of theirs.

@@ -16,3 +16,5 @@ The load, the limits and the scenario are unchanged.
 **A second reader finds `known_b828_…` honest, but not as strict.** A claim that was false on half of all seeds cannot be kept, and the light load is now checked on four seeds.
 But the heavy load passes with 1 sound seed of 12, where about half are today, so the test would notice only a complete collapse. The reader did not repeat the runs at 5990b580.
 `known_b1030_…` is fair: it needs only to show that the bug is still there.
+
+A third reader left it so. Beside 71f73975 it is stricter: that asked for a stall on seed 1, and for none under the light load on that one seed. A floor of three sound seeds would fail by chance after one change of timing in fifty.

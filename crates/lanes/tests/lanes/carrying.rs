@@ -61,6 +61,28 @@ fn a_packer_that_calls_a_wallets_next_transfer_early_twice_is_avoided() {
     assert!(sent.len() == 3 && sent[1] == sent[0], "{sent:?}");
 }
 
+/// It packs each when it comes again, a block later.
+#[test]
+fn known_b1824_a_packer_that_calls_each_transfer_early_once_is_never_avoided() {
+    let ((mut net, node), mut sent) = (with_a_node(), Vec::new());
+    let refuse = |serial| Message::Taken { answer: Answer::Early, serials: vec![serial], backlog_ms: 0 };
+    let transfers = net.transfers(0..10);
+    for transfer in transfers.chunks(1) {
+        let mut pool = net.carry(node, transfer);
+        run_with_a_liar(&mut net, 200, refuse, &mut sent);
+        pool.on_early(&std::mem::take(&mut net.early));
+        pool.review_packed(Time(0), true, 15);
+        net.release(node, &mut pool);
+        net.run(400, |_| true);
+        net.finalize(transfer);
+    }
+    net.expect_all_to_hold(&transfers);
+    assert_eq!(
+        sent, [sent[0]; 10],
+        "B1824 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
+    );
+}
+
 #[test]
 fn a_transfer_that_another_node_has_got_into_a_lane_is_not_spread_again() {
     let (mut net, node) = with_a_node();
