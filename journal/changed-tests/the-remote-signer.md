@@ -26,3 +26,5 @@ It now asserts again that a rebooted signer with a record refuses `Cross` and `N
 `after_the_signers_numbers_have_gone_back_only_one_move_takes_the_contest` failed in 12 of 60 runs, whatever the load. It stopped the seat's second node, and left the first running beside the third.
 The first greets each peer again at a random time. If that fell within the contest, it began a contest of its own, and the peer moved after 12.9 s instead of 6.4. A real node with no session sends nothing.
 The test now stops both earlier nodes. Its times and assertions are unchanged, and it passed 300 times of 300.
+
+**A second reader finds it fair,** by reading. The story is of one node that follows another, and the tests beside it have two nodes that contest a seat. The 300 runs were not repeated.
