@@ -3,7 +3,7 @@
 //! Each goes once, best first. While the lanes are crowded, a node has only as many on their way as it lately had packed
 //! in half a second, so the rest wait here, where a higher fee can pass them. If the nonce before one is at another node,
 //! it then goes only within twice its wallet's [`Stride`]. So no node runs far ahead of the others that have the same wallet.
-//! But if blocks have room, it is processors that are short, and it waits until it can run.
+//! But if the last block had room, it is processors that are short, and it waits until it can run.
 //!
 //! A transfer that was packed goes again once its batch has expired or a block with room has left it out, if it can run or
 //! its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
@@ -211,8 +211,8 @@ impl Pool {
     }
 
     fn release_within(&mut self, most: usize, reach: u64, is_wary: bool, count: usize) -> Vec<Released> {
-        let is_short_of_checks = is_wary && self.release.is_crowded && !self.market.is_crowded();
         let (release, mut released) = (&mut self.release, Vec::new());
+        let is_short_of_checks = is_wary && release.is_crowded && release.roomy_blocks == release.blocks;
         while released.len() < count {
             let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
                 // Those on their way may all be waiting for this one.

@@ -100,6 +100,18 @@ fn b1401_in_crowded_lanes_a_wallet_at_two_nodes_goes_ahead_in_step_with_what_it_
 }
 
 #[test]
+fn b1541_in_crowded_lanes_a_nonce_behind_a_gap_waits_while_blocks_have_room() {
+    let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
+    node.submit(1, 101).unwrap();
+    for (paid, sent) in [(0..100, vec![]), (100..101, vec![101])] {
+        submit_all(&mut elsewhere, 1, paid, 1);
+        node.settle(&elsewhere.step().0);
+        node.pool.review_packed(node.now, true, LIFETIME);
+        assert_eq!(nonces_in_a_crowd(&mut node), sent);
+    }
+}
+
+#[test]
 fn what_a_packer_finds_early_goes_again_as_its_wallets_credit_grows() {
     let (mut node, mut elsewhere) = (Node::new(2, RICH_BALANCE), Node::new(2, RICH_BALANCE));
     submit_all(&mut node, 1, 0..100, 1);
