@@ -84,4 +84,10 @@ A second reader attacked [the rule that lanes judge wallets](550-judging-wallets
 - A wallet chooses its address, and so its lane while the lanes are busy. Junk that is aimed at one lane makes that lane unsound, and nodes then draw among the others. Nobody has tried that attack.
 - The counters and the designs that lost are in the commit "Try brakes and remedies for an overload, behind switches".
 
-The test of a packer that swallows or detains parcels counts the parcels that are sent. It now leaves out withdrawals, which carry no transfer.
+## Tests that changed
+
+- The test of a packer that swallows or detains parcels counts the parcels that are sent. It now leaves out withdrawals, which carry no transfer. The adversary `counterfeit` forges none, since they have no signature.
+- One known failure of B59 now keeps every promise, on six seeds of six, and is an ordinary test with its seed and load.
+- The known failure of B828 showed on none of its twelve seeds, and on four of the next twelve. It still needs a sound run among the twelve, and now looks for an unsound one among sixty.
+
+The drills above told blocks with room by the bytes of a whole slot. The design goes by the last block, which the pool already knew.

@@ -50,7 +50,7 @@ The first 250 kB were attacked later, by reading only. Every validator that exec
 **With parts and lean timers,** `slow_leaders_cut_blocks_that_can_be_executed_in_time` and `leaders_fill_their_blocks_if_those_can_be_executed_in_time` broke `not_lost`. On seeds 1 to 8 of each, five runs of 16 did, and none at 1aeeb25c.
 One run lost 8 rounds of 27, and each loss shrank its leader's next blocks. Now a validator that needs over a second for 1 MB spreads no parts, and on quick links a lost block of up to 250 kB shrinks nothing.
 Both tests pass unchanged. **One of the 16 still fails:** the first test's scenario with seed 2. It is not traced.
-At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Which seeds fail changes with any timing, so `known_b59_slow_leaders_leave_accepted_transfers_unpaid` uses a lasting overload.
+At 0ea90fe0 that seed passes, and of seeds 1 to 16, 4 and 15 fail. Which seeds fail changes with any timing, so `known_b59_slow_leaders_leave_accepted_transfers_unpaid` uses a lasting overload. With [fewer copies](408-an-overload-that-feeds-itself.md) that passes on six seeds of six, and is now `b59_slow_leaders_pay_what_was_accepted_in_an_overload`.
 At 65afbc39, of seeds 2 to 11 only 6 fails: `known_b59_slow_leaders_leave_out_what_was_accepted_in_a_partition_with_seed_6`.
 
 **Blocks of a whole slot are lost while they are being made.** Coding, hashing and rebuilding one takes a sixth of the time that executing does, and the timer does not stand still for that. On processors 80 times slower two rounds in three are lost.

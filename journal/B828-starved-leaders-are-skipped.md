@@ -11,4 +11,4 @@
 **Test.** `known_b828_…` in `crates/lab/tests/starved.rs`. Seven simulated validators on a LAN, with processors 320 times slower, keep finalizing at 5 transfers a second. At 100 they skip round after round, and nothing is final for 45 s.
 It shows that live leaders are skipped, and does not tell L9 from the timer.
 
-**With [lanes alone](508-one-path.md).** The test's load stops finality on [about half of all seeds](changed-tests/starved-by-luck.md), so this stays open.
+**With [lanes alone](508-one-path.md).** The test's load stops finality on [about half of all seeds](changed-tests/starved-by-luck.md), so this stays open. With [fewer copies](408-an-overload-that-feeds-itself.md) it does on 4 of 24.

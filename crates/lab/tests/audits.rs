@@ -285,13 +285,10 @@ fn b59_leaders_that_are_80_times_slower_keep_up() {
     [50, 100].into_par_iter().for_each(|seconds| assert_eq!(broken_in_overload(80, 700, seconds, 1), []));
 }
 
-/// Clients send three times what is paid. What nodes accept before they notice is more than five short blocks hold.
+/// Clients send more than is paid.
 #[test]
-fn known_b59_slow_leaders_leave_accepted_transfers_unpaid() {
-    assert!(
-        broken_in_overload(80, 2_000, 100, 1).contains(&Promise::NotLost),
-        "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
-    );
+fn b59_slow_leaders_pay_what_was_accepted_in_an_overload() {
+    assert_eq!(broken_in_overload(80, 2_000, 100, 1), []);
 }
 
 /// The promises that break while clients keep sending more than processors that are slower by `slowdown` can pay.

@@ -43,12 +43,13 @@ fn stall(per_second: u32, seed: u64) -> (bool, u32) {
     (report.violations.iter().any(|it| it.promise == Promise::Recovery), skipped.saturating_sub(reported))
 }
 
-/// Live leaders are skipped until finality stops, on about half of all seeds. Before lanes it was on all.
+/// Live leaders are skipped until finality stops, on about one seed in six.
 #[test]
 fn known_b828_starved_hosts_keep_finalizing_under_a_light_load_and_only_by_luck_under_a_heavy_one() {
     (1..=4).for_each(|seed| assert_eq!(stall(5, seed), (false, 0), "{seed}"));
-    let sound = (1..=12).filter(|&seed| matches!(stall(100, seed), (false, ..5))).count();
-    assert!((1..12).contains(&sound), "{sound} of 12");
+    let is_sound = |seed| matches!(stall(100, seed), (false, ..5));
+    assert!((1..=12).any(is_sound));
+    assert!(!(1..=60).all(is_sound), "B828 is mended: make this an ordinary test");
 }
 
 /// The longest that a validator which has restarted takes to tell a client `catching_up`.
