@@ -47,6 +47,8 @@ struct Flight {
     due: Time,
     tries: u32,
     moves: u32,
+    /// The lane that it tries first, if not the soonest.
+    meeting: Option<ValidatorId>,
     /// `None` until some lane takes parcels.
     packer: Option<(ValidatorId, Word)>,
 }
@@ -104,7 +106,20 @@ impl Courier {
     }
 
     /// Makes parcels of these, which leave with the next [`Self::send_due`].
-    pub fn carry(&mut self, cx: &Context, released: &[Released]) {
+    pub fn carry(&mut self, cx: &Context, survey: &Survey, released: Vec<Released>) {
+        let lanes = if tessel_ledger::dbg::k("rv") && survey.are_lanes_full() { survey.meeting_places(cx) } else { Vec::new() };
+        let mut by_lane = BTreeMap::<_, Vec<_>>::new();
+        for it in released {
+            let transfer = &it.signed.transfer;
+            let wallet = u64::from_le_bytes(transfer.from.0.as_chunks().0[0]).wrapping_add(transfer.nonce >> 10);
+            let draw = |lane: &&ValidatorId| std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), (wallet, lane.0));
+            by_lane.entry(lanes.iter().max_by_key(draw).copied()).or_default().push(it);
+        }
+        by_lane.into_iter().for_each(|(lane, released)| self.wrap(cx, lane, &released));
+    }
+
+    fn wrap(&mut self, cx: &Context, meeting: Option<ValidatorId>, released: &[Released]) {
+        if meeting.is_some() { tessel_ledger::dbg::add("met", released.len()); }
         let (state, numbered) = (&cx.view.state, self.accounts.front().copied().unwrap_or(0));
         // Among many fees few parcels would be full, so each goes by the least of a range.
         let kind =
@@ -127,7 +142,7 @@ impl Courier {
                     began: cx.now,
                     due: cx.now,
                     tries: 0,
-                    moves: 0,
+                    moves: 0, meeting,
                     packer: None,
                 });
             }
@@ -230,7 +245,8 @@ impl Courier {
     ) -> Option<ValidatorId> {
         let now_us = 1_000 * cx.now.0;
         let start_us = |&(packer, cost_us): &(_, u64)| survey.links[&packer].free_at_us.max(now_us) + cost_us;
-        let (best, mut left) = (costs.iter().min_by_key(|it| start_us(it)), None);
+        let meeting = flight.meeting.take().and_then(|lane| costs.iter().find(|it| it.0 == lane));
+ let (best, mut left) = (meeting.or_else(|| costs.iter().min_by_key(|it| start_us(it))), None);
         match flight.packer {
             // Its packer drops it before two periods are over.
             Some((packer, Word::Queued(since))) if cx.now < since + 2 * cx.bounds.period => {
@@ -239,7 +255,7 @@ impl Courier {
                 let is_free =
                     |best: &(_, u64)| survey.links[&best.0].free_at_us <= now_us + 1_000 * MOVING_MS;
                 let is_sooner = |best| is_free(best) && start_us(best) + 1_000 * MOVING_MS < here_us;
-                if flight.moves == MOST_MOVES || !best.is_some_and(is_sooner) {
+                if flight.moves == tessel_ledger::dbg::v("moves", 3) as u32 || survey.are_lanes_full() || !best.is_some_and(is_sooner) {
                     flight.due = cx.now + (cx.now.since(since) / 2).max(MOVING_MS);
                     self.held_up_until = self.held_up_until.max(flight.due + MOVING_MS);
                     self.file(flight);
@@ -251,7 +267,11 @@ impl Courier {
             Some((_, Word::Packed)) => flight.parcel.is_again = true,
             _ => {}
         }
-        if flight.packer.is_some() {
+        if let Some((packer, word)) = flight.packer {
+            tessel_ledger::dbg::add(match word { Word::Nothing => "re_nothing", Word::Queued(_) if left.is_some() => "re_moved", Word::Queued(_) => "re_dropped", Word::Packed => "re_packed" }, flight.unseen.len());
+            if tessel_ledger::dbg::k("w") && word != Word::Packed && best.is_some_and(|it| it.0 != packer) {
+                cx.send(packer, Message::Parcel(Parcel { entries: Default::default(), ..flight.parcel.clone() }));
+            }
             let rows = Entry::write_rows(flight.unseen.iter().map(|(_, entry)| entry), MOST_PARCEL_BYTES);
             flight.parcel.entries = rows.into_iter().next().unwrap_or_default().0.into();
         }
@@ -259,7 +279,7 @@ impl Courier {
             (cx.now + cx.bounds.period / 8, best.map(|&(packer, _)| (packer, Word::Nothing)));
         if let Some((packer, link)) = best.and_then(|&(it, _)| Some((it, survey.links.get_mut(&it)?))) {
             link.free_at_us = link.free_at_us.max(now_us) + cx.bounds.time_us(flight.parcel.entries.len());
-            let patience_ms = link.patience_ms() + PACKING_MS + 2 * cx.bounds.tick.as_millis() as u64;
+            let patience_ms = link.patience_ms() + if cx.is_crowded { tessel_ledger::dbg::v("pat", 0) } else { 0 } + PACKING_MS + 2 * cx.bounds.tick.as_millis() as u64;
             flight.due = cx.now + backed_off(cx, patience_ms, flight.tries);
             cx.send(packer, Message::Parcel(flight.parcel.clone()));
         }
@@ -293,7 +313,7 @@ impl Courier {
                     let seeing_ms = link.patience_ms() + own_lag_ms + SEEING_MS;
                     (Some((from, Word::Packed)), now + backed_off(cx, seeing_ms, flight.tries))
                 }
-                Answer::Queued => (Some((from, Word::Queued(now))), now + MOVING_MS),
+                Answer::Queued => (Some((from, Word::Queued(now))), now + tessel_ledger::dbg::v("stayq", 100)),
                 Answer::Early => {
                     is_at_fault |=
                         flight.unseen.iter().all(|(ticket, _)| ticket.is_some_and(|it| it.is_rationed()));

@@ -132,13 +132,13 @@ impl Seated {
             }
             Input::Message { .. } => {}
             Input::View(Some(view)) => self.on_view(view),
-            Input::Carry(released) => self.courier.carry(&self.cx, &released),
+            Input::Carry(released) => self.courier.carry(&self.cx, &self.survey, released),
             Input::Final { height, transfers, emptied } => {
                 match Bounds::had_room(&self.cx.view.chain, transfers.body_bytes()) {
                     true => self.cx.roomy = height,
                     false => self.cx.full = Some(height),
                 }
-                self.paid.0.add(transfers.body_bytes() as f32, now);
+                tessel_ledger::dbg::add("paid", transfers.len()); tessel_ledger::dbg::add("blocks", 1); tessel_ledger::dbg::add("~slow", 100*self.cx.is_slow as usize);tessel_ledger::dbg::add("~behind", 100*self.cx.view.is_behind as usize); self.paid.0.add(transfers.body_bytes() as f32, now);
                 self.paid.1.add(transfers.body_bytes() as f32, now);
                 self.gathering.on_emptied(&mut self.cx, &emptied);
                 self.packer.iter_mut().for_each(|packer| packer.on_paid(&transfers));
@@ -273,7 +273,7 @@ impl Seated {
         let is_held_up = self.courier.is_held_up(&self.cx);
         if has_news || self.cx.is_crowded != is_held_up {
             let Pressure { is_crowded, is_lagging, .. } = self.gathering.pressure(&self.cx);
-            let is_crowded = is_crowded || is_held_up;
+            tessel_ledger::dbg::add("~lagging", 100*is_lagging as usize); tessel_ledger::dbg::add("~heldup", 100*is_held_up as usize); let is_crowded = (is_crowded && !(is_lagging && tessel_ledger::dbg::k("nolagcrowd"))) || (is_held_up && !tessel_ledger::dbg::k("noheld"));
             let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
             if has_news || has_changed {
                 let report =

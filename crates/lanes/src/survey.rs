@@ -66,6 +66,7 @@ pub(crate) struct Link {
     unanswered: u32,
     is_open: bool,
     lag_ms: u16,
+    backlog_ms: u16,
     /// When it will have packed all that it is known to have.
     pub free_at_us: u64,
     /// The parcels that it lately did and did not answer in time.
@@ -112,7 +113,7 @@ impl Link {
     }
 
     pub fn hear_of_backlog(&mut self, backlog_ms: u16, now: Time) {
-        self.free_at_us = 1_000 * (now + u64::from(backlog_ms)).0;
+        self.backlog_ms = backlog_ms; self.free_at_us = 1_000 * (now + u64::from(backlog_ms)).0;
     }
 }
 
@@ -127,6 +128,24 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
+    pub fn meeting_places(&self, cx: &Context) -> Vec<ValidatorId> {
+        let wait = |&packer: &ValidatorId| {
+            let link = self.links.get(&packer)?;
+            Some((link.cost_ms(cx.now)? + u64::from(link.backlog_ms), packer))
+        };
+        let mut waits = Vec::from_iter(cx.packers.present.iter().filter_map(wait));
+        waits.sort_unstable();
+        let most = waits.get(waits.len() / 2).map_or(0, |it| it.0) + tessel_ledger::dbg::v("rvms", 1000);
+        let out: Vec<_> = waits.into_iter().filter(|it| it.0 <= most).map(|it| it.1).collect();
+        tessel_ledger::dbg::add("~places", out.len());
+        out
+    }
+    pub fn are_lanes_full(&self) -> bool {
+        let open = || self.links.values().filter(|link| link.is_open && link.is_up());
+        let full = open().filter(|link| u64::from(link.backlog_ms) > tessel_ledger::dbg::v("fullms", 100)).count();
+        tessel_ledger::dbg::add("~fullshare", 100 * full / open().count().max(1));
+        100 * full > tessel_ledger::dbg::v("full", 100) as usize * open().count()
+    }
     /// Decides anew whether this validator is slow.
     pub fn compare_lags(&mut self, cx: &Context) {
         let others = self.links.iter().filter(|(packer, link)| **packer != cx.view.me && link.is_up());

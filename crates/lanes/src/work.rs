@@ -77,7 +77,7 @@ fn check(
             Err(unreadable) => verdicts.push((label.id, Err(unreadable))),
         }
     }
-    let checked = Batch::check_all(rows, chain).into_iter().map(|batch| batch.ok_or(Unreadable::Malformed));
+    let checked = if tessel_ledger::dbg::k("cache") { Batch::check_and_expect_copies(rows, chain) } else { Batch::check_all(rows, chain) }.into_iter().map(|batch| batch.ok_or(Unreadable::Malformed));
     verdicts.extend(ids.into_iter().zip(checked));
     verdicts
 }

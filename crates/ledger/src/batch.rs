@@ -234,10 +234,19 @@ pub struct Batch(Vec<Entry>);
 impl Batch {
     /// Checks all these rows together. A row with a false signature gives `None`.
     pub fn check_all(rows: Vec<Vec<Entry>>, chain: &Chain) -> Vec<Option<Self>> {
+        Self::check_by(rows, |claims| chain.scheme().verify_transfers(&claims))
+    }
+
+    /// The same, and a copy of any of these then costs next to nothing to check for a while.
+    pub fn check_and_expect_copies(rows: Vec<Vec<Entry>>, chain: &Chain) -> Vec<Option<Self>> {
+        Self::check_by(rows, |claims| chain.scheme().verify_and_expect_again(claims))
+    }
+
+    fn check_by(rows: Vec<Vec<Entry>>, verify: impl Fn(Vec<Claim>) -> bool) -> Vec<Option<Self>> {
         let are_signed = |rows: &[Vec<Entry>]| {
             let mut claims = Vec::with_capacity(rows.iter().map(Vec::len).sum());
             claims.extend(rows.iter().flatten().map(Entry::claim));
-            claims.is_empty() || chain.scheme().verify_transfers(&claims)
+            claims.is_empty() || verify(claims)
         };
         let (are_all_signed, is_alone) = (are_signed(&rows), rows.len() == 1);
         let is_good = |row: &Vec<_>| are_all_signed || (!is_alone && are_signed(std::slice::from_ref(row)));

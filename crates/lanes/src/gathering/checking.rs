@@ -61,7 +61,7 @@ impl Checks {
 
 impl Gathering {
     pub fn is_lagging(&self, cx: &Context) -> bool {
-        self.checks.oldest().is_some_and(|since| since + LAG <= cx.now)
+        self.checks.oldest().is_some_and(|since| since + tessel_ledger::dbg::v("lag", 200) <= cx.now)
     }
 
     /// How much longer than for company the oldest unchecked batch has waited.
@@ -79,7 +79,7 @@ impl Gathering {
                 let place = self.places.get(&id).filter(|place| matches!(place.stage, Stage::Whole));
                 batches.extend(place.map(|place| place.shards.clone()));
             }
-            self.checks.jobs += 1;
+            self.checks.jobs += 1; tessel_ledger::dbg::add("checked", batches.iter().map(|it| it[0].label.bytes as usize).sum::<usize>()/78); tessel_ledger::dbg::add("batches", batches.len());
             cx.work(Task::Check { batches, state: cx.view.state.clone(), closed: cx.view.closed });
         }
         self.checks.is_awaited &= !self.checks.waiting.is_empty();

@@ -223,7 +223,7 @@ impl Gathering {
                 // Most batches are emptied whole before then.
                 Stage::Held(batch, unspent)
                     if has_expired
-                        || place.height + USUAL_BLOCKS.min(cx.bounds.lifetime / 3) <= view.height =>
+                        || place.height + (tessel_ledger::dbg::v("look", 4) as u32).min(cx.bounds.lifetime / 3) <= view.height =>
                 {
                     match has_expired {
                         true => unspent.clear(),

@@ -181,7 +181,7 @@ impl Gathering {
         let short = shards[0].label.needed().saturating_sub(held.count_ones() as usize);
         for shard in shards.iter().filter(|shard| held >> shard.index & 1 == 0).take(short) {
             if self.repairs.may_answer(cx, to, shard) {
-                cx.send(to, Message::Repair(shard.clone()));
+                tessel_ledger::dbg::add("repair", 1); cx.send(to, Message::Repair(shard.clone()));
             }
         }
     }

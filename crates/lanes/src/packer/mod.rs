@@ -90,7 +90,7 @@ impl Packer {
 
     fn backlog_ms(&self, cx: &Context) -> u16 {
         let waited_ms = self.queue.since().map_or(0, |since| cx.now.since(since + cx.bounds.tick));
-        waited_ms.max(cx.bounds.time_us(self.queue.bytes()) / 1_000).try_into().unwrap_or(u16::MAX)
+        waited_ms.max(cx.bounds.time_us(self.queue.bytes()) * if tessel_ledger::dbg::k("honest") && self.is_held_back { 4 } else { 1 } / 1_000).try_into().unwrap_or(u16::MAX)
     }
 
     fn welcome(&self, cx: &Context, hello: Option<u64>, group: Option<&Signers>, lag_ms: u16) -> Message {
@@ -116,8 +116,9 @@ impl Packer {
         if !self.takes_parcels(cx) || self.liars.contains(&from) || parcel.entries.len() > MOST_PARCEL_BYTES {
             return;
         }
-        let name = (from, parcel.serial);
-        if self.screen.is_strict(cx) && !self.queue.contains(&name) {
+        let name = (from, parcel.serial); tessel_ledger::dbg::add("parcel_in", parcel.entries.len()/78);
+        if parcel.entries.is_empty() { if let Some(p) = self.queue.remove(name) { tessel_ledger::dbg::add("withdrawn", p.entries.len()/78); } return; }
+ if self.screen.is_strict(cx) && !self.queue.contains(&name) {
             let Some(mut entries) = self.read(cx, from, &parcel) else { return };
             let offered = entries.len();
             entries.retain(|it| {
@@ -205,29 +206,31 @@ impl Packer {
 
     fn seal(&mut self, cx: &mut Context, Pressure { unpaid, is_crowded, is_lagging }: Pressure) {
         self.sealed_at = cx.now;
-        // Their senders are about to turn to another lane.
+ let is_lagging = is_lagging && !tessel_ledger::dbg::k("nothrottle"); tessel_ledger::dbg::add("~seal_lag", 100*is_lagging as usize); tessel_ledger::dbg::add("~seal_q", self.queue.bytes()/78); tessel_ledger::dbg::add("~strict", 100*self.screen.is_strict(cx) as usize); tessel_ledger::dbg::add("~unpaid", unpaid/78);        // Their senders are about to turn to another lane.
         self.queue.drop_before(cx.now - 3 * cx.bounds.period / 2);
         // If the last block had room, what the lanes hold may be waiting for a nonce that is queued here.
         let is_short = is_lagging || (is_crowded && cx.roomy < cx.view.height);
-        let window = if is_short { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
+        let window = if tessel_ledger::dbg::k("nowin") { 3 * cx.bounds.lane_window } else if is_short { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
         let room = if self.takes_parcels(cx) { window.saturating_sub(unpaid) } else { 0 };
         let mut room = room.min(self.quota.left(quota(cx, 1), cx.now)).min(MOST_SEALED_BYTES);
         if is_lagging {
-            room = room.min(self.lagging.left(quota(cx, LAGGING_PART), cx.now));
+            room = room.min(self.lagging.left(quota(cx, tessel_ledger::dbg::v("part", 16) as usize), cx.now));
         }
-        self.is_held_back = room == 0;
-        let (mut names, mut parcels, mut needless) = (Vec::new(), Vec::new(), Vec::new());
+        self.is_held_back = room == 0; tessel_ledger::dbg::add("~noroom", 100*(room==0) as usize);tessel_ledger::dbg::add("~nowindow", 100*(window<=unpaid) as usize);
+        let mut taken = foldhash::HashSet::default();
+ let (mut names, mut parcels, mut needless) = (Vec::new(), Vec::new(), Vec::new());
         while room > 0
             && let Some((from, parcel)) = self.queue.pop()
         {
+            let before = room;
             room = room.saturating_sub(parcel.entries.len());
-            if is_lagging {
-                self.lagging.spend(parcel.entries.len(), quota(cx, LAGGING_PART), cx.now);
-            }
-            match self.open(cx, from, &parcel) {
-                Some(entries) if entries.is_empty() => needless.push((from, parcel.serial)),
-                Some(entries) => (names.push((from, parcel.serial)), parcels.push(entries)).0,
+            match self.open(cx, from, &parcel, &mut taken) {
+                Some(entries) if entries.is_empty() => { tessel_ledger::dbg::add("needless", parcel.entries.len()/78); if tessel_ledger::dbg::k("free") { room = before; } needless.push((from, parcel.serial)) }
+                Some(entries) => ({ if tessel_ledger::dbg::k("free") { room = room.max(before.saturating_sub(78 * entries.len())); } names.push((from, parcel.serial)) }, parcels.push(entries)).0,
                 None => {}
+            }
+            if is_lagging {
+                self.lagging.spend(if room == 0 { parcel.entries.len() } else { before - room }, quota(cx, tessel_ledger::dbg::v("part", 16) as usize), cx.now);
             }
         }
         self.answer(cx, needless, Answer::Packed);
@@ -253,15 +256,15 @@ impl Packer {
 
     /// Those that are worth a place. A batch that blocks have passed over may be missing at their leaders.
     /// But anyone can say that another lane has failed it, so that is believed of few.
-    fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
+    fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel, taken: &mut foldhash::HashSet<u64>) -> Option<Vec<Entry>> {
         let mut entries = self.read(cx, from, parcel)?;
         entries.retain(|it| {
             self.seen.find(cx, it).is_none_or(|seen| {
                 parcel.is_again
                     && (cx.has_passed_over(seen.height) || (!seen.is_own && self.screen.spare(cx, from)))
-            })
+            }) && taken.insert(it.fingerprint())
         });
-        self.screen.on_packing(cx, from, &entries);
+        self.screen.on_packing(cx, from, &entries); tessel_ledger::dbg::add("packed", entries.len()); if parcel.is_again { tessel_ledger::dbg::add("packed_again", entries.len()); }
         Some(entries)
     }
 

@@ -39,7 +39,8 @@ impl Seen {
             let (fingerprint, fee) = (entry.fingerprint(), entry.signed().transfer.fee);
             let new =
                 Sighting { fingerprint, fee, height: held.height, is_own: held.id.packer == cx.view.me };
-            let best = self.best.entry(place(entry)).or_insert(new);
+            if self.best.get(&place(entry)).is_some_and(|it| it.fingerprint == fingerprint) { tessel_ledger::dbg::add("dup16", 1); }
+ let best = self.best.entry(place(entry)).or_insert(new);
             if best.fingerprint != fingerprint
                 && (best.fee < fee || best.height + MOST_BACKDATED < new.height)
             {

@@ -184,7 +184,7 @@ impl Pool {
         let is_wary = release.is_crowded
             || release.crowded_at.is_some_and(|at| now.distance_to(at).as_millis() < WARY_MS.into());
         let paid = SENDERS_PART * 1_000 * PACE_MS as usize / self.spacing_us.max(1) as usize;
-        let most = match (release.is_crowded, is_wary) {
+        let most = match (release.is_crowded, is_wary) { _ if crate::dbg::k("nopace") => paid,
             (true, _) => lately(),
             (false, true) => 2 * lately(),
             (false, false) => paid,
@@ -245,8 +245,8 @@ impl Pool {
                 }
             } else if (is_wary
                 || (!entry.runnable && (is_again || release.parked_at.contains_key(&{ key.sender }))))
-                && release.is_beyond_stride(key, sender, &self.chain)
-            {
+                && ((crate::dbg::k("nogap") && release.is_crowded && !self.market.is_crowded()) || release.is_beyond_stride(key, sender, &self.chain))
+            { crate::dbg::add("park_stride", 1);
                 release.park(key, is_again, sender.account);
                 continue;
             }
@@ -256,7 +256,7 @@ impl Pool {
                 is_rationed: release.rationed.contains(&{ key.sender }),
             };
             *release.carried.entry(class(ticket.bid)).or_default() += 1;
-            released.push(Released { ticket, signed: *entry.signed, is_again });
+            crate::dbg::add(if is_again {"rel_again"} else {"rel"}, 1); released.push(Released { ticket, signed: *entry.signed, is_again });
         }
         released
     }
@@ -286,7 +286,7 @@ impl Pool {
     /// A packer has no room for these yet. They go again once a block is final and they are within their wallets' credit.
     pub fn on_early(&mut self, tickets: &[Ticket]) {
         for &Ticket { key, bid, .. } in tickets {
-            self.release.land(bid);
+            crate::dbg::add("early", 1); self.release.land(bid);
             self.release.parked.insert(key, false);
             self.release.parked_at.insert(key.sender, None);
             self.release.rationed.insert(key.sender);
@@ -315,7 +315,7 @@ impl Pool {
         let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
         let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
         (release.blocks, release.time) = (release.blocks + 1, time);
-        let blocks = release.blocks;
+        let blocks = release.blocks; crate::dbg::add("=pool", entries.len()); crate::dbg::add("=due", release.due.len()); crate::dbg::add("=doubt", release.doubtful.len()); crate::dbg::add("=parked", release.parked.len()); crate::dbg::add("=carried", release.carried.values().sum()); crate::dbg::add("=inlanes", release.packed.iter().chain(&release.expiring).filter(|it| entries.contains_key(&it.key)).count()); crate::dbg::add("~crowded", 100*release.is_crowded as usize); crate::dbg::add("=runnable", self.room.runnable.len());
         release.roomy_blocks = if had_room { blocks } else { release.roomy_blocks };
 
         while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)) {
