@@ -228,6 +228,9 @@ async def upgrade_halted(s):
     await sleep(5)
     net.kill(*s.all)
     net.restore(*old)
+    # A release with witnesses forks only at its operators' word. One without them has no such option, and needs none.
+    for name in old:
+        net.attempt("signer", "vouch", "--home", net.nodes[name].home, "--accept-risk")
     net.start(*old, *away)
     await sleep(15)
     net.start(*wise)
