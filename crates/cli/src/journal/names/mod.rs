@@ -214,7 +214,10 @@ fn check_apart(
             (all[index].terms == all[other].terms).then_some((changed, kept))
         })
     };
-    let Some((changed, kept)) = rows.par_iter().filter_map(pair).min() else { return Ok(()) };
+    // A name like a date has thousands of forms, so they are listed only where another row could be the same payment.
+    let equals = all.iter().counts_by(|it| it.terms);
+    let repeated = rows.par_iter().filter(|&(_, &index)| equals[&all[index].terms] > 1);
+    let Some((changed, kept)) = repeated.filter_map(pair).min() else { return Ok(()) };
     bail!(
         "{}: this id may be {:?}, which another row has for an equal payment, but for its zeros, capitals or form. If it \
          is that payment, delete this row. If not, put a word before this id",
