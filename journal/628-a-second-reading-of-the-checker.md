@@ -35,6 +35,18 @@ Among four validators, in the lanes' own test network, with a lane that junk had
 
 By reading only: a pool forgets that a wallet was found early once none of its transfers is parked. So where transfers wait for over a block in the pool, that packer might turn them back again and again.
 
+## The remedies for an overload
+
+Those of [entry 408](408-an-overload-that-feeds-itself.md), as they were at e9a849bc, in the same network. That entry says what became of each.
+
+| Attack | Result |
+|---|---|
+| B1825: a node with no wallet's key sends forged transfers to a strict lane, and withdraws each parcel before it is checked | It is not taken for a liar, and the forgeries use up the wallet's credit. None of its next 1,000 transfers passed |
+| B1826: seven packers of 16 state a backlog of 101 ms, and say that each parcel is queued | The lanes count as busy, so no parcel moves. Twelve transfers of 16 were in no lane after 10 s. A third of the validators have that many lanes a quarter of the time |
+| B1827: a parcel has true copies and one false signature | By reading only. Honest copies in the same job are left out for it, and go again after half a second. Each liar can do it once at each packer |
+
+The tests that changed there are fair. That of B59 is stricter. That of B828 still passes with one sound seed of twelve, where ten are usual, so it would notice only a complete collapse.
+
 ## Duplicates
 
 Of 88 pairs of like lines since 71f73975, 83 are alike only in shape: runs of constants or fields, and the rows of `checkup/causes.rs`, which is a table. The other five are a list of variants, a signature, a struct's fields and two lines of set-up in tests. None was merged.

@@ -1,6 +1,6 @@
 # Stories and checks of the black box that lanes had outdated
 
-See [entry 605](../605-every-promise-and-its-check.md). Nobody else has read these changes yet.
+See [entry 605](../605-every-promise-and-its-check.md).
 
 | Test | What was wrong | Now |
 |---|---|---|
@@ -17,3 +17,9 @@ Five tests of the simulator were renamed, and not otherwise changed. Their opera
 | `a_snapshot_that_every_peer` | `once_disks_are_vouched_for_` |
 
 Seed 15355 of `strict_those_seeds` [already runs with nobody vouching again](one-path.md), so that name is true.
+
+## Second reader
+
+By reading the diffs. The five tests are only renamed, and the two stories keep their faults and limits. The new exit is excused only with its status, its words and a doubled key.
+`final_within_three_slots` is a little weaker: a block that loses its quorum in its first second now has no bound of its own. `finality_resumes` still bounds the chain's return.
+The step that `upgrade_halted` gained is fair too. It may fail unnoticed, but the story then has no fork, and fails.
