@@ -465,6 +465,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 | [557](557-joining-under-load.md) | Does a follower join from nothing at the peak? | Yes, in twice its link's time among 10 million accounts | Yes |
 | [558](558-what-one-node-serves.md) | Which targets for serving are met, and what do 500 million accounts need? | Those for readers and wallets, but not for bulk or capacity. About 39 GB | Yes |
+| [620](620-what-one-node-serves-in-the-end.md) | Which targets for serving are met in the end, and what do 500 million accounts take? | Most, but not capacity or bulk in batches, and no soak was run. 39 GB, and 52 s to start | Yes |
+| [621](621-a-compact-form.md) | How do 60,000 transfers a second and their receipts fit 200 Mbit/s? | By one proof for many, from which clients rebuild each receipt | For streams. Batches stop at 28,500 |
 
 ## Bugs
 

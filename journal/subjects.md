@@ -229,6 +229,7 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 - [A validator that knows that it is slow](545-a-validator-that-knows-it-is-slow.md) (545), with B1530, and [clients on a slow chain](546-late-because-the-chain-is.md) (546), with B1531
 - [Getting back under load](495-getting-back-under-load.md) (495), with B1450, and [followers that feed followers](496-followers-that-feed-followers.md) (496)
 - [Joining under load](557-joining-under-load.md) (557), with B1550, and [what one node serves](558-what-one-node-serves.md) (558)
+- [What it serves in the end, and 500 million accounts](620-what-one-node-serves-in-the-end.md) (620), and [a compact form for bulk](621-a-compact-form.md) (621)
 - [Getting unstuck](35-getting-unstuck.md) (35)
 - [Fetching among colluders](42-fetching-among-colluders.md) (42)
 - [Pulling small pieces from many peers](53-pulling-pieces.md) (53)
