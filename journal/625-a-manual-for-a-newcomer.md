@@ -18,9 +18,12 @@
 | Which commit is 0.4.0, if a commit cannot name itself? | The last one on `main` with that version. The next release writes the hash | A tag, which a copy of the repository may lack. The commit that adds the row, which the next fix makes false |
 | Should the code be renamed to follow the glossary? | No. The manual gives the code's name where they differ | `Terms` is a field of the formats, and cannot change |
 
+**A rewording can change a rule.** I turned "both its certificates" in S3 into "justify and keep", where the second is the finalize certificate. Reading [that rule's entry](181-presuming.md) caught it, and no test would have.
+The protocol's pages were compared with the code's constants and documentation, and not with each line of it. The rules of liveness had never said which links are *quick* or *slow.*
+
 ## Figures that left the manual
 
-These are all from before lanes, and were not measured again. One shared core was free for that, and it went to the table of recoveries. [The smaller benchmarks](runs/simulations.md#the-store) have the details of most.
+These are all from before lanes, and were not measured again. One shared core was free for that, and it went to [the table of recoveries](626-recovery-with-lanes.md). [The smaller benchmarks](runs/simulations.md#the-store) have the details of most.
 
 | The store and the state | Figure | `cargo bench` |
 |---|---|---|

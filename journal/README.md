@@ -438,6 +438,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [496](496-followers-that-feed-followers.md) | What does a follower cost, and how deep may a tree be? | 1.06 times the bodies' bytes. Four deep is 0.14 s behind | Yes |
 | [625](625-a-manual-for-a-newcomer.md) | How does a full manual become plain, and which figures are no longer today's? | Old figures pay for whole sentences, and each word has one meaning | Yes |
 | [628](628-a-second-reading-of-the-checker.md) | Does the lab's checker still catch what it did, and do strict lanes hold? | It had missed false refusals for a setting, and any false term. Replayed junk passed a strict lane | The checker is mended |
+| [626](626-recovery-with-lanes.md) | Does finality resume as soon with lanes? | About as soon, in 240 simulated runs. Three lost accepted transfers | Yes |
 | [503](503-room-in-the-manual.md) | How are 4,500 words freed with no riddles? | By leaving whole topics to the source, `--help` and earlier releases | Yes |
 | [504](504-a-python-client.md) | How does Python pay and verify, with no third copy of the logic? | By the Rust client, through PyO3, at the same speed | Yes |
 | [508](508-one-path.md) | Can lanes be the only path, and a chain of 0.3.0 still upgrade node by node? | Yes, if leaders also push bodies under the old rules | Yes |
@@ -1153,6 +1154,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Fixed |
 | [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Fixed |
 | [B1595](570-attacks-on-terms-as-built.md) | An incumbent can hold a wallet to one transfer at a time | Open |
+| [B1810](626-recovery-with-lanes.md) | Accepted transfers are lost beside saboteurs on slow links | Open |
 | [B1600](changed-tests/after-slow-validators.md) | The simulator's nameless validators all stopped when one was ejected | Fixed |
 | [B1820](628-a-second-reading-of-the-checker.md) | The checker believed a false refusal for a setting, and a false repeat | Fixed |
 | [B1821](628-a-second-reading-of-the-checker.md) | The checker took any term in a header | Fixed |

@@ -25,6 +25,7 @@ Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md)
 ## Rounds, votes and timers
 
 - [Paired slots](23-paired-slots.md) (23)
+- [Recovery with lanes](626-recovery-with-lanes.md) (626)
 - [Late without an adversary](28-late-without-an-adversary.md) (28)
 - [Forgetting, and clocks](40-forgetting-and-clocks.md) (40)
 - [Rounds, or windows](52-rounds-or-windows.md) (52)
