@@ -36,7 +36,8 @@ Three of those 60 runs broke `NotLost`, and no run broke any other promise. The 
 | 1610002 | `healthy` | `fixed` | 35 |
 | 1610002 | `split` | `fixed` | 2 |
 
-**Open, and not traced.** They may have expired while saboteurs held finality up ([B61](B61-colluders-on-slow-links.md)), but the second run had no gap of five slots. Release 0.3.0 was not run beside these, so whether lanes brought it is not known.
-To repeat one, add `--faulty byzantine --seeds 1` and that row's options, and `--scenarios` for a scenario that `sim` replays.
+**Open, and not traced.** *Lost* means that a transfer was unpaid when the run ended, though five blocks of honest leaders had room for it. So it is more than [late finality](B61-colluders-on-slow-links.md), and the second run had no gap of five slots.
+`sim` on that run's scenario also broke `NotLost`, with other counts. Of four transfers that I looked at there, three had no answer after two minutes, and one was paid after 132 s. Release 0.3.0 was not run beside these, so whether lanes brought it is not known.
+To repeat one, add `--faulty byzantine --seeds 1` and that row's options, and `--scenarios` for a scenario that `sim` can run.
 
 I nearly missed it. The command prints a broken promise between the table's rows, and not in its summary, and I had read only the summaries.
