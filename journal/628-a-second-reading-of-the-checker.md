@@ -45,7 +45,10 @@ Those of [entry 408](408-an-overload-that-feeds-itself.md), as they were at e9a8
 | B1826: seven packers of 16 state a backlog of 101 ms, and say that each parcel is queued | The lanes count as busy, so no parcel moves. Twelve transfers of 16 were in no lane after 10 s. A third of the validators have that many lanes a quarter of the time |
 | B1827: a parcel has true copies and one false signature | By reading only. Honest copies in the same job are left out for it, and go again after half a second. Each liar can do it once at each packer |
 
-The tests that changed there are fair. That of B59 is stricter. That of B828 still passes with one sound seed of twelve, where ten are usual, so it would notice only a complete collapse.
+The tests that changed there are fair. That of B59 is stricter. That of B828 passed with one sound seed of twelve, where ten are usual, and now needs six.
+
+The mends of B1825 and B1826 were read too, and two smaller attacks seem to remain. Neither was run. A fair wait goes by the packer's latest word, so one that raises its backlog once it has a parcel can still hold that for about 5 s, while it gets no new ones.
+And each liar can still draw on a wallet's credit once at each packer, before its forgery is found.
 
 ## Duplicates
 
