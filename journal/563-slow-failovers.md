@@ -1,7 +1,7 @@
 # 563. Why do some failovers of a needed seat take over 2 s?
 
 [466](466-a-failover-in-under-a-second.md) had 15 of 256, and did not trace them. Its drill was run with one of four validators down throughout, at 500 transfers a second, with every event logged. Three or four chains shared three cores.
-The signer is not the cause: a standby has resumed 40 to 100 ms after a kill, about 520 ms after a silence, and within 850 ms of a cut from its peers. **It then loses rounds, for two reasons.** Neither is mended.
+The signer is not the cause: a standby has resumed 40 to 100 ms after a kill, about 520 ms after a silence, and within 850 ms of a cut from its peers. **It then loses rounds, for two reasons.** Neither was mended here. [610](610-an-operators-first-day.md) mends the second.
 
 ## B1564: it does not follow a deputy
 

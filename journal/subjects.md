@@ -479,6 +479,7 @@ Bugs: [B21](B21-hostile-nodes-crash-the-watcher.md), [B22](B22-a-blind-watcher.m
 - [A node says why it is slow](456-why-a-node-is-slow.md) (456)
 - [A remote signer and a hot standby](459-a-remote-signer-and-a-standby.md) (459), and [building it](463-building-the-remote-signer.md) (463). [Taking over at once](464-taking-over-at-once.md) (464)
 - [A signer that trusts no node](465-a-signer-that-trusts-no-node.md) (465), and [a failover in under a second](466-a-failover-in-under-a-second.md) (466)
+- [What of the operator's tools has been shown, and what a first day finds](610-an-operators-first-day.md) (610)
 - [Do the fixes since 71f73975 hold for someone who did not write them?](461-trying-the-fixes.md) (461)
 
 Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-move-to-ipv6.md),
