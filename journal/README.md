@@ -21,6 +21,7 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 - [Lanes](401-lanes.md): transfers leave the rounds, and a leader only cites batches.
 - [Defending the lanes](404-defending-the-lanes.md): what lying packers can do, and why a leader can still send a whole body.
 - [Slow leaders decline](406-slow-leaders-decline.md): among 1,200, the slowest machines set the p99.
+- [An overload that feeds itself](408-an-overload-that-feeds-itself.md): the brakes were blamed, and it was copies.
 - [Terms](565-terms-as-built.md): one leader for as long as it is prompt. They were built and measured, and are not the default.
 - [Our own check of signatures](141-signatures-in-eight-lanes.md): 2.5 µs each, where the library takes 18.
 
@@ -43,7 +44,7 @@ Why Tessel is as it is. Each entry has a problem, the options with their numbers
 - [The code and the spec as one function](62-one-function.md): so that a missing vote fails too.
 - [What the audits found](46-audits.md): and why the tests had missed it.
 
-[Entry 407](407-terms-and-a-lost-region-among-1200.md#what-stands-in-the-way) says what stands between Tessel and its target.
+[Entry 409](409-the-final-runs-among-1200.md#what-stands-in-the-way) says what stands between Tessel and its target.
 The rest is listed [by subject](subjects.md), and below: [runs](#runs), [all decisions](#decisions), [bugs](#bugs) and [changed tests](#changed-tests).
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 
@@ -155,6 +156,7 @@ and [the last verdict on each promise](runs/promises.md).
 [68-lanes-first.md](runs/reports/68-lanes-first.md), [69-lanes-second.md](runs/reports/69-lanes-second.md), [70-lanes-among-100.md](runs/reports/70-lanes-among-100.md),
 [71-lean-lanes-first.md](runs/reports/71-lean-lanes-first.md), [72-lean-lanes-second.md](runs/reports/72-lean-lanes-second.md), [73-slow-validators-decline.md](runs/reports/73-slow-validators-decline.md), [74-lanes-lose-a-region.md](runs/reports/74-lanes-lose-a-region.md),
 [75-slow-leaders-decline.md](runs/reports/75-slow-leaders-decline.md), [76-slow-leaders-lead.md](runs/reports/76-slow-leaders-lead.md), [77-sabotage-at-ten-thousand.md](runs/reports/77-sabotage-at-ten-thousand.md),
+[83-three-minutes-at-the-peak.md](runs/reports/83-three-minutes-at-the-peak.md), [84-a-burst.md](runs/reports/84-a-burst.md), [85-a-region-at-the-peak.md](runs/reports/85-a-region-at-the-peak.md), [86-sabotage-with-mended-terms.md](runs/reports/86-sabotage-with-mended-terms.md), [87-sabotage-without-terms.md](runs/reports/87-sabotage-without-terms.md),
 [78-overload-and-a-region.md](runs/reports/78-overload-and-a-region.md), [79-overload-by-wallets.md](runs/reports/79-overload-by-wallets.md), [80-overload-with-no-second-node.md](runs/reports/80-overload-with-no-second-node.md), [81-sabotage-with-terms.md](runs/reports/81-sabotage-with-terms.md), [82-terms-lose-a-region.md](runs/reports/82-terms-lose-a-region.md),
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
@@ -395,6 +397,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [406](406-slow-leaders-decline.md) | Should a slow validator decline its turns? | Yes: no round was lost at the peak among 1,200, for six. A far one should not | Yes |
 | [407](407-terms-and-a-lost-region-among-1200.md) | Do the peak and terms hold on slower hosts? | No. An overload feeds itself, and saboteurs beat both designs. Terms bear a lost region well | Yes |
 | [408](408-an-overload-that-feeds-itself.md) | Why does an overload halve what is paid? | Copies, from nodes and from clients. With most of them gone it pays nine tenths | Yes |
+| [409](409-the-final-runs-among-1200.md) | Does the peak hold for three minutes, and under faults? | Yes, at a p99 of 1.3 s. A returning region overloads it, and only terms keep up with saboteurs | Yes |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |

@@ -507,6 +507,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [Slow leaders decline](406-slow-leaders-decline.md) (406)
 - [Terms, an overload and a lost region among 1,200](407-terms-and-a-lost-region-among-1200.md) (407)
 - [An overload that feeds itself](408-an-overload-that-feeds-itself.md) (408)
+- [The final runs among 1,200](409-the-final-runs-among-1200.md) (409)
 
 ## The specification
 

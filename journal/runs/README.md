@@ -8,6 +8,8 @@ repeated comparisons between commits and the cost from 16 validators up, and [dr
 
 ## The latest runs
 
+[Entry 409](../409-the-final-runs-among-1200.md) has the runs with lanes. These are the last before them.
+
 1,200 processes at efaa355d, on `world`, with 400,000 wallets that keep to their nodes. The 240 virtual hosts had 4 cores (AMD EPYC with AVX-512) and five validators each, and their tunnels, with an MTU of 1,500, used the same cores.
 [Run 39](reports/39-ten-thousand.json) is `full-ten-thousand` with seed 703, and [run 38](reports/38-region.json) is `full-region` with seed 702. Each was made once, by [the commands below](#the-machines). All 3,902,000 transfers were paid, and every promise held.
 
