@@ -474,6 +474,9 @@ class Crowd:
                 height = max(0, height - 20)
             try:
                 async with self.quiet.get(f"{self.cluster.nodes[node].url}/v1/feed/stream?after={height}") as reply:
+                    # A node that has halted opens no stream. That refusal ends with no line break.
+                    if reply.status == 503 and (refusal := await reply.json())["code"] == "halted":
+                        problem = refusal
                     async for line in lines_of(reply):
                         if line.startswith(b'{"event":"block"'):
                             height = self.note_block(node, height, opened, line)
