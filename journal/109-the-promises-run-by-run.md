@@ -541,3 +541,7 @@ Of the 147 stories, 145 were clean. None was left out, broke down or missed its 
 | `slow_restarts_rebooted` | P8 | Nine times, nothing was final for about 60 s, until the story stopped waiting | It is [B850](B850-a-wait-for-witnesses.md), which the story is written to show. Each time three or five validators had rebooted while two of the seven were down, and they waited for witnesses. The chain went on within 12 s of the operators' vouching |
 
 **Not run:** the named tests, quick and slow, which are all that checks 84 of the promises. CI passed at that commit, and its results are not counted here. Another 122 promises have no check in the black box. The run upgraded only from bf61214a, and its soak lasted ten minutes.
+
+## A partial run after 18
+
+[Entry 605](605-every-promise-and-its-check.md#the-run) has the first run with lanes, and traces its failures.

@@ -7,6 +7,7 @@ See [entry 605](../605-every-promise-and-its-check.md).
 | `lost_vote`, `resumed_leader` | They waited for a block that took two hops, so as to act 0.6 s before a vote for it. With lanes each takes one, so both waited for ever, and a whole run never ended | They act 0.6 s before the vote that comes after one hop. Faults, links and limits are the same. After fifty rounds with no chance, the story fails |
 | `final_within_three_slots` | In `full`, three of seven were killed 0.26 s after a block's beat began, and the block was called late. It excused the killed nodes, but not the loss of the quorum | A block is left out only if the quorum is killed within a second of its beat. Every other is judged as before |
 | `no_node_fails` | In `halt`, three copies of doubled keys exited once the partition healed. P63 allows that and P72 requires it, and since 70ab5e62 they notice | An exit with status 1 that names `do-not-sign` is allowed, only for a key that the story had doubled before |
+| The crowd's reader of the feed | It did not record that a halted node refuses a stream, so `feed_streams_keep_up` called that silence | It records that one refusal |
 
 Five tests of the simulator were renamed, and not otherwise changed. Their operators vouch, which [their names had not said](witnesses.md).
 
