@@ -61,7 +61,7 @@ No run had a wrong answer, a lost receipt or a conflicting vote. In each, at mos
 ## The run
 
 It was **not a whole run.** That takes 34,500 core-seconds, and there were four to seven cores for 70 minutes. The program was edef8cbb's and the seed 650944.
-Of the 142 earlier stories, 105 were played, the cheapest first. The later ones ran three at a time on three or four cores, which is fewer than they ask for. Of the named tests only two were run, to try the runner.
+Of the 142 earlier stories, 107 were played, the cheapest first. The later ones ran three at a time on three or four cores, which is fewer than they ask for. Of the named tests only two were run, to try the runner.
 
 **No check found a wrong answer, a lost payment or an honest validator's conflicting vote.** These did not pass at once:
 
@@ -69,11 +69,11 @@ Of the 142 earlier stories, 105 were played, the cheapest first. The later ones 
 |---|---|---|
 | `empty_disks` | Nothing was final for 61 s | [B62](B62-a-third-of-empty-disks.md), which it is written to show |
 | `unfinalized` | 86,501 transfers were unsettled after 122 s. Played again with more room, 12,731, all of which were in blocks | [B267](B267-a-backlog-after-a-long-stretch.md). Proofs had 143 descendants, and the client was up to 5 s late |
-| `pile_up` | Streams brought nothing for 5 s, 18 times, and 34 waiters heard late | Probably the client, which was 0.5 to 1.6 s late at each turn while it read the backlog's blocks. That is not proved, and it may be [B833](B833-a-feed-that-paused.md) |
+| `pile_up` | Streams brought nothing for 5 s, 18 times, and 34 waiters heard late | Probably the client, which was 0.5 to 1.6 s late at each turn while it read a block of 26,614 transfers. That is not proved, and it may be [B833](B833-a-feed-that-paused.md) |
 | `lost_vote`, `resumed_leader` | They never ended | [The stories](changed-tests/the-black-box-after-lanes.md). Mended, they held with seed 1 |
 | `full`, `halt` | A block was called late, and doubled keys exited | [The checks](changed-tests/the-black-box-after-lanes.md). Their records pass the new ones |
 
-Not played: `spent_ration`, `slow_return`, `slow_return_archived`, `queue_on_slow_links`, `long_absence`, `pruned`, `archives`, `failed_read`, `busy_disk`, `api_flood`, `nemesis_small`, `nemesis_slow`, `peak`, `slow_restarts_rebooted`, `slow_restarts_vouched`, `lost_vote`, `resumed_leader`, `far_behind`, `far_behind_archived`, `backlog`, `starved`, `any_bit`, `unread_rot`, `switched_off`, `full_disk`, the soak, and the 11 that need other releases. Those include most of the heavy loads.
+Not played: `spent_ration`, `slow_return`, `slow_return_archived`, `queue_on_slow_links`, `long_absence`, `pruned`, `archives`, `failed_read`, `busy_disk`, `api_flood`, `nemesis_small`, `nemesis_slow`, `peak`, `slow_restarts_rebooted`, `slow_restarts_vouched`, `far_behind`, `far_behind_archived`, `backlog`, `starved`, `any_bit`, `unread_rot`, `switched_off`, `full_disk`, the soak, and the 11 that need other releases. Those include most of the heavy loads.
 
 The new stories were played as they were written:
 
