@@ -465,6 +465,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [565](565-terms-as-built.md) | Do terms beat a leader in each round? | While a third lie, they give 5.5 s for 12. A dragging or flooded leader costs more | Only under version 10 of the rules |
 | [570](570-attacks-on-terms-as-built.md) | Can terms, or the declining of turns, be broken? | Not their safety. But one liar can stop the chain for 25 s, and one packer can end any term | One hole is mended, and five are open |
 | [610](610-an-operators-first-day.md) | Do the signer, the causes of slowness and the manual hold for a stranger, under load? | No vote conflicted in 2,016 failovers. Some take over 2 s, and four bugs were mended | Yes |
+| [600](600-the-release-checked.md) | Do earlier releases still upgrade, and has a mended bug come back? | Stories from four releases, 88 scripts, the installs and the siege were run | Nothing was lost. Some were not run |
 | [605](605-every-promise-and-its-check.md) | What checks each promise, and do they hold with lanes, terms and remote signers? | Single tests by name, and eight more stories | Eleven of 335 have no check, and 44 have one in part |
 | [555](555-bodies-that-fit-the-disk.md) | What does a node keep if a day of bodies does not fit its disk? | Four times the room that is free. The rest goes on its keepers' proofs | Yes |
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
@@ -1165,6 +1166,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1750](610-an-operators-first-day.md) | A standby refused to approve a change | Fixed |
 | [B1751](610-an-operators-first-day.md) | A node blamed its network after its signer had been away | Fixed |
 | [B1752](610-an-operators-first-day.md) | A slow remote signer was no cause of slowness | Fixed |
+| [B1700](600-the-release-checked.md) | `upgrade_halted` could not fork a chain of 71f73975 | Fixed |
+| [B1701](600-the-release-checked.md) | A file of ids like dates took a millisecond a row, outside `--timeout` | Fixed, but for equal payments |
+| [B1702](600-the-release-checked.md) | A node that colluders crowd leaves most honest requests for shards unanswered | Open |
+| [B1703](600-the-release-checked.md) | The SDK's feed times out on 5,000 blocks without finality | Open |
 | [B1820](628-a-second-reading-of-the-checker.md) | The checker believed a false refusal for a setting, and a false repeat | Fixed |
 | [B1821](628-a-second-reading-of-the-checker.md) | The checker took any term in a header | Fixed |
 | [B1824](628-a-second-reading-of-the-checker.md) | A packer can turn each transfer back once, and is never avoided | Open |

@@ -544,6 +544,7 @@ Bugs: [B154](B154-a-torn-trace.md), [B300](B300-replay-checked-only-the-rules.md
 - [The slow restarts, vote by vote](277-slow-restarts-vote-by-vote.md) (277)
 - [Catching up on a full core](B540-catching-up-on-a-full-core.md) (B540)
 - [The promises, run by run](109-the-promises-run-by-run.md) (109)
+- [Upgrades and old bugs, checked for a release](600-the-release-checked.md) (600)
 - [Every promise and its check](605-every-promise-and-its-check.md) (605)
 - [Payrolls, statements and changes, amid faults](162-payrolls-and-statements-amid-faults.md) (162)
 - [Payment requests](208-payment-requests.md) (208)

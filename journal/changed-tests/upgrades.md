@@ -23,3 +23,8 @@ By a reader who wrote none of these changes, from the diff. Each is as strict wh
 - The stories of `lab/tests/epochs.rs` and the test of B243 were not read.
 
 The last two rows came after this reading, and have had none.
+
+## `upgrade_halted` after a release with witnesses
+
+[B1700](../600-the-release-checked.md#what-was-mended). The story forks a chain of an earlier release by restoring three disks. 71f73975 waits for witnesses then, so no fork came, and the story failed for that.
+The three operators now run `signer vouch --accept-risk` first, and the command's failure is ignored, since earlier releases lack the option. The story still fails unless every node halts. No assertion, time or load changed. This has had no second reader.
