@@ -17,20 +17,32 @@
 | Bulk, by a stream | 61 to 64% of 60,000* | 60,000 | All, with a p99 of 0.45 to 0.52 s | Now, three times | Met |
 | Bulk, in batches, as the SDK sends | 46 to 48% of 20,000* | 60,000 | All of 20,000. Their bytes allow 28,500 | Now, three times | **Missed by half** |
 | 50,000 bad signatures a second | 7 s at 14,000 | Under 1.5 s | A p99 of 0.25 s | 558 | Met |
-| Capacity among 100 million | 39,000 | 100,000 | 60,000 for 15 s, with a p99 of 0.65 s. Offered 100,000, it paid 42,000 | Now, once each | **Missed by up to 40%** |
+| Capacity among 100 million | 39,000 | 100,000 | 60,000 for 15 s, with a p99 of 0.65 s. Offered 80,000 it paid 50,500, and offered 100,000, 42,000 | Now, once each | **Missed by 40%** |
 | Catching up among 100 million | 60,000 | 150,000 | 216,000, by a follower over the link, after the load had ended | Now, once | Met |
 | A validator's vote after a minute away | 17 to 26 s | 10 s | | | **Not measured** |
 | Joining at the peak | | Twice the link's time | 61 s where the link needs 37, among 10 million | edef8cbb, once | Met, and not measured among 100 million |
-| An hour at the peak among 100 million | 15 minutes | Flat memory, and no wait over 2 s | | | **Not measured** |
+| An hour at the peak among 100 million | 15 minutes | Flat memory, and no wait over 2 s | Five minutes only. All were paid, with 8.2 to 8.9 GB, but waits reached 16.7 s | Now, once | **Missed** |
 | A store that is larger than memory | | A figure | | | **Not measured** |
 
 [Bodies are bounded by the disk](555-bodies-that-fit-the-disk.md), and [a checkpoint makes receipts small](556-small-receipts.md).
 
-- **An overload lowers what is paid.** The client that offered 100,000 used the node's cores, and sent again what was refused. We did not trace it, and ran no rate between the two.
+- **An overload lowers what is paid.** The client that offered 100,000 used the node's cores, and sent again what was refused. We did not trace it.
 - **A gateway needs its cores.** The first run shared them with a compiler, and the follower passed on 14,700 a second, with a median wait of 10 s. We had thought that idle priority made the compiler harmless,
   but the kernel shares cores between sessions first. That run is left out above, with one of 71f73975 and one stream (a p99 of 0.51 s) that followed it. Alone, validator, follower and client took 0.9 cores each.
 - In joining, the snapshot now comes at the link's speed from the start, which shows the gain of [B1550](557-joining-under-load.md): 61 s for 76, though with one more core. The blocks since still come at half the link's speed.
-- The part `soak` of `--bench serving` is the hour. It has run only for a minute among 2 million accounts, where the longest wait was 0.35 s.
+
+## B1790: long waits in the fifth minute
+
+`MINUTES=5 cargo bench -p tessel-node --bench serving -- PROGRAM 100000000 soak` ran once, at 30,000 a second. The hour was not run.
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Median wait, in seconds | 0.19 | 0.19 | 0.21 | 0.24 | 12.9 |
+| Longest | 0.39 | 0.35 | 1.0 | 4.8 | 16.7 |
+| Memory, in GB | 8.24 | 8.24 | 8.24 | 8.23 | 8.89 |
+
+**The cause is not known.** The first snapshot is due after 256 s, and is a whole one, which takes a core for about half a minute. But waits began to rise before that, and other work shared the machine's disk.
+The client also signed on the node's four cores, and a backlog drains slowly there. Next, run it with the node on cores and a disk of its own.
 
 ## 500 million accounts
 

@@ -471,7 +471,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [556](556-small-receipts.md) | How does a saved receipt stop growing with the chain's age? | It leaves out the handovers of a checkpoint that the wallet keeps | Yes |
 | [557](557-joining-under-load.md) | Does a follower join from nothing at the peak? | Yes, in twice its link's time among 10 million accounts | Yes |
 | [558](558-what-one-node-serves.md) | Which targets for serving are met, and what do 500 million accounts need? | Those for readers and wallets, but not for bulk or capacity. About 39 GB | Yes |
-| [620](620-what-one-node-serves-in-the-end.md) | Which targets for serving are met in the end, and what do 500 million accounts take? | Most, but not capacity or bulk in batches, and no soak was run. 39 GB, and 52 s to start | Yes |
+| [620](620-what-one-node-serves-in-the-end.md) | Which targets for serving are met in the end, and what do 500 million accounts take? | Most, but not capacity, bulk in batches, or the soak. 39 GB, and 52 s to start | Yes |
 | [621](621-a-compact-form.md) | How do 60,000 transfers a second and their receipts fit 200 Mbit/s? | By one proof for many, from which clients rebuild each receipt | For streams. Batches stop at 28,500 |
 
 ## Bugs
@@ -1149,6 +1149,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
 | [B1563](616-two-more-ways-to-pay-an-order-again.md) | A chain that is founded after a fork pays orders again | Fixed |
 | [B1770](616-two-more-ways-to-pay-an-order-again.md) | One payment is made both as an order and by an id | In part |
+| [B1790](620-what-one-node-serves-in-the-end.md) | Among 100 million accounts at the peak, waits rose to 17 s in the fifth minute | Open |
 | [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
 | [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Fixed for a seat's own batches |
 | [B1550](557-joining-under-load.md) | A follower paced a large snapshot as if its stream were a slow link | Fixed |
