@@ -36,8 +36,12 @@ Three of those 60 runs broke `NotLost`, and no run broke any other promise. The 
 | 1610002 | `healthy` | `fixed` | 35 |
 | 1610002 | `split` | `fixed` | 2 |
 
-**Open, and not traced.** *Lost* means that a transfer was unpaid when the run ended, though five blocks of honest leaders had room for it. So it is more than [late finality](B61-colluders-on-slow-links.md), and the second run had no gap of five slots.
-`sim` on that run's scenario also broke `NotLost`, with other counts. Of four transfers that I looked at there, three had no answer after two minutes, and one was paid after 132 s. Release 0.3.0 was not run beside these, so whether lanes brought it is not known.
+*Lost* means that a transfer was unpaid when the run ended, though five blocks of honest leaders had room for it. So it is more than [late finality](B61-colluders-on-slow-links.md), and the second run had no gap of five slots.
+`sim` on that run's scenario also broke `NotLost`, with other counts. Of four transfers that I looked at there, three had no answer after two minutes, and one was paid after 132 s. Release 0.3.0 lost nothing on the second run, so lanes brought it.
 To repeat one, add `--faulty byzantine --seeds 1` and that row's options, and `--scenarios` for a scenario that `sim` can run.
+
+**The cause.** A node counts a packer's faults as a longer way to it, by 0.8 s at most. The liars were near and the honest packers 1.9 s away, so parcels went from one liar to the next for ever.
+Faults now cost more in step with the round trip to the farthest third of the packers, once that is over 0.4 s. The three runs then lose nothing, and `sim` on the second pays 1,235 of 1,235, for 149.
+`b1810_…` in `crates/lab/tests/links.rs` has twenty validators. On three seeds it paid 108 to 166 of 500 before, and all of them after.
 
 I nearly missed it. The command prints a broken promise between the table's rows, and not in its summary, and I had read only the summaries.

@@ -1162,7 +1162,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1593](570-attacks-on-terms-as-built.md) | A packer can use up an incumbent's tries for a batch | Fixed |
 | [B1594](570-attacks-on-terms-as-built.md) | Any validator can make a leader ask for batches that do not exist | Fixed |
 | [B1595](570-attacks-on-terms-as-built.md) | An incumbent can hold a wallet to one transfer at a time | Open |
-| [B1810](626-recovery-with-lanes.md) | Accepted transfers are lost beside saboteurs on slow links | Open |
+| [B1810](626-recovery-with-lanes.md) | Accepted transfers are lost beside saboteurs on slow links | Fixed |
 | [B1600](changed-tests/after-slow-validators.md) | The simulator's nameless validators all stopped when one was ejected | Fixed |
 | [B1750](610-an-operators-first-day.md) | A standby refused to approve a change | Fixed |
 | [B1751](610-an-operators-first-day.md) | A node blamed its network after its signer had been away | Fixed |

@@ -304,3 +304,20 @@ fn known_b324_eight_needed_validators_on_links_of_a_second_are_not_heeded() {
     let ms = run(&serde_json::from_value(scenario).unwrap()).figures.block_finality_ms.p50;
     assert!(ms > 5 * 1_000, "B324 seems to be mended: {ms} ms");
 }
+
+/// The liars are near everyone, and take parcels that they never pack.
+#[test]
+fn b1810_on_slow_links_nodes_turn_from_near_packers_that_lie_to_far_honest_ones() {
+    let liars = [1, 4, 7, 10, 13, 16];
+    let scenario = json!({"validators": 20, "duration_s": 100, "drain_s": 60, "network": "world",
+        "load": {"per_second": 5, "wallets": 64, "traffic": "scattered"},
+        "byzantine": [{"validators": liars, "behaviour": "sabotage", "from_s": 4}],
+        "faults": [{"at_s": 4, "do": "delay", "one_way_ms": 1900, "exact": true},
+            {"at_s": 4, "do": "delay", "one_way_ms": 0, "exact": true, "validators": liars}]});
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let run = sim::run(&scenario, 1, &Funds::new(scenario.funded_wallets()).unwrap(), None).unwrap();
+    let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
+    // Such liars can also delay finality (B61).
+    assert!(report.violations.iter().all(|it| it.promise == Promise::Recovery), "{:?}", report.violations);
+    assert_eq!(report.whole.transfers.finalized, report.whole.transfers.submitted);
+}

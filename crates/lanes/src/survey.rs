@@ -21,6 +21,8 @@ const MISS_MS: f32 = 150.0;
 /// The slowest hundredth of parcels wait far longer than the mean.
 const LAG_WEIGHT: u64 = 4;
 const CROWDED_PART: f32 = 8.0;
+/// The longest round trip for which a [`Fault`] costs what it says.
+const FARTHEST_MS: f32 = 400.0;
 /// No parcel waits for a longer pause.
 const MOST_PAUSE_MS: u64 = 1_000;
 /// A round trip counts for no more than twice the least, and this.
@@ -184,14 +186,22 @@ impl Survey {
     /// Faults add up to twice the cost of the worst. In a crowd they say less.
     pub fn blame<'a>(&mut self, cx: &Context, packers: impl Iterator<Item = &'a ValidatorId>, fault: Fault) {
         for packer in packers {
+            let scale = self.farness();
             if let Some(Link { blamed_ms, .. }) = self.links.get_mut(packer) {
-                let room = 1.0 - blamed_ms.get(cx.now) / (2.0 * f32::from(Fault::Unpaid as u16));
+                let room = scale - blamed_ms.get(cx.now) / (2.0 * f32::from(Fault::Unpaid as u16));
                 blamed_ms.add(
-                    f32::from(fault as u16) * room / if cx.is_crowded { CROWDED_PART } else { 1.0 },
+                    f32::from(fault as u16) * room.max(0.0) / if cx.is_crowded { CROWDED_PART } else { 1.0 },
                     cx.now,
                 );
             }
         }
+    }
+
+    /// Faults cost so many times as much on slow links, or a near liar would stay cheaper than any honest packer (B1810).
+    fn farness(&self) -> f32 {
+        let mut round_trips = Vec::from_iter(self.links.values().filter_map(|link| link.recent().min()));
+        round_trips.sort_unstable();
+        round_trips.get(2 * round_trips.len() / 3).map_or(1.0, |&ms| (ms as f32 / FARTHEST_MS).max(1.0))
     }
 
     /// Greets sooner, since some packer does not know this validator, or is not known to it.
