@@ -315,7 +315,8 @@ fn b1810_on_slow_links_nodes_turn_from_near_packers_that_lie_to_far_honest_ones(
         "faults": [{"at_s": 4, "do": "delay", "one_way_ms": 1900, "exact": true},
             {"at_s": 4, "do": "delay", "one_way_ms": 0, "exact": true, "validators": liars}]});
     let scenario: Scenario = serde_json::from_value(scenario).unwrap();
-    let run = sim::run(&scenario, 1, &Funds::new(scenario.funded_wallets()).unwrap(), None).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
     let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
     // Such liars can also delay finality (B61).
     assert!(report.violations.iter().all(|it| it.promise == Promise::Recovery), "{:?}", report.violations);
