@@ -50,7 +50,8 @@ export class Feed {
   readonly #pacer: Pacer;
   readonly #lookout: Lookout;
   #refusals: Refusals;
-  readonly #checkedHeaders = new Map<string, number>();
+  /** By epoch. They outlive a turn, since a long proof can take more than that to check. */
+  readonly #checkedHeaders = new Map<number, Map<string, number>>();
   #proofs: Proofs = { inherited: [] };
   #branch: Branch | undefined;
   /** The cursor that the program gave. */
@@ -352,7 +353,6 @@ export class Feed {
       if (roleOf(header) === "closing") {
         // Votes under two origins never conflict, so nothing of the old epoch is kept.
         [cursor, proofs] = [step.cursor, { inherited: [] }];
-        this.#checkedHeaders.clear();
         steps.push(step);
         continue;
       }
@@ -367,6 +367,8 @@ export class Feed {
     await this.#lookout.checkServer(this.#pacer.node);
     [this.#proofs, this.#server] = [proofs, ask.node];
     for (const step of steps) this.#branch?.extend(step.cursor);
+    for (const epoch of this.#checkedHeaders.keys())
+      if (epoch < (cursor.epoch?.number ?? 0)) this.#checkedHeaders.delete(epoch);
     return steps;
   }
 
@@ -416,7 +418,9 @@ export class Feed {
   /** A true proof may hold any number of headers, so the signal and the lookout get a turn before each. */
   async #verify(height: number, json: any, ask: Ask): Promise<FeedStep> {
     const chain = await ask.fetchRest(json?.finality);
-    return paced(checkFeedBlock(chain, height, json, this.#checkedHeaders), () => {
+    const checked = this.#checkedHeaders.get(chain.epoch.number) ?? new Map<string, number>();
+    this.#checkedHeaders.set(chain.epoch.number, checked);
+    return paced(checkFeedBlock(chain, height, json, checked), () => {
       this.#signal?.throwIfAborted();
       this.#lookout.check();
     });

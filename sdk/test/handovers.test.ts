@@ -412,6 +412,30 @@ test("B660: a page that is spoiled after a handover leaves nothing behind", asyn
   assert.ok(pages > 1);
 });
 
+test("B1703: a proof that follows a handover in its page is checked once, though a turn fails", async (t) => {
+  trustSignatures(t);
+  const chain = new Chain(first.genesis);
+  const { blocks, handovers } = branch(chain, [1, 2, 3, 4, 5, 6], 1);
+  const [closing, next, end] = [blocks[0]!, blocks[1]!, blocks.at(-1)!];
+  const descendants = blocks.slice(2).map(({ finality }) => finality.header);
+  const finality = { ...end.finality, header: next.finality.header, descendants };
+  const page = [closing, { ...next, finality, justification: end.justification }];
+  let pages = 0;
+  // The spoiled end stands for the deadline, which also fails a turn only once the proof has been checked.
+  const url = await nodeWith(t, handovers, {
+    "/v1/feed": () => ({ blocks: ++pages === 1 ? [...page, {}] : page }),
+  });
+  const checks = t.mock.method(Chain.prototype, "checkQuorum").mock;
+  const client = new Client(chain, [url], { onTrouble() {} });
+  for await (const { cursor } of client.blocks(chain.firstCursor, options)) if (cursor.height === 2) break;
+  assert.ok(pages > 1);
+  const rounds = checks.calls.map(({ arguments: [{ vote }] }) => vote.target.round);
+  assert.deepEqual(
+    rounds.filter((round) => round > 1 && round < 6),
+    [2, 3, 4, 5],
+  );
+});
+
 test("B622: a fee is that of the latest epoch, though the first node is behind", async (t) => {
   const { handovers } = saved("three epochs from the genesis");
   const client = new Client(chain, [await nodeWith(t, [], {}), await nodeWith(t, handovers, {})]);
