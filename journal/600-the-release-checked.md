@@ -2,7 +2,7 @@
 
 **The problem.** `cargo xtask operate` had not run since the transport changed, and never with 71f73975 through all of its stories. Nor had the 88 scripts that show the bugs of bf61214a.
 
-**The answer.** No run lost data or gave a wrong answer. One story could not pass, and one command was too slow for its `--timeout`. Both are mended. Two findings are [open](#what-is-open). Not everything was run: see [the end](#not-run).
+**The answer.** No run lost data or gave a wrong answer. One story could not pass, and one command was too slow for its `--timeout`. Both are mended. Of [two further findings](#two-possible-regressions), one was an old fault of the SDK's and is mended, and the other is the siege's own. Not everything was run: see [the end](#not-run).
 
 ## How it was run
 
@@ -81,14 +81,55 @@ It ran on five cores of its own, for five and a half minutes, and **missed one b
 Three more runs of that group, on one core, took 9.7, 9.6 and 9.7 s. [Entry 140](140-what-larger-slots-let-a-peer-cost.md) has the same row at 16 s now and then, so the miss is not new. Its cause was not traced.
 The next closest was 2 MB from crowded peers, in 3.85 s of 4, where entry 140 has 0.66 s. That is B1702, below.
 
-## What is open
+## Two possible regressions
+
+This is how they first looked. Their causes follow.
 
 **B1702.** In the siege's `crowding`, 399 colluders keep asking one node for the shards of old bodies. Over half of the 401 honest peers that asked too had no whole answer 10 s after the last had asked.
-The row still passes, since a fetch turns to other peers, but it took 3.85 s, and 2.8 s in a second run that showed the same, where it once took 0.66. Whether the node or the siege's stand-ins changed is not known.
+The row still passes, since a fetch turns to other peers, but it took 3.85 s, and 2.8 s in a second run that showed the same, where it once took 0.66. Either the node or the siege's stand-ins had changed.
 
 **B1703.** B662's script loses finalize votes for two minutes, across a handover. `watch` then brings all 1,001 deposits in a second, but the SDK's `deposits` brought none in 60 s, as each turn passed its deadline of 10 s.
 That happened in both runs, with 5,300 and 5,450 blocks, and the second had three cores to itself. With the same SDK and nodes of 71f73975, which made only 4,170 blocks in that time, it took 25 s after one such timeout.
-So the cause may be only the longer stretch on a busy host, or may be new. A run with equal stretches would tell.
+So the first guess was that the longer stretch on a busy host might explain it. That was wrong.
+
+### B1703: a handover wiped the feed's memory
+
+Two or three timeouts in 60 s meant that each turn took 20 to 30 s, so the time went into checking, which a deadline does not interrupt. A turn that is late fails afterwards, when it confirms its page.
+The feed remembers the headers that it has checked, so the next turn should be quick. But it forgot them all whenever it passed a closing block, even in a page that then failed.
+So if a page held a closing block and then a proof that took over 10 s to check, each turn began anew, for ever.
+
+**The fault is old, and the way to meet it is new.** `feed.ts` had not changed since 71f73975. But a new chain now closes epoch 0 in block 1, which put a handover into the script's first page, five blocks before its stretch.
+On any chain, a stretch that began within a page after a handover would have done the same.
+
+**The mend.** The feed remembers headers by epoch, and forgets an epoch's only once it has taken a page that leaves that epoch. Never forgetting would be simpler, but trailing headers never become blocks, and would pile up.
+
+Both versions read the same four nodes, with a stretch of 6,080 blocks, on a host with a load of about 180. There was one run of each.
+
+| | Turns that timed out | Deposits of 1,001 | Processor time |
+|---|---|---|---|
+| Before | 3, after about 28 s each | None in 100 s | 63 s |
+| After | 1 | All in 49 s | 30 s |
+
+The test is `B1703` in `sdk/test/handovers.test.ts`, which was seen to fail. It counts the certificates that are checked, and fails the first turn with a spoiled page, so it needs no clock.
+
+**Left.** The first turn still ends in a timeout, which blames a node that did no wrong. The script allows 60 s, which a slow host can still miss. The other clients were not tried on this stretch.
+
+### B1702: the siege cannot see fragments
+
+The transport changed, and the siege did not follow. Neither the row nor the order in which a node serves its askers has changed since 71f73975.
+
+Since 8d9b35fe, a stored shard of about 1,400 bytes goes in [two fragments](488-datagrams-for-tunnels.md) to any peer that has sent a notice of this release. A node challenges each peer's first datagram, and the stand-ins' echo is such a notice.
+But `Peers::open` in the siege reads only whole messages. So an answer counts only if it was queued before that echo came. Any other is put down as 60 s, and the second half of the row then draws its peers' delays from those figures.
+
+To check that, the same program ran with `Seals::set_width` made to do nothing, so that every shard stayed whole. There was one run of each, on a host with a load of about 170.
+
+| | An answer at the median; at worst | The fetch of 2 MB |
+|---|---|---|
+| As it is | 60; 60 s | 2.60 s |
+| With whole shards | 8 ms; 1.14 s, so all 401 were answered | 1.03 s |
+
+So the node serves honest peers first, as before. That the fragments all leave too is known only from reading.
+**It is not mended.** The stand-ins should reassemble fragments. Until then the row errs on the slow side, and its crowded answers are not measured.
 
 ## Not run
 

@@ -1169,8 +1169,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1752](610-an-operators-first-day.md) | A slow remote signer was no cause of slowness | Fixed |
 | [B1700](600-the-release-checked.md) | `upgrade_halted` could not fork a chain of 71f73975 | Fixed |
 | [B1701](600-the-release-checked.md) | A file of ids like dates took a millisecond a row, outside `--timeout` | Fixed, but for equal payments |
-| [B1702](600-the-release-checked.md) | A node that colluders crowd leaves most honest requests for shards unanswered | Open |
-| [B1703](600-the-release-checked.md) | The SDK's feed times out on 5,000 blocks without finality | Open |
+| [B1702](600-the-release-checked.md) | The siege's `crowding` overlooks answers that come in fragments | Open |
+| [B1703](600-the-release-checked.md) | The SDK's feed began a long proof anew in each turn, if a handover came just before it | Fixed |
 | [B1820](628-a-second-reading-of-the-checker.md) | The checker believed a false refusal for a setting, and a false repeat | Fixed |
 | [B1821](628-a-second-reading-of-the-checker.md) | The checker took any term in a header | Fixed |
 | [B1824](628-a-second-reading-of-the-checker.md) | A packer can turn each transfer back once, and is never avoided | Open |
