@@ -67,6 +67,42 @@ Every promise held in both, and both miss the target of 6 s. The earlier runs, o
 **Terms are the better design,** and the chain no longer stalls. What is left is the wait for a block: the busiest wallet's median was 13.7 s, though blocks had room, and clients sent four copies of each transfer. I suspect that its nonces wait behind gaps, and did not trace it.
 **A new chain still does not get terms.** The lab's suite and the black box have not run under them, no model checks their progress, B1580 to B1582 are open, and this is one seed. A chain can take them with `tessel upgrade approve --rules 10`.
 
+## The brief's own failures
+
+These ran once each at 25c8f954, which is the final code but for the mend of B1810, with real signatures and the scenarios of `scenarios/full-scale`. They cost about 130 core-hours.
+To fit 75 to 100 validators on a host of eight cores, a slot had four beats and not twenty. The hosts were still 80 to 94% busy, so **the times say little about validators with cores of their own.**
+
+| | Safety and data | Promise 5 |
+|---|---|---|
+| [1,050 kills](runs/reports/88-kills.json), each after the validator had signed | No conflicting signature. All 11,500 transfers were paid | Held. The last voted again after 21 s |
+| [A fork](runs/reports/91-fork.json), with 432 keys on both sides for 20 minutes | Blocks differed at 640 heights. All 768 honest nodes restarted, and had evidence within 1.5 s of the heal. `tessel verify` convicts 429 offline | Not judged after a fork |
+| [A real power cut](runs/reports/89-power-loss.json) of 400, for two minutes, at 300 a second | Held. All 60,000 were paid | **Broken.** As they returned nothing was final for 34 s, and about 70 were still behind at the end |
+| [400 cut off](runs/reports/90-cut-off.json) for 20 minutes, then 401 | Held. 800 finalized, and 799 did not | **Broken.** The 800 missed 41 slots of 300, with one gap of 22 s. Finality resumed 58 s after the heal, on links of 1.9 s |
+
+The power cut differed from its scenario in its load and in 400 for 399, since it takes whole hosts. So in the last two rows every vote that was left was needed. The runs of 86e8010 passed both on 60 and 30 hosts, and the cut-off failed then too on twelve, as here.
+Two traces each of the kills and the power cut replay against the spec, with 160,000 events.
+
+## 97,168 random scenarios
+
+`explore` ran at b2b57fb0 on seeds from 20,280,000 on: 39,212 plain, 28,672 with `--lanes`, 15,360 with `--seats` and 13,924 with both. That took about 55 core-hours. Thirteen further batches of four were cut short at the end.
+Over half had Byzantine validators, and 1,850 forked. **None broke agreement, or had an honest validator sign a conflict or be accused.** 374 failed some check, and 211 more were late with an excuse.
+
+| Seeds | The checker says | For example | Cause |
+|---|---|---|---|
+| 299 | An honest block was not valid at some validator within the bound | 20423199, both options | **B1840,** not traced. [Before lanes](167-forty-thousand-scenarios.md) that was one in 900, and now it is one in 320 |
+| 27 | Finality resumed late | 20300347 | Not traced. That is one in 3,600, for one in 1,200 |
+| 20 | A validator did not vote at the end | 20512248, `--seats` | Not traced |
+| 13 | Colluders delayed a message or wasted checks, or a certificate was announced out of turn | 20354038 | Like B60 and B504, by their words |
+| 9 | A handover removed a validator that was honest, present and willing | 20496153, `--seats` | **B1841,** not traced. All had epochs of two to five slots and liars, and in eight it had just rotated to a new node |
+| 4 | A transfer was not final in time | 20361029, `--lanes` | Not traced |
+| 1 | Two nodes went on after a fork | 20282037, `--seats` | They halted on a fork twelve epochs ahead, restarted, and had lost the handovers that lead there. By reading, a real node keeps those in the evidence's file, which the simulator's stores lack |
+| 1 | A receipt named a second place | 20510397 | Seven of nine were twins. By reading, the checker excuses a private branch only if its receipt comes second |
+
+## A soak
+
+One validator of edef8cbb on four quiet cores took 30,000 a second over 100 million accounts for 20 minutes, with its clients on four more. All was paid, and the longest wait was 1.6 s. Memory rose from 8.2 to 9.0 GB in the fifth and sixth minutes, and ended at 9.1.
+So [B1790](620-what-one-node-serves-in-the-end.md) did not show with cores and a disk of its own. The hour was not run.
+
 ## What stands in the way
 
 1. **Returners at the peak,** and more widely that serving history competes with the round.

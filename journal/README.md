@@ -157,6 +157,7 @@ and [the last verdict on each promise](runs/promises.md).
 [71-lean-lanes-first.md](runs/reports/71-lean-lanes-first.md), [72-lean-lanes-second.md](runs/reports/72-lean-lanes-second.md), [73-slow-validators-decline.md](runs/reports/73-slow-validators-decline.md), [74-lanes-lose-a-region.md](runs/reports/74-lanes-lose-a-region.md),
 [75-slow-leaders-decline.md](runs/reports/75-slow-leaders-decline.md), [76-slow-leaders-lead.md](runs/reports/76-slow-leaders-lead.md), [77-sabotage-at-ten-thousand.md](runs/reports/77-sabotage-at-ten-thousand.md),
 [83-three-minutes-at-the-peak.md](runs/reports/83-three-minutes-at-the-peak.md), [84-a-burst.md](runs/reports/84-a-burst.md), [85-a-region-at-the-peak.md](runs/reports/85-a-region-at-the-peak.md), [86-sabotage-with-mended-terms.md](runs/reports/86-sabotage-with-mended-terms.md), [87-sabotage-without-terms.md](runs/reports/87-sabotage-without-terms.md),
+[88-kills.json](runs/reports/88-kills.json), [89-power-loss.json](runs/reports/89-power-loss.json), [90-cut-off.json](runs/reports/90-cut-off.json), [91-fork.json](runs/reports/91-fork.json),
 [78-overload-and-a-region.md](runs/reports/78-overload-and-a-region.md), [79-overload-by-wallets.md](runs/reports/79-overload-by-wallets.md), [80-overload-with-no-second-node.md](runs/reports/80-overload-with-no-second-node.md), [81-sabotage-with-terms.md](runs/reports/81-sabotage-with-terms.md), [82-terms-lose-a-region.md](runs/reports/82-terms-lose-a-region.md),
 [soak.json](runs/reports/soak.json), [soak.svg](runs/reports/soak.svg)
 
@@ -1144,6 +1145,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1823](408-an-overload-that-feeds-itself.md) | Copies that waited together at a packer were all spread | Fixed |
 | [B1825](408-an-overload-that-feeds-itself.md) | Forged transfers that were withdrawn used up a wallet's credit | Fixed |
 | [B1826](408-an-overload-that-feeds-itself.md) | Packers that made the lanes seem busy detained parcels for over 10 s | Fixed |
+| [B1840](409-the-final-runs-among-1200.md) | Honest blocks become valid late in one random scenario of 320 | Open |
+| [B1841](409-the-final-runs-among-1200.md) | A handover can remove an honest validator that is present | Open |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
