@@ -74,12 +74,17 @@ export class Roster {
     this.#probes = 0;
   }
 
+  /** Whether the client has had enough receipts to put a late one down to the chain. */
+  get isCalm(): boolean {
+    return this.#credit >= TRUSTED_CREDIT;
+  }
+
   /**
    * What to do about a transfer that is late at the only node to have it. When the chain itself is slow, more calls only
    * add load. So a home that has served well keeps most, and a few probes show whether it is at fault.
    */
   onLate(node: number): "leave" | "probe" | "bear" {
-    if (node !== this.#home || this.#credit < TRUSTED_CREDIT) return "leave";
+    if (node !== this.#home || !this.isCalm) return "leave";
     if (this.#probes === MOST_PROBES) return "bear";
     this.#probes++;
     return "probe";

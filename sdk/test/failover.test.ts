@@ -71,6 +71,27 @@ test("after one idle node the next three are hurried, so that five have the tran
   assert.ok(await payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))))());
 });
 
+test("b1541 a client that has had many receipts gives a second node its whole time", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const whole = patienceMs(chain, "pending", 0);
+  let isSlow = false;
+  const holding = (then: () => unknown) => (request: IncomingMessage) =>
+    query(request, "wait_ms") === 0 ? { status: "pending" } : then();
+  const refusal = { status: "refused", code: "behind", message: "", retry: true };
+  const nodes = [
+    t.mock.fn((request: IncomingMessage) => (isSlow ? refusal : holding(() => paid)(request))),
+    t.mock.fn(holding(() => (t.mock.timers.tick(whole), never))),
+    t.mock.fn(holding(() => (t.mock.timers.tick(whole - 1), paid))),
+    t.mock.fn(() => paid),
+  ];
+  const pay = payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))));
+  for (let payment = 0; payment < 8; payment++) assert.ok(await pay());
+  isSlow = true;
+  // The second shows which node has become the home.
+  for (let payment = 0; payment < 2; payment++) assert.ok(await pay());
+  assert.equal(nodes[3]!.mock.callCount(), 0);
+});
+
 test("prompt receipts bring the second call forward, and late ones put it off again", () => {
   const quick = { genesis: { slot_ms: 4000 }, beatMs: 200 } as typeof chain;
   const roster = new Roster(2);

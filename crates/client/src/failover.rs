@@ -6,7 +6,8 @@
 //!
 //! When the chain itself is slow, more calls only add load and scatter a wallet's nonces. So a home that has served a
 //! client well keeps its late transfers for a while, and only a few *probes* go elsewhere. If those are paid and nothing
-//! else is, the home was at fault.
+//! else is, the home was at fault. Until then the client is *calm:* it gives further nodes their whole time, and does not
+//! blame one for a transfer that was already late when it came.
 
 use std::ops::RangeInclusive;
 
@@ -147,6 +148,8 @@ pub struct Failover {
     overdue: Time,
     wake: Time,
     lateness: Lateness,
+    /// When it was last late, the client put that down to the chain.
+    is_calm: bool,
 }
 
 /// What a client has done about a transfer that is late at a trusted home.
@@ -171,6 +174,7 @@ impl Failover {
             overdue: now,
             wake: now + patience.silent_ms,
             lateness: Lateness::None,
+            is_calm: false,
         }
     }
 
@@ -202,7 +206,7 @@ impl Failover {
                 let whole = self.called + patience.pending_ms * self.growth();
                 (self.wake, self.overdue) = match self.holders {
                     1 => (whole - roster.haste_ms, whole),
-                    holders if HURRIED_HOLDERS.contains(&holders) => {
+                    holders if HURRIED_HOLDERS.contains(&holders) && !self.is_calm => {
                         (self.overdue.max(self.called + patience.hurried_ms()), self.overdue)
                     }
                     _ => (whole, self.overdue),
@@ -237,11 +241,14 @@ impl Failover {
     /// the greatest patience, however many others it serves.
     pub fn bears_with_home(&mut self, now: Time, patience: &Patience, roster: &mut Roster) -> bool {
         let until = self.called + patience.pending_ms * MAX_GROWTH;
-        if !(self.is_at_home(roster) && roster.credit >= TRUSTED_CREDIT && now < until) {
+        let is_probe = matches!(self.lateness, Lateness::Probed { .. });
+        self.is_calm = roster.credit >= TRUSTED_CREDIT && self.is_held && !self.has_failed && !is_probe;
+        if !(self.is_calm && self.is_at_home(roster) && now < until) {
             return false;
         }
         if roster.probes < MOST_PROBES {
             (self.lateness, roster.probes) = (Lateness::Probed { home: self.node }, roster.probes + 1);
+            self.is_calm = false;
             return false;
         }
         (self.lateness, self.wake) = (Lateness::Borne, until.min(now + patience.hurried_ms()));
@@ -257,7 +264,8 @@ impl Failover {
         patience: &Patience,
         roster: &mut Roster,
     ) -> Option<usize> {
-        if self.lateness != (Lateness::Probed { home: self.node }) {
+        let is_excused = self.is_calm && self.holders > 1;
+        if !is_excused && self.lateness != (Lateness::Probed { home: self.node }) {
             roster.let_down(self.node);
         }
         if self.is_with_first_holder() {
@@ -405,6 +413,12 @@ mod tests {
     #[test]
     fn b1531_a_slow_chain_makes_a_busy_client_probe_and_not_move() {
         assert_eq!(late_payments(6_000), (8, 6_000, 0));
+    }
+
+    #[test]
+    fn b1541_a_client_that_has_left_a_slow_chains_home_stays_at_the_next_one() {
+        let (calls, _, home) = late_payments(8_500);
+        assert_eq!((calls, home), (2 * 5 + 98, 1));
     }
 
     #[test]
