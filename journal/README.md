@@ -393,6 +393,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [405](405-lean-lanes-among-1200.md) | Do lean lanes pay 30,000 a second among 1,200? | Yes, with a p99 of 3.7 s, where the skeleton needs 1.4. Slow leaders and the slowest hosts stand in the way | Yes |
 | [406](406-slow-leaders-decline.md) | Should a slow validator decline its turns? | Yes: no round was lost at the peak among 1,200, for six. A far one should not | Yes |
 | [407](407-terms-and-a-lost-region-among-1200.md) | Do the peak and terms hold on slower hosts? | No. An overload feeds itself, and saboteurs beat both designs. Terms bear a lost region well | Yes |
+| [408](408-an-overload-that-feeds-itself.md) | Why does an overload halve what is paid? | Copies, from nodes and from clients. With most of them gone it pays nine tenths | Yes |
 | [403](403-what-earlier-builds-brought.md) | What did the builds up to 71f73975 bring? | The changelog's older lists | Yes |
 | [410](410-one-check-before-every-override.md) | What does a node check before it takes its operator's word? | Its own files and its upstreams, in one function for all five words | Yes |
 | [415](415-a-send-that-does-not-guess.md) | What does a `send` with no id do about an equal, earlier payment? | It takes its nonce if it is unpaid, and otherwise refuses | Yes |
@@ -1125,8 +1126,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1501](530-tests-that-failed-by-chance.md) | The checker blamed a refusal that rested on a block which a crash had kept from being reported | Fixed |
 | [B1502](530-tests-that-failed-by-chance.md) | A question failed at a lone node that was catching up for a moment | Fixed |
 | [B1540](550-judging-wallets-and-not-nodes.md) | An overload of wallets that call many nodes is not all paid | Fixed |
-| [B1541](407-terms-and-a-lost-region-among-1200.md) | Near the hosts' limit, an overload lowers what is paid | Open |
+| [B1541](408-an-overload-that-feeds-itself.md) | Near the hosts' limit, an overload lowers what is paid | In part |
 | [B1542](550-judging-wallets-and-not-nodes.md) | Junk fills a lane until that turns strict | Open |
+| [B1822](408-an-overload-that-feeds-itself.md) | Old junk that was sent again passed a strict lane | Fixed |
+| [B1823](408-an-overload-that-feeds-itself.md) | Copies that waited together at a packer were all spread | Fixed |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |

@@ -501,6 +501,7 @@ Bugs: [B29](B29-founders-addresses.md), [B47](B47-after-a-fork.md), [B48](B48-a-
 - [Where the time goes among 1,200, before lanes](400-where-the-time-goes.md) (400), and [with them](402-lanes-among-1200.md) (402), and [once they were lean](405-lean-lanes-among-1200.md) (405)
 - [Slow leaders decline](406-slow-leaders-decline.md) (406)
 - [Terms, an overload and a lost region among 1,200](407-terms-and-a-lost-region-among-1200.md) (407)
+- [An overload that feeds itself](408-an-overload-that-feeds-itself.md) (408)
 
 ## The specification
 

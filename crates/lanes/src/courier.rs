@@ -7,12 +7,18 @@
 //!
 //! Each parcel goes to the lane that should have it packed soonest. That counts distance, the packer's pauses, its
 //! backlog and this node's earlier parcels, so a burst spreads over several lanes.
+//!
+//! Two packers that have one parcel may both spread it, since neither sees the other's batch for half a second. So a
+//! parcel that changes lanes is withdrawn from the first, and while the lanes are busy it stays where it is.
+//! Clients then give one transfer to several nodes, so all send a wallet's to the same lane, whose packer keeps one copy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
 use tessel_ledger::{Batch, Entry, Released, Ticket};
-use tessel_protocol::{AccountNumber, Time, ValidatorId};
+use tessel_protocol::{AccountNumber, Time, Transfer, ValidatorId};
 
 use crate::context::Context;
 use crate::gathering::Gathering;
@@ -32,6 +38,8 @@ const SEEING_MS: u64 = 450;
 /// A parcel leaves a queue only for a lane that is so much sooner.
 const MOVING_MS: u64 = 100;
 const MOST_MOVES: u32 = 3;
+/// So many of a wallet's nonces in a row have one lane, so that no wallet is held to one lane's quota.
+const NONCES_TOGETHER: u64 = 1_024;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
@@ -47,6 +55,8 @@ struct Flight {
     due: Time,
     tries: u32,
     moves: u32,
+    /// The lane that it tries first, if not the soonest.
+    meeting: Option<ValidatorId>,
     /// `None` until some lane takes parcels.
     packer: Option<(ValidatorId, Word)>,
 }
@@ -104,7 +114,18 @@ impl Courier {
     }
 
     /// Makes parcels of these, which leave with the next [`Self::send_due`].
-    pub fn carry(&mut self, cx: &Context, released: &[Released]) {
+    pub fn carry(&mut self, cx: &Context, survey: &Survey, released: Vec<Released>) {
+        if !survey.are_lanes_busy() {
+            return self.wrap(cx, None, &released);
+        }
+        let (lanes, mut by_lane) = (survey.sound_lanes(cx), BTreeMap::<_, Vec<_>>::new());
+        for it in released {
+            by_lane.entry(meeting_lane(&it.signed.transfer, &lanes)).or_default().push(it);
+        }
+        by_lane.into_iter().for_each(|(lane, released)| self.wrap(cx, lane, &released));
+    }
+
+    fn wrap(&mut self, cx: &Context, meeting: Option<ValidatorId>, released: &[Released]) {
         let (state, numbered) = (&cx.view.state, self.accounts.front().copied().unwrap_or(0));
         // Among many fees few parcels would be full, so each goes by the least of a range.
         let kind =
@@ -128,6 +149,7 @@ impl Courier {
                     due: cx.now,
                     tries: 0,
                     moves: 0,
+                    meeting,
                     packer: None,
                 });
             }
@@ -230,16 +252,17 @@ impl Courier {
     ) -> Option<ValidatorId> {
         let now_us = 1_000 * cx.now.0;
         let start_us = |&(packer, cost_us): &(_, u64)| survey.links[&packer].free_at_us.max(now_us) + cost_us;
-        let (best, mut left) = (costs.iter().min_by_key(|it| start_us(it)), None);
+        let meeting = flight.meeting.take().and_then(|lane| costs.iter().find(|it| it.0 == lane));
+        let (best, mut left) = (meeting.or_else(|| costs.iter().min_by_key(|it| start_us(it))), None);
         match flight.packer {
             // Its packer drops it before two periods are over.
             Some((packer, Word::Queued(since))) if cx.now < since + 2 * cx.bounds.period => {
                 let here_us = costs.iter().find(|it| it.0 == packer).map_or(u64::MAX, start_us);
-                // It leaves a copy behind, so it moves only to a lane that has no queue, and only so often.
+                // It loses its place, so it moves only to a lane that has no queue, and only so often.
                 let is_free =
                     |best: &(_, u64)| survey.links[&best.0].free_at_us <= now_us + 1_000 * MOVING_MS;
                 let is_sooner = |best| is_free(best) && start_us(best) + 1_000 * MOVING_MS < here_us;
-                if flight.moves == MOST_MOVES || !best.is_some_and(is_sooner) {
+                if flight.moves == MOST_MOVES || !best.is_some_and(is_sooner) || survey.are_lanes_busy() {
                     flight.due = cx.now + (cx.now.since(since) / 2).max(MOVING_MS);
                     self.held_up_until = self.held_up_until.max(flight.due + MOVING_MS);
                     self.file(flight);
@@ -251,7 +274,10 @@ impl Courier {
             Some((_, Word::Packed)) => flight.parcel.is_again = true,
             _ => {}
         }
-        if flight.packer.is_some() {
+        if let Some((packer, word)) = flight.packer {
+            if word != Word::Packed && best.is_some_and(|it| it.0 != packer) {
+                cx.send(packer, Message::Parcel(flight.parcel.withdrawal()));
+            }
             let rows = Entry::write_rows(flight.unseen.iter().map(|(_, entry)| entry), MOST_PARCEL_BYTES);
             flight.parcel.entries = rows.into_iter().next().unwrap_or_default().0.into();
         }
@@ -306,6 +332,16 @@ impl Courier {
         }
         survey.blame(cx, is_at_fault.then_some(&from).into_iter(), Fault::Unseen);
     }
+}
+
+/// Nodes that disagree about one of these lanes still agree about the wallets of the others.
+fn meeting_lane(transfer: &Transfer, lanes: &[ValidatorId]) -> Option<ValidatorId> {
+    let run =
+        u64::from_le_bytes(transfer.from.0.as_chunks().0[0]).wrapping_add(transfer.nonce / NONCES_TOGETHER);
+    lanes
+        .iter()
+        .copied()
+        .max_by_key(|lane| Xoshiro256PlusPlus::seed_from_u64(run ^ u64::from(lane.0) << 48).next_u64())
 }
 
 /// Later nonces may wait for this parcel, so no wait is doubled beyond a period.

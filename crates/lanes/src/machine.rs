@@ -132,7 +132,7 @@ impl Seated {
             }
             Input::Message { .. } => {}
             Input::View(Some(view)) => self.on_view(view),
-            Input::Carry(released) => self.courier.carry(&self.cx, &released),
+            Input::Carry(released) => self.courier.carry(&self.cx, &self.survey, released),
             Input::Final { height, transfers, emptied } => {
                 match Bounds::had_room(&self.cx.view.chain, transfers.body_bytes()) {
                     true => self.cx.roomy = height,

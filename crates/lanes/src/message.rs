@@ -89,8 +89,18 @@ pub struct Parcel {
     pub bid: Option<u64>,
     /// They have been in a batch before, so another lane's having them is no reason to leave them out.
     pub is_again: bool,
-    /// As a batch spells them.
+    /// As a batch spells them. With none, it withdraws the sender's parcel of this serial number.
     pub entries: Bytes,
+}
+
+impl Parcel {
+    pub(crate) fn withdrawal(&self) -> Self {
+        Self { entries: Bytes::new(), ..*self }
+    }
+
+    pub fn is_withdrawal(&self) -> bool {
+        self.entries.is_empty()
+    }
 }
 
 impl Message {

@@ -25,6 +25,11 @@ const CROWDED_PART: f32 = 8.0;
 const MOST_PAUSE_MS: u64 = 1_000;
 /// A round trip counts for no more than twice the least, and this.
 const SPREAD_MS: u64 = 200;
+/// The lanes are busy while over so many in a hundred have a backlog of over so long. That is more than usually lie.
+const BUSY_PERCENT: usize = 40;
+const QUEUE_MS: u16 = 100;
+/// A lane is sound unless it would take so much longer than the median one.
+const UNSOUND_MS: u64 = 1_000;
 
 /// Why a packer is avoided, and how much that adds to its cost, in ms.
 #[derive(Clone, Copy)]
@@ -66,6 +71,8 @@ pub(crate) struct Link {
     unanswered: u32,
     is_open: bool,
     lag_ms: u16,
+    /// By its last word.
+    backlog_ms: u16,
     /// When it will have packed all that it is known to have.
     pub free_at_us: u64,
     /// The parcels that it lately did and did not answer in time.
@@ -113,6 +120,7 @@ impl Link {
 
     pub fn hear_of_backlog(&mut self, backlog_ms: u16, now: Time) {
         self.free_at_us = 1_000 * (now + u64::from(backlog_ms)).0;
+        self.backlog_ms = backlog_ms;
     }
 }
 
@@ -133,6 +141,25 @@ impl Survey {
         let mut lags = Vec::from_iter(others.map(|(_, link)| link.lag_ms));
         lags.sort_unstable();
         self.lag.compare(lags.get(lags.len() / 2).copied(), cx.now);
+    }
+
+    /// A lane that then seems free has most likely filled since its last word.
+    pub fn are_lanes_busy(&self) -> bool {
+        let open = || self.links.values().filter(|link| link.is_open && link.is_up());
+        100 * open().filter(|link| link.backlog_ms > QUEUE_MS).count() > BUSY_PERCENT * open().count()
+    }
+
+    /// Those that are neither far behind the others, nor blamed for losing transfers.
+    pub fn sound_lanes(&self, cx: &Context) -> Vec<ValidatorId> {
+        let wait = |&packer: &ValidatorId| {
+            let link = self.links.get(&packer)?;
+            let is_blamed = link.blamed_ms.get(cx.now) >= f32::from(Fault::Unseen as u16);
+            Some((link.cost_ms(cx.now).filter(|_| !is_blamed)? + u64::from(link.backlog_ms), packer))
+        };
+        let mut waits = Vec::from_iter(cx.packers.present.iter().filter_map(wait));
+        waits.sort_unstable();
+        let most_ms = waits.get(waits.len() / 2).map_or(0, |&(ms, _)| ms) + UNSOUND_MS;
+        waits.into_iter().filter(|&(ms, _)| ms <= most_ms).map(|(_, packer)| packer).collect()
     }
 
     pub fn lag_ms(&self, cx: &Context) -> u16 {

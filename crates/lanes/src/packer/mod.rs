@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use tessel_ledger::{Batch, Entry, Transfers, Unreadable};
 use tessel_protocol::{Signers, Time, ValidatorId, Wallet};
 
@@ -19,7 +20,7 @@ use self::groups::Groups;
 pub(crate) use self::groups::{LARGEST_GROUP, spare_shards};
 use self::queue::{Name, Queue};
 use self::screen::Screen;
-use self::seen::Seen;
+use self::seen::{Seen, Sighting};
 use crate::bounds::{Allowance, Pace};
 use crate::context::Context;
 use crate::gathering::Pressure;
@@ -30,6 +31,8 @@ use crate::work::Task;
 
 /// One job takes no more, so that the first of a burst leave while the rest are checked.
 const MOST_SEALED_BYTES: usize = 3 * MOST_BATCH_BYTES;
+/// Copies of what a lane already has take no room, but it reads no more than this for one job.
+const MOST_READ_BYTES: usize = 4 * MOST_SEALED_BYTES;
 /// While its own checks lag, as everyone's then may, a lane carries this part of its quota.
 const LAGGING_PART: usize = 16;
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
@@ -117,11 +120,17 @@ impl Packer {
             return;
         }
         let name = (from, parcel.serial);
+        if parcel.is_withdrawal() {
+            return drop(self.queue.remove(name));
+        }
         if self.screen.is_strict(cx) && !self.queue.contains(&name) {
             let Some(mut entries) = self.read(cx, from, &parcel) else { return };
             let offered = entries.len();
             entries.retain(|it| {
-                self.seen.find(cx, it).is_some() || self.screen.draw(cx, it) || self.screen.spare(cx, from)
+                let is_copy = |seen: &Sighting| !(parcel.is_again && cx.has_passed_over(seen.height));
+                self.seen.find(cx, it).is_some_and(is_copy)
+                    || self.screen.draw(cx, it)
+                    || self.screen.spare(cx, from)
             });
             if entries.len() < offered {
                 self.answer(cx, vec![name], Answer::Early);
@@ -217,18 +226,27 @@ impl Packer {
         }
         self.is_held_back = room == 0;
         let (mut names, mut parcels, mut needless) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut read, mut taken) = (0, HashSet::default());
         while room > 0
+            && read < MOST_READ_BYTES
             && let Some((from, parcel)) = self.queue.pop()
         {
-            room = room.saturating_sub(parcel.entries.len());
+            read += parcel.entries.len();
+            let Some(mut entries) = self.read(cx, from, &parcel) else { continue };
+            let offered = entries.len();
+            entries.retain(|it| self.is_needed(cx, from, &parcel, it) && taken.insert(it.fingerprint()));
+            if entries.is_empty() {
+                needless.push((from, parcel.serial));
+                continue;
+            }
+            let bytes = parcel.entries.len() * entries.len() / offered;
+            room = room.saturating_sub(bytes);
             if is_lagging {
-                self.lagging.spend(parcel.entries.len(), quota(cx, LAGGING_PART), cx.now);
+                self.lagging.spend(bytes, quota(cx, LAGGING_PART), cx.now);
             }
-            match self.open(cx, from, &parcel) {
-                Some(entries) if entries.is_empty() => needless.push((from, parcel.serial)),
-                Some(entries) => (names.push((from, parcel.serial)), parcels.push(entries)).0,
-                None => {}
-            }
+            self.screen.on_packing(cx, from, &entries);
+            names.push((from, parcel.serial));
+            parcels.push(entries);
         }
         self.answer(cx, needless, Answer::Packed);
         if !parcels.is_empty() {
@@ -251,18 +269,13 @@ impl Packer {
         Some(entries)
     }
 
-    /// Those that are worth a place. A batch that blocks have passed over may be missing at their leaders.
+    /// Whether it is worth a place. A batch that blocks have passed over may be missing at their leaders.
     /// But anyone can say that another lane has failed it, so that is believed of few.
-    fn open(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> Option<Vec<Entry>> {
-        let mut entries = self.read(cx, from, parcel)?;
-        entries.retain(|it| {
-            self.seen.find(cx, it).is_none_or(|seen| {
-                parcel.is_again
-                    && (cx.has_passed_over(seen.height) || (!seen.is_own && self.screen.spare(cx, from)))
-            })
-        });
-        self.screen.on_packing(cx, from, &entries);
-        Some(entries)
+    fn is_needed(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel, entry: &Entry) -> bool {
+        self.seen.find(cx, entry).is_none_or(|seen| {
+            parcel.is_again
+                && (cx.has_passed_over(seen.height) || (!seen.is_own && self.screen.spare(cx, from)))
+        })
     }
 
     /// Deals the new batches, and tells those whose parcels they hold.

@@ -106,7 +106,7 @@ impl Queue {
         }
     }
 
-    fn remove(&mut self, name: Name) -> Option<Parcel> {
+    pub fn remove(&mut self, name: Name) -> Option<Parcel> {
         let Waiting { parcel, turn, .. } = self.parcels.remove(&name)?;
         self.by_bid.remove(&(Reverse(parcel.bid), turn, name));
         self.by_turn.remove(&(turn, name));

@@ -1,6 +1,6 @@
 //! A node's courier, and packers that say one thing and do another (P2).
 
-use tessel_lanes::{Answer, Message, packers};
+use tessel_lanes::{Answer, Input, Message, packers};
 use tessel_protocol::{Slot, Time, ValidatorId};
 
 use crate::net::{Letter, Net};
@@ -16,7 +16,9 @@ fn with_a_node() -> (Net, ValidatorId) {
 /// The first packer that is sent a parcel gets none, and answers each as `answer` says. Returns where the parcels went.
 fn run_with_a_liar(net: &mut Net, ms: u64, answer: fn(u32) -> Message, sent: &mut Vec<ValidatorId>) {
     net.run(ms, |letter| {
-        if let Message::Parcel(parcel) = &letter.message {
+        if let Message::Parcel(parcel) = &letter.message
+            && !parcel.is_withdrawal()
+        {
             sent.push(letter.to);
             if letter.to == sent[0] {
                 *letter = Letter { from: letter.to, to: letter.from, message: answer(parcel.serial) };
@@ -43,6 +45,67 @@ fn a_parcel_that_a_packer_swallows_or_detains_is_in_another_lane_within_a_second
         net.expect_all_to_hold(&transfers);
         assert!(sent.len() == 3 && !sent[1..].contains(&sent[0]), "{sent:?}");
     }
+}
+
+/// The packer's worker is busy with another parcel for a second, and then packs whatever waits.
+#[test]
+fn b1541_a_parcel_that_leaves_a_queue_is_spread_once() {
+    let (mut net, node) = with_a_node();
+    let (transfers, mut first) = (net.transfers(0..5), None);
+    net.carry(node, &transfers[..1]);
+    net.run(5, |letter| {
+        first = first.or(matches!(letter.message, Message::Parcel(_)).then_some(letter.to));
+        true
+    });
+    net.run(1_000, |_| true);
+    let first = first.unwrap();
+    net.stalled = Some((first, Default::default()));
+    net.post_parcels(first, first, &transfers[1..2], false);
+    net.run(50, |_| true);
+    net.carry(node, &transfers[2..]);
+    // It hears nothing of other lanes meanwhile.
+    let is_heard = |letter: &mut Letter| letter.to != first || letter.message.shard().is_none();
+    net.run(400, is_heard);
+    for job in net.stalled.take().unwrap().1 {
+        net.handle(first, Input::Done(job.run()));
+    }
+    net.run(200, is_heard);
+    assert_eq!(net.holdings(node), transfers);
+}
+
+/// So many packers say that they have a queue.
+fn make_busy(net: &mut Net, lanes: usize) {
+    let busy = Vec::from_iter(packers(&net.chain, Slot(0)).into_iter().take(lanes));
+    net.run(2_000, |letter| {
+        if let Message::Welcome(welcome) = &mut letter.message {
+            welcome.backlog_ms = Some(if busy.contains(&letter.from) { 150 } else { 0 });
+        }
+        true
+    });
+}
+
+#[test]
+fn b1541_while_the_lanes_are_busy_a_transfer_that_every_node_has_is_spread_once() {
+    let (mut net, _) = with_a_node();
+    make_busy(&mut net, 12);
+    let transfers = net.transfers(0..4);
+    net.chain.clone().validators().for_each(|node| _ = net.carry(node, &transfers));
+    net.run(400, |_| true);
+    net.expect_all_to_hold(&transfers);
+}
+
+#[test]
+fn b1541_a_parcel_keeps_its_place_while_the_lanes_are_busy() {
+    let parcels_sent = |busy_lanes| {
+        let ((mut net, node), mut sent) = (with_a_node(), Vec::new());
+        make_busy(&mut net, busy_lanes);
+        net.carry(node, &net.transfers(0..5));
+        let detain =
+            |serial| Message::Taken { answer: Answer::Queued, serials: vec![serial], backlog_ms: 150 };
+        run_with_a_liar(&mut net, 500, detain, &mut sent);
+        sent.len()
+    };
+    assert_eq!([parcels_sent(3), parcels_sent(12)], [2, 1]);
 }
 
 #[test]

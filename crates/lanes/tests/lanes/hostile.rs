@@ -265,3 +265,24 @@ fn greetings_without_end_get_few_answers_and_cost_others_none() {
     }
     assert!(answers[LIAR.index()] <= 32 && answers[2] == 8, "{answers:?}");
 }
+
+#[test]
+fn b1822_junk_that_blocks_have_passed_over_does_not_pass_a_strict_lane_again() {
+    let mut net = Net::new(4);
+    make_strict(&mut net);
+    let junk = net.transfers_of(2, 1, 30_000..35_000);
+    let other = net.chain.validators().find(|&it| it != net.packer()).unwrap();
+    net.post_parcels(LIAR, other, &junk, false);
+    net.run(1_000, |_| true);
+    (0..5).for_each(|_| net.finalize(&[]));
+    let again = taken(&mut net, &junk, true).len();
+    assert!(again < 450, "{again} is more than a node's whole allowance");
+}
+
+#[test]
+fn b1823_copies_that_wait_together_are_spread_once() {
+    let mut net = Net::new(4);
+    let transfers = net.transfers(0..8);
+    let copies = Vec::from_iter(transfers.iter().flat_map(|&it| vec![it; 170]));
+    assert_eq!(taken(&mut net, &copies, false), transfers);
+}

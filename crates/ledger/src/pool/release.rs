@@ -3,6 +3,7 @@
 //! Each goes once, best first. While the lanes are crowded, a node has only as many on their way as it lately had packed
 //! in half a second, so the rest wait here, where a higher fee can pass them. If the nonce before one is at another node,
 //! it then goes only within twice its wallet's [`Stride`]. So no node runs far ahead of the others that have the same wallet.
+//! But if blocks have room, it is processors that are short, and it waits until it can run.
 //!
 //! A transfer that was packed goes again once its batch has expired or a block with room has left it out, if it can run or
 //! its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
@@ -210,6 +211,7 @@ impl Pool {
     }
 
     fn release_within(&mut self, most: usize, reach: u64, is_wary: bool, count: usize) -> Vec<Released> {
+        let is_short_of_checks = is_wary && self.release.is_crowded && !self.market.is_crowded();
         let (release, mut released) = (&mut self.release, Vec::new());
         while released.len() < count {
             let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
@@ -245,7 +247,7 @@ impl Pool {
                 }
             } else if (is_wary
                 || (!entry.runnable && (is_again || release.parked_at.contains_key(&{ key.sender }))))
-                && release.is_beyond_stride(key, sender, &self.chain)
+                && (is_short_of_checks || release.is_beyond_stride(key, sender, &self.chain))
             {
                 release.park(key, is_again, sender.account);
                 continue;
