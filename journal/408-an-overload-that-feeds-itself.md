@@ -78,9 +78,15 @@ A second reader attacked [the rule that lanes judge wallets](550-judging-wallets
 - **B1822.** Junk that blocks had passed over could be sent again, and passed a strict lane without bound: 5,000 of 5,000. It now draws on its wallet's credit or its node's allowance, and 362 pass.
 - **B1823.** Copies that waited in one queue together were all spread. Now one is. They still draw on their wallet's credit in a strict lane, until the first is held.
 
+The same reader then attacked the new rules.
+
+- **B1825.** A liar could draw on any wallet's credit in a strict lane with forged transfers, and withdraw them before they were checked. A strict lane now ignores withdrawals.
+- **B1826.** Seven lying packers could make the lanes seem busy, and then hand a parcel round among them for over 10 s. It now stays only for a second longer than its packer's stated backlog, and then prefers a lane that has stated none. No drill has run with these two mends.
+
 ## What is left
 
 - Clients that pay seldom still call five nodes in 3 s, and a refusal or a `behind` still moves a busy wallet. A node that told such a client that the chain is crowded would end most copies. That changes the API and both clients, and was not built.
+- A liar's parcel with true copies and one false signature makes a packer drop the honest copies in that job. That costs them half a second, once for each liar and packer.
 - A wallet chooses its address, and so its lane while the lanes are busy. Junk that is aimed at one lane makes that lane unsound, and nodes then draw among the others. Nobody has tried that attack.
 - The counters and the designs that lost are in the commit "Try brakes and remedies for an overload, behind switches".
 
@@ -88,6 +94,6 @@ A second reader attacked [the rule that lanes judge wallets](550-judging-wallets
 
 - The test of a packer that swallows or detains parcels counts the parcels that are sent. It now leaves out withdrawals, which carry no transfer. The adversary `counterfeit` forges none, since they have no signature.
 - One known failure of B59 now keeps every promise, on six seeds of six, and is an ordinary test with its seed and load.
-- The known failure of B828 showed on none of its twelve seeds, and on four of the next twelve. It still needs a sound run among the twelve, and now looks for an unsound one among sixty.
+- The known failure of B828 showed on none of its twelve seeds, and on four of the next twelve. It now needs six sound runs among the twelve, for one, and now looks for an unsound one among sixty.
 
 The drills above told blocks with room by the bytes of a whole slot. The design goes by the last block, which the pool already knew.

@@ -1134,6 +1134,8 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1542](550-judging-wallets-and-not-nodes.md) | Junk fills a lane until that turns strict | Open |
 | [B1822](408-an-overload-that-feeds-itself.md) | Old junk that was sent again passed a strict lane | Fixed |
 | [B1823](408-an-overload-that-feeds-itself.md) | Copies that waited together at a packer were all spread | Fixed |
+| [B1825](408-an-overload-that-feeds-itself.md) | Forged transfers that were withdrawn used up a wallet's credit | Fixed |
+| [B1826](408-an-overload-that-feeds-itself.md) | Packers that made the lanes seem busy detained parcels for over 10 s | Fixed |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
 | [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |

@@ -48,7 +48,7 @@ fn stall(per_second: u32, seed: u64) -> (bool, u32) {
 fn known_b828_starved_hosts_keep_finalizing_under_a_light_load_and_only_by_luck_under_a_heavy_one() {
     (1..=4).for_each(|seed| assert_eq!(stall(5, seed), (false, 0), "{seed}"));
     let is_sound = |seed| matches!(stall(100, seed), (false, ..5));
-    assert!((1..=12).any(is_sound));
+    assert!((1..=12).filter(|&seed| is_sound(seed)).count() >= 6);
     assert!(!(1..=60).all(is_sound), "B828 is mended: make this an ordinary test");
 }
 

@@ -252,8 +252,12 @@ impl Courier {
     ) -> Option<ValidatorId> {
         let now_us = 1_000 * cx.now.0;
         let start_us = |&(packer, cost_us): &(_, u64)| survey.links[&packer].free_at_us.max(now_us) + cost_us;
+        // One that has waited in a queue does not count on another's having drained.
+        let was_queued = matches!(flight.packer, Some((_, Word::Queued(_))));
+        let is_shunned = |lane: &(_, u64)| was_queued && survey.links[&lane.0].has_queue();
         let meeting = flight.meeting.take().and_then(|lane| costs.iter().find(|it| it.0 == lane));
-        let (best, mut left) = (meeting.or_else(|| costs.iter().min_by_key(|it| start_us(it))), None);
+        let (best, mut left) =
+            (meeting.or_else(|| costs.iter().min_by_key(|it| (is_shunned(it), start_us(it)))), None);
         match flight.packer {
             // Its packer drops it before two periods are over.
             Some((packer, Word::Queued(since))) if cx.now < since + 2 * cx.bounds.period => {
@@ -262,7 +266,10 @@ impl Courier {
                 let is_free =
                     |best: &(_, u64)| survey.links[&best.0].free_at_us <= now_us + 1_000 * MOVING_MS;
                 let is_sooner = |best| is_free(best) && start_us(best) + 1_000 * MOVING_MS < here_us;
-                if flight.moves == MOST_MOVES || !best.is_some_and(is_sooner) || survey.are_lanes_busy() {
+                if flight.moves == MOST_MOVES
+                    || !best.is_some_and(is_sooner)
+                    || survey.is_fair_wait(packer, cx.now.since(since))
+                {
                     flight.due = cx.now + (cx.now.since(since) / 2).max(MOVING_MS);
                     self.held_up_until = self.held_up_until.max(flight.due + MOVING_MS);
                     self.file(flight);

@@ -91,6 +91,10 @@ impl Link {
         !self.round_trips_ms.is_empty() && self.unanswered <= MOST_UNANSWERED
     }
 
+    pub fn has_queue(&self) -> bool {
+        self.backlog_ms > QUEUE_MS
+    }
+
     /// How long an answer may take, but for the packing.
     pub fn patience_ms(&self) -> u64 {
         // Its cost goes by the least, so a packer must not gain time by one late answer.
@@ -146,7 +150,13 @@ impl Survey {
     /// A lane that then seems free has most likely filled since its last word.
     pub fn are_lanes_busy(&self) -> bool {
         let open = || self.links.values().filter(|link| link.is_open && link.is_up());
-        100 * open().filter(|link| link.backlog_ms > QUEUE_MS).count() > BUSY_PERCENT * open().count()
+        100 * open().filter(|link| link.has_queue()).count() > BUSY_PERCENT * open().count()
+    }
+
+    /// Whether a parcel that has waited so long at this packer would wait as long at any.
+    pub fn is_fair_wait(&self, packer: ValidatorId, ms: u64) -> bool {
+        let stated_ms = self.links.get(&packer).map_or(0, |link| link.backlog_ms);
+        ms < u64::from(stated_ms) + UNSOUND_MS && self.are_lanes_busy()
     }
 
     /// Those that are neither far behind the others, nor blamed for losing transfers.

@@ -121,7 +121,11 @@ impl Packer {
         }
         let name = (from, parcel.serial);
         if parcel.is_withdrawal() {
-            return drop(self.queue.remove(name));
+            // In a strict lane it has drawn on its wallets' credit, so a false signature in it must be found.
+            if !self.screen.is_strict(cx) {
+                self.queue.remove(name);
+            }
+            return;
         }
         if self.screen.is_strict(cx) && !self.queue.contains(&name) {
             let Some(mut entries) = self.read(cx, from, &parcel) else { return };

@@ -185,3 +185,28 @@ fn b1404_a_replacement_is_dated_before_the_transfer_that_it_outbids() {
     let [first, second] = &net.held[node.index()][..] else { panic!("{:?}", net.held[node.index()]) };
     assert_eq!(second.height + 1, first.height);
 }
+
+#[test]
+fn b1826_packers_that_make_the_lanes_seem_busy_detain_a_parcel_for_little_longer_than_they_say() {
+    let (mut net, node) = with_a_node();
+    let liars = Vec::from_iter(packers(&net.chain, Slot(0)).into_iter().take(7));
+    let mut lie = |letter: &mut Letter| {
+        match &mut letter.message {
+            Message::Welcome(welcome) if liars.contains(&letter.from) => welcome.backlog_ms = Some(101),
+            Message::Parcel(parcel) if liars.contains(&letter.to) && !parcel.is_withdrawal() => {
+                let message =
+                    Message::Taken { answer: Answer::Queued, serials: vec![parcel.serial], backlog_ms: 101 };
+                *letter = Letter { from: letter.to, to: letter.from, message };
+            }
+            _ => {}
+        }
+        true
+    };
+    net.run(2_000, &mut lie);
+    for wallet in 0..4 {
+        let transfer = net.transfers_of(wallet, 1, 0..1);
+        net.carry(node, &transfer);
+        net.run(2_000, &mut lie);
+        assert!(net.holdings(node).contains(&transfer[0]), "{wallet}");
+    }
+}

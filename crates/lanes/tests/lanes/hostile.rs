@@ -286,3 +286,22 @@ fn b1823_copies_that_wait_together_are_spread_once() {
     let copies = Vec::from_iter(transfers.iter().flat_map(|&it| vec![it; 170]));
     assert_eq!(taken(&mut net, &copies, false), transfers);
 }
+
+#[test]
+fn b1825_forged_transfers_that_are_withdrawn_take_nothing_of_a_wallets_credit() {
+    let mut net = Net::new(4);
+    make_strict(&mut net);
+    let (honest, forger, packer) = (net.transfers(400..1_400), ValidatorId(1), net.packer());
+    // The packer has just sealed, so the next parcels wait for its tick.
+    net.offer(forger, &net.transfers_of(3, 1, 0..1));
+    for (serial, row) in (0..).zip(net.rows(&vec![forged(honest[0]); 1_300], 1_000)) {
+        for entries in [row, Vec::new()] {
+            let parcel =
+                tessel_lanes::Parcel { serial, bid: Some(1), is_again: false, entries: entries.into() };
+            net.post(forger, packer, Message::Parcel(parcel));
+        }
+    }
+    net.run(600, |_| true);
+    let taken = taken_after_junk(&mut net, &honest);
+    assert!(taken > 900, "{taken}");
+}
