@@ -94,6 +94,8 @@ The same reader then attacked the new rules.
 
 - The test of a packer that swallows or detains parcels counts the parcels that are sent. It now leaves out withdrawals, which carry no transfer. The adversary `counterfeit` forges none, since they have no signature.
 - One known failure of B59 now keeps every promise, on six seeds of six, and is an ordinary test with its seed and load.
+- The other known failure of B59, on processors 320 times slower, broke `Inclusion` on three seeds of eight, and `NotLost` on seven. It now breaks `NotLost` on all of 24 and `Inclusion` on none, so the test expects that, as `known_b59_transfers_stay_unpaid_…`.
+  On those eight seeds 7,200 are paid in the mean, for 6,700. But nodes refuse only half as many, so they promise more that they do not pay.
 - The known failure of B828 showed on none of its twelve seeds, and on four of the next twelve. It now needs six sound runs among the twelve, for one, and now looks for an unsound one among sixty.
 
 The drills above told blocks with room by the bytes of a whole slot. The design goes by the last block, which the pool already knew.

@@ -329,11 +329,11 @@ fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
     });
 }
 
-/// A full block takes these many slots. So it is either lost or not made. Which promise that breaks is chance.
+/// A full block takes these many slots. So it is either lost or not made.
 #[test]
-fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
+fn known_b59_transfers_stay_unpaid_behind_blocks_that_are_not_full() {
     assert!(
-        (1..=8).any(|seed| broken_in_overload(320, 1_500, 100, seed).contains(&Promise::Inclusion)),
+        (1..=8).any(|seed| broken_in_overload(320, 1_500, 100, seed).contains(&Promise::NotLost)),
         "B59 is mended: make this an ordinary test, and take it out of docs/known-issues.md"
     );
 }
