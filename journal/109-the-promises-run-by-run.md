@@ -26,6 +26,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 16 | 0a196678 | 134 stories and 17 named tests, on 28 cores | 565483, `nemesis-565484`, `nemesis-565485`, `nemesis_quick-565484`, `nemesis_quick-565485`, `nemesis_small-565484`, `nemesis_small-565485`, `slow_restarts-565484`, `slow_restarts-565485` | 25 broken, 75 held, 1 not checked, 2 not run, 9 tests pass |
 | 17 | e1aa0efd | 147 stories and 0 named tests, on 28 cores | 327568, `nemesis-327569`, `nemesis-327570`, `nemesis_quick-327569`, `nemesis_quick-327570`, `nemesis_small-327569`, `nemesis_small-327570`, `slow_restarts-327569`, `slow_restarts-327570` | 4 broken, 47 held, 122 not checked, 84 not run, 46 open bug. Also failed: store_soak-327568, reboots_lose_nothing_shown |
 | 18 | bb7feee4 | 147 stories and 0 named tests, on 28 cores | 253591, `nemesis-253592`, `nemesis-253593`, `nemesis_quick-253592`, `nemesis_quick-253593`, `nemesis_small-253592`, `nemesis_small-253593`, `slow_restarts-253592`, `slow_restarts-253593` | 2 broken, 48 held, 122 not checked, 84 not run, 47 open bug |
+| 19 | 5d86c5ca | 146 stories and 0 named tests, on 32 cores | 594810 | 4 broken, 91 held, 11 not checked, 177 not run, 52 open bug. The check itself: lost_block-594810, story_took_hold |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 

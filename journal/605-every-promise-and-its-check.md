@@ -88,3 +88,20 @@ The new stories were played as they were written:
 | `documented_changes` | None | 1 |
 
 The two stories of forks were not played on a build with B650 or B654, so they have not been seen to catch those.
+
+## The final code
+
+Another model that wrote none of the code played 146 of the 150 stories once each, with the fresh seed 594810, on a release build of 5d86c5ca's Rust code. That took 21 minutes, on 20 cores and then 32. Each story had the cores that it asks for, though other tests shared the machine for four minutes.
+Nothing was changed or played again. The upgrades were from 71f73975. [The verdicts](runs/promises.md) are this run's.
+
+**141 were clean. No check found a wrong answer, a lost payment or an honest validator's conflicting vote.** `rush` had 11,989 receipts a second amid its faults, and at most 1.0 s with nothing final. `unfinalized` and `peak` held.
+
+| Story | What failed | Cause |
+|---|---|---|
+| `fees` | **B1850, which is new** and breaks P59. In one pair of 143, a transfer was paid and its cancellation, with a tenth more fee, was refused. All seven validators had called both pending, behind a gap in the nonces. Two of them had restarted 3 s before. The answers and the proof of failure were true | Not traced. By reading, a packer dates a replacement back only if it has already seen the cheaper one's batch, so two that are packed at once may run in either order |
+| `pile_up` | Streams brought nothing for 5 s, 27 times, at all seven validators, just after the stall | Not traced. The client was at most 1.45 s late and the cores were its own, so shared cores do not explain it. It may be [B833](B833-a-feed-that-paused.md) |
+| `empty_disks` | Nothing was final for 61 s | [B62](B62-a-third-of-empty-disks.md), which it is written to show |
+| `slow_restarts_rebooted` | Nine times, nothing was final for about 60 s | [B850](B850-a-wait-for-witnesses.md), which it is written to show. The chain went on within 12 s of the vouching |
+| `lost_block` | The story missed its fault: the next round was justified, and no page was lost. So it shows nothing of the product | Not traced |
+
+Not played: `new_wire`, `new_rules` and `upgrade_with_epochs`, which need other builds, upgrades from releases before 71f73975, `store_soak`, the second and third seeds of the four random stories, and the named tests.

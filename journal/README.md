@@ -1177,3 +1177,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1820](628-a-second-reading-of-the-checker.md) | The checker believed a false refusal for a setting, and a false repeat | Fixed |
 | [B1821](628-a-second-reading-of-the-checker.md) | The checker took any term in a header | Fixed |
 | [B1824](628-a-second-reading-of-the-checker.md) | A packer can turn each transfer back once, and is never avoided | Open |
+| [B1850](605-every-promise-and-its-check.md#the-final-code) | A transfer was paid though every validator held its dearer cancellation | Open |
