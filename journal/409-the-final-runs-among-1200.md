@@ -98,6 +98,20 @@ Over half had Byzantine validators, and 1,850 forked. **None broke agreement, or
 | 1 | Two nodes went on after a fork | 20282037, `--seats` | They halted on a fork twelve epochs ahead, restarted, and had lost the handovers that lead there. By reading, a real node keeps those in the evidence's file, which the simulator's stores lack |
 | 1 | A receipt named a second place | 20510397 | Seven of nine were twins. By reading, the checker excuses a private branch only if its receipt comes second |
 
+## One machine, in turn with 71f73975
+
+Three runs each of 71f73975 and 374a1fdd, on an idle machine of 32 cores, with slots of 40 MB. These are p99s in ms. The machine was disturbed in the third pair, and more so in the older build's run.
+
+| | 71f73975 | Lanes | Target | |
+|---|---|---|---|---|
+| 16 validators, 20 a second for 10 s | 737, 783, 772 | 773, 786, 783 | No worse | About equal |
+| 3,000 for 11 s | 800, 803, 2,198 | 822, 828, 820 | No worse | **20 ms worse** |
+| 30,000 for 15 s, from a step | 1,605, 2,018, unpaid | 921, 901, 911 | 900 | **Just missed** |
+| 7 validators, 100,000 for a minute | Not run | 1,009, 1,019, 1,029 | 1,500 | Met |
+
+[Entry 407](407-terms-and-a-lost-region-among-1200.md#on-one-machine-in-turn-with-71f73975) had 790 to 800 and 841 to 884, with longer phases. The two builds of lanes were not run in turn, so a small regression is not ruled out.
+Twice the capacity was not run on one machine. At 1.6 times it, [216 validators paid nine tenths](408-an-overload-that-feeds-itself.md).
+
 ## A soak
 
 One validator of edef8cbb on four quiet cores took 30,000 a second over 100 million accounts for 20 minutes, with its clients on four more. All was paid, and the longest wait was 1.6 s. Memory rose from 8.2 to 9.0 GB in the fifth and sixth minutes, and ended at 9.1.
