@@ -32,7 +32,7 @@ impl Wallet {
         if given.as_ref().is_some_and(Password::is_empty) {
             return Err(bad_value("the password is empty; leave it out for a key file with none"));
         }
-        py.detach(|| keyfile::create(&path, &rand::random(), &given.unwrap_or_default()))
+        py.detach(|| keyfile::create(&path, &tessel_protocol::new_secret(), &given.unwrap_or_default()))
             .map(Self)
             .map_err(of_file)
     }

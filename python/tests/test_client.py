@@ -52,6 +52,22 @@ class Keys(unittest.TestCase):
         self.assertEqual(Wallet.load("made.key", password="secret").address, made.address)
         self.assertRaisesRegex(ValueError, "empty", Wallet.create, "bare.key", password=" ")
 
+    def test_b2000_forked_workers_share_no_key_salt_or_nonce(self) -> None:
+        def create(name: str) -> None:
+            Wallet.create(name, password="secret")
+
+        names = [f"forked-{number}.key" for number in range(4)]
+        create(names[0])
+        for name in names[1:3]:
+            worker = multiprocessing.get_context("fork").Process(target=create, args=(name,))
+            worker.start()
+            worker.join()
+        create(names[3])
+        files = [json.loads(Path(name).read_text()) for name in names]
+        self.assertEqual(len({it["address"] for it in files}), 4)
+        self.assertEqual(len({it["crypto"]["kdf"]["params"]["salt"] for it in files}), 4)
+        self.assertEqual(len({it["crypto"]["cipher"]["params"]["iv"] for it in files}), 4)
+
     def test_no_key_is_replaced_or_left_open_to_others(self) -> None:
         address = Wallet.create("kept.key").address
         self.assertRaises(FileExistsError, Wallet.create, "kept.key")

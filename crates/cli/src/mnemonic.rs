@@ -45,7 +45,8 @@ struct Node {
 
 /// Writes new words to a file, for its owner alone. It never replaces one.
 pub fn create(file: &Path) -> Result<Tree> {
-    let words = Mnemonic::from_entropy(&rand::random::<[u8; 32]>()).expect("256 bits make 24 words");
+    let words =
+        Mnemonic::from_entropy(&tessel_protocol::new_secret::<[u8; 32]>()).expect("256 bits make 24 words");
     seed::write_text(file, &words.to_string())?;
     Words { mnemonic: file.into(), passphrase_file: None, passphrase_verbatim: false }.open()
 }

@@ -71,7 +71,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<Printout> {
         let address = match self {
-            Self::New { file, protection } => keyfile::create_wallet(&file, &rand::random(), &protection)?,
+            Self::New { file, protection } => {
+                keyfile::create_wallet(&file, &tessel_protocol::new_secret(), &protection)?
+            }
             Self::Password { file, new_password_file } => {
                 let address = keyfile::change_password(&file, new_password_file.as_deref())?;
                 let text = format!(

@@ -97,7 +97,7 @@ impl Password {
 impl Crypto {
     /// The empty password protects nothing, so no time is spent on stretching it.
     pub fn seal(secret: &[u8], password: &Password) -> Result<Self> {
-        let salt = Hex(rand::random::<[u8; 32]>().into());
+        let salt = Hex(tessel_protocol::new_secret::<[u8; 32]>().into());
         let kdf = match password.is_empty() {
             true => Kdf::Pbkdf2 { dklen: 32, c: 1, prf: "hmac-sha256".into(), salt },
             false => Kdf::Scrypt { dklen: 32, n: SCRYPT_N, p: 1, r: 8, salt },
@@ -106,7 +106,7 @@ impl Crypto {
             secret,
             password,
             kdf,
-            Cipher::Aes128Ctr { iv: Hex(rand::random::<[u8; 16]>().into()) },
+            Cipher::Aes128Ctr { iv: Hex(tessel_protocol::new_secret::<[u8; 16]>().into()) },
         )
     }
 
@@ -197,7 +197,7 @@ fn checksum(stretched: &[u8; 32], sealed: &[u8]) -> Vec<u8> {
 
 /// Version 4 of RFC 4122, in which all but six bits are random.
 fn random_uuid() -> String {
-    let bits = rand::random::<u128>() & !(0xf << 76 | 0b11 << 62) | 4 << 76 | 0b10 << 62;
+    let bits = tessel_protocol::new_secret::<u128>() & !(0xf << 76 | 0b11 << 62) | 4 << 76 | 0b10 << 62;
     let digits = format!("{bits:032x}");
     [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
 }

@@ -8,7 +8,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use rand::{TryRng, rngs::SysRng};
 use tessel_protocol::{Hash, Time};
 use tessel_replica::{Input, MAX_CHALLENGES};
 
@@ -35,9 +34,7 @@ impl Moment {
 /// From the kernel each time. A generator in this process would draw the same again on a virtual machine that is restored with
 /// its memory, and old blocks would meet those.
 pub fn random() -> Hash {
-    let mut bytes = [0; 32];
-    SysRng.try_fill_bytes(&mut bytes).expect("the kernel gives random bytes");
-    Hash(bytes)
+    Hash(tessel_protocol::new_secret())
 }
 
 #[derive(Default)]

@@ -30,7 +30,7 @@ enum Root {
 
 impl Keys {
     pub fn generate() -> Self {
-        Self(Root::VoteKey(bls::SecretKey::from_seed(&rand::random())))
+        Self(Root::VoteKey(bls::SecretKey::from_seed(&tessel_protocol::new_secret())))
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {

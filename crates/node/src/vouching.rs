@@ -87,7 +87,7 @@ impl Vouching {
 
     pub(crate) async fn watch(self, config: Config, node: Handle) {
         let mut note = Note {
-            run: Hash(rand::random()),
+            run: Hash(tessel_protocol::new_secret()),
             assurance: Assurance::Unsure,
             without: Vec::new(),
             verdict: None,

@@ -3,10 +3,11 @@
 mod single;
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::thread;
 
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
+use once_cell::race::OnceBox;
 
 use self::single::verify;
 use crate::encoding::hex_bytes;
@@ -119,14 +120,14 @@ impl SigningKey for SecretKey {
 pub struct Keys {
     by_number: Vec<Option<min_pk::PublicKey>>,
     /// The sum of them all, once it has been needed.
-    total: OnceLock<Option<min_pk::AggregatePublicKey>>,
+    total: OnceBox<Option<min_pk::AggregatePublicKey>>,
     /// Shared by all epochs.
     transfers: Arc<VerifiedBefore>,
 }
 
 impl Keys {
     fn of(by_number: Vec<Option<min_pk::PublicKey>>) -> Self {
-        Self { by_number, total: OnceLock::new(), transfers: Arc::default() }
+        Self { by_number, total: OnceBox::new(), transfers: Arc::default() }
     }
 
     pub(crate) fn new(entries: &[ValidatorEntry]) -> Result<Self, GenesisError> {
@@ -176,7 +177,8 @@ impl Keys {
             return add_up(present).map(|sum| sum.to_public_key());
         }
         // Half as many are absent from a quorum as are in it, or fewer.
-        let mut sum = (*self.total.get_or_init(|| add_up(self.by_number.iter().flatten().collect())))?;
+        let mut sum =
+            (*self.total.get_or_init(|| Box::new(add_up(self.by_number.iter().flatten().collect()))))?;
         add_up(absent).inspect(|absent| sum.sub_aggregate(absent));
         Some(sum.to_public_key())
     }

@@ -1,7 +1,8 @@
 //! Development wallets, whose keys anyone can derive, work only on a development chain.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+
+use once_cell::race::OnceBox;
 
 use crate::{Address, Chain, Wallet};
 
@@ -20,10 +21,9 @@ pub struct DevelopmentWallet(pub u32);
 
 impl DevelopmentWallet {
     pub fn at(address: Address) -> Option<Self> {
-        static KNOWN: LazyLock<HashMap<Address, u32>> = LazyLock::new(|| {
-            (0..KNOWN_WALLETS).map(|number| (Wallet::dev(number).address(), number)).collect()
-        });
-        KNOWN.get(&address).copied().map(Self)
+        static KNOWN: OnceBox<HashMap<Address, u32>> = OnceBox::new();
+        let derive = || (0..KNOWN_WALLETS).map(|number| (Wallet::dev(number).address(), number)).collect();
+        KNOWN.get_or_init(|| Box::new(derive())).get(&address).copied().map(Self)
     }
 }
 

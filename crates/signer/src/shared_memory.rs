@@ -3,7 +3,6 @@
 //! A file's name holds the boot's id, so a mirror that someone has saved and put back after a reboot is never read.
 
 use std::fs::{self, DirBuilder, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -113,7 +112,7 @@ fn usual_folders(service: &Path, shared: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 pub(crate) fn random() -> u64 {
-    RandomState::new().hash_one(0)
+    tessel_protocol::new_secret()
 }
 
 fn make_folder(folder: &Path) -> io::Result<PathBuf> {

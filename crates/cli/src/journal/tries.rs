@@ -211,8 +211,10 @@ impl Journal {
                 continue;
             }
             let new = Try {
-                signed: payer
-                    .sign_with_salt(transfer, if let Owner::Id(id) = owner { id.0 } else { rand::random() }),
+                signed: payer.sign_with_salt(
+                    transfer,
+                    if let Owner::Id(id) = owner { id.0 } else { tessel_protocol::new_secret() },
+                ),
                 owner: owner.clone(),
                 first: first.clone(),
                 again,

@@ -123,7 +123,7 @@ impl Peer {
             named: Vec::new(),
             has_answered: false,
             owes_echo: false,
-            salts: rand::random(),
+            salts: tessel_protocol::new_secret(),
             claim: None,
             succession: Succession::default(),
             // In a fixed order, validators that start together would all greet the same peer.
@@ -242,7 +242,7 @@ impl Directory {
         edit(&mut peer.entry);
         peer.entry.listed.into_iter().chain(peer.entry.address()).for_each(|it| peer.trail.add(it));
         if let Some(address) = peer.entry.address().filter(|&address| Some(address) != before) {
-            (peer.salts, peer.has_answered) = (rand::random(), false);
+            (peer.salts, peer.has_answered) = (tessel_protocol::new_secret(), false);
             self.effects.push(Effect::Route { peer: id, address });
         }
     }
@@ -367,7 +367,7 @@ impl Directory {
             peer.entry.release = Some(release);
         }
         if let Some(address) = proved {
-            *peer.salt(address) = rand::random();
+            *peer.salt(address) = tessel_protocol::new_secret();
             (peer.unanswered, peer.entry.sends_to) = (0, sends_to);
             peer.entry.sends_elsewhere = self.announcement.is_some_and(|own| Some(own.address) != sends_to);
             if !peer.entry.sends_elsewhere {

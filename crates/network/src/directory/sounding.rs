@@ -81,7 +81,7 @@ pub(super) struct Panel {
 
 impl Panel {
     pub fn new() -> Self {
-        Self { members: Vec::new(), run: rand::random(), clock: None }
+        Self { members: Vec::new(), run: tessel_protocol::new_secret(), clock: None }
     }
 
     /// A node with no session sends nothing, so what went unanswered before this one began was not lost (B1751).
@@ -117,7 +117,7 @@ impl Directory {
         }
         let is_due = |it: &&mut Member| it.soundings.back().is_none_or(|last| last.sent + SOUND_EVERY <= now);
         if let Some(Member { id, soundings, .. }) = members.iter_mut().find(is_due) {
-            let token = rand::random();
+            let token = tessel_protocol::new_secret();
             soundings.drain(..soundings.len().saturating_sub(KEPT_SOUNDINGS - 1));
             soundings.push_back(Sounding { token, sent: now, answer: None });
             self.tell(*id, &Note::Sounding(token));

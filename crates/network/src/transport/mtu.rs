@@ -65,7 +65,7 @@ pub(super) fn allowance(now: Instant) -> Budget {
 
 impl Trial {
     pub fn new(now: Instant) -> Self {
-        Self { token: rand::random(), next: now, ethernet_until: now, jumbo_until: now }
+        Self { token: tessel_protocol::new_secret(), next: now, ethernet_until: now, jumbo_until: now }
     }
 
     /// The probes to send, if a trial is due and `all` has room for it. The kernel would fragment one that is longer
@@ -80,7 +80,8 @@ impl Trial {
             return Vec::new();
         }
         let (least, route_bytes) = (self.mtu(now), route_bytes());
-        (self.token, self.next) = (rand::random(), now + TRIAL_GAP.mul_f32(rand::random_range(1.0..1.5)));
+        (self.token, self.next) =
+            (tessel_protocol::new_secret(), now + TRIAL_GAP.mul_f32(rand::random_range(1.0..1.5)));
         [&mut self.ethernet_until, &mut self.jumbo_until]
             .into_iter()
             .for_each(|it| *it = (now + PATIENCE).min(*it));

@@ -67,7 +67,7 @@ impl Paths {
                 is_proved: false,
                 used_since: None,
                 trial: Trial::new(now),
-                token: rand::random(),
+                token: tessel_protocol::new_secret(),
                 probes: Budget::new(Duration::ZERO, now),
             });
         }
@@ -118,7 +118,7 @@ impl Paths {
         self.path(peer).into_iter().for_each(|path| path.trial.on_echo(token));
         let credit = RENEWED_CREDIT_BYTES / self.all.len();
         if let Some(path) = self.path(peer).filter(|path| path.token == token) {
-            (path.credit, path.token, path.is_proved) = (credit, rand::random(), true);
+            (path.credit, path.token, path.is_proved) = (credit, tessel_protocol::new_secret(), true);
         }
     }
 

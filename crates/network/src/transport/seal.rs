@@ -275,7 +275,7 @@ impl Seals {
 }
 
 fn draw_run(chain: &Chain) -> u64 {
-    let mut run = rand::random::<[u8; 8]>();
+    let mut run = tessel_protocol::new_secret::<[u8; 8]>();
     run[5..].copy_from_slice(&[NAMES_CHAIN, chain.id().0[0], chain.id().0[1]]);
     u64::from_le_bytes(run)
 }

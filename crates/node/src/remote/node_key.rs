@@ -81,7 +81,7 @@ pub fn admit(config: &Config, chain: &Chain, name: &str, address: SocketAddr, ou
         chain: chain.id(),
         vote_key: keys.vote_key().public_key(),
         signer: signers_key(&keys)?.fingerprint(),
-        link_seed: rand::random(),
+        link_seed: tessel_protocol::new_secret(),
         network_seed: keys.network_seed(),
         announcement: Announcement::sign(chain, &keys.vote_key(), address)
             .context("cannot sign the address")?,

@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 use std::ptr::{null, null_mut};
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 
 use blst::{blst_fp12, blst_hash_to_g2, blst_p1_affine, blst_p2, blst_scalar, blst_sign_pk2_in_g1, min_pk};
+use once_cell::race::OnceBox;
 
 use crate::Signature;
 
@@ -19,22 +20,22 @@ const SIGN_BIT: u8 = 0x20;
 /// A domain, a message, and the point that they hash to.
 type Hashed = (&'static [u8], Vec<u8>, blst_p2);
 
-/// The latest first. Only signing adds to them, so no peer can push one out.
+/// The latest first. Only signing adds to them, so no peer can push one out. Whoever finds the lock taken does without.
 static SIGNED: Mutex<VecDeque<Hashed>> = Mutex::new(VecDeque::new());
 
-static MINUS_GENERATOR: LazyLock<blst_p1_affine> = LazyLock::new(|| {
-    let one = min_pk::SecretKey::from_bytes(&std::array::from_fn::<_, 32, _>(|at| u8::from(at == 31)));
-    let mut bytes = one.expect("1 is below the order").sk_to_pk().compress();
-    bytes[0] ^= SIGN_BIT;
-    min_pk::PublicKey::uncompress(&bytes).expect("the opposite of a point is a point").into()
-});
-
-fn signed() -> MutexGuard<'static, VecDeque<Hashed>> {
-    SIGNED.lock().unwrap_or_else(PoisonError::into_inner)
+fn minus_generator() -> blst_p1_affine {
+    static POINT: OnceBox<blst_p1_affine> = OnceBox::new();
+    *POINT.get_or_init(|| {
+        let one = min_pk::SecretKey::from_bytes(&std::array::from_fn::<_, 32, _>(|at| u8::from(at == 31)));
+        let mut bytes = one.expect("1 is below the order").sk_to_pk().compress();
+        bytes[0] ^= SIGN_BIT;
+        Box::new(min_pk::PublicKey::uncompress(&bytes).expect("the opposite of a point is a point").into())
+    })
 }
 
 fn hash(domain: &[u8], message: &[u8]) -> blst_p2 {
-    let kept = signed().iter().find(|it| it.0 == domain && it.1 == message).map(|it| it.2);
+    let is_it = |it: &&Hashed| it.0 == domain && it.1 == message;
+    let kept = SIGNED.try_lock().ok().and_then(|signed| signed.iter().find(is_it).map(|it| it.2));
     kept.unwrap_or_else(|| {
         let mut point = blst_p2::default();
         // SAFETY: each pointer comes with its slice's length, and a null one with 0.
@@ -62,9 +63,10 @@ pub fn sign(key: &min_pk::SecretKey, domain: &'static [u8], message: &[u8]) -> [
     unsafe {
         blst_sign_pk2_in_g1(null_mut(), &mut signature, &point, <&blst_scalar>::from(key))
     };
-    let mut signed = signed();
-    signed.truncate(KEPT_MESSAGES - 1);
-    signed.push_front((domain, message.to_vec(), point));
+    if let Ok(mut signed) = SIGNED.try_lock() {
+        signed.truncate(KEPT_MESSAGES - 1);
+        signed.push_front((domain, message.to_vec(), point));
+    }
     min_pk::Signature::from(signature).serialize()
 }
 
@@ -73,7 +75,7 @@ pub fn verify(key: &min_pk::PublicKey, domain: &[u8], message: &[u8], signature:
     let Some(signature) = decode(key, signature) else { return false };
     let hashed = min_pk::AggregateSignature::from(hash(domain, message)).to_signature();
     let product =
-        blst_fp12::miller_loop_n(&[hashed.into(), signature.into()], &[(*key).into(), *MINUS_GENERATOR]);
+        blst_fp12::miller_loop_n(&[hashed.into(), signature.into()], &[(*key).into(), minus_generator()]);
     // The library's default is 1.
     product.final_exp() == blst_fp12::default()
 }
@@ -90,6 +92,18 @@ mod tests {
     use blst::BLST_ERROR::BLST_SUCCESS;
 
     use super::*;
+
+    /// A forked child finds it so if another thread of its parent was verifying.
+    #[test]
+    fn b2000_a_lock_that_is_never_given_back_holds_up_no_signature() {
+        let (_taken, (done, verdict)) = (SIGNED.lock().unwrap(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            let key = min_pk::SecretKey::key_gen(&[1; 32], &[]).unwrap();
+            let signature = min_pk::Signature::deserialize(&sign(&key, b"domain", b"message")).unwrap();
+            done.send(verify(&key.sk_to_pk(), b"domain", b"message", &Signature(signature.compress())))
+        });
+        assert_eq!(verdict.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
+    }
 
     #[test]
     fn signatures_and_verdicts_are_the_librarys() {
