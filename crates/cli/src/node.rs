@@ -12,6 +12,7 @@ use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
 use tessel_node::remote::NodeKey;
 use tessel_node::{Config, Hooks, Keys};
+use tessel_protocol::Chain;
 
 use crate::printout::{Format, Printout};
 
@@ -60,8 +61,8 @@ impl Init {
             .try_for_each(|url| Endpoint::from_address(url, None).map(drop))
             .context("--follow")?;
         if let Some(signer) = self.signer.take() {
-            self.address =
-                Some(NodeKey::read(&self.home.join(NODE_KEY_FILE), chain.id())?.announcement.address);
+            let key = NodeKey::read(&self.home.join(NODE_KEY_FILE), chain.id())?;
+            self.address = Some(key.announcement.address);
             let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
             let udp = self.udp.map_or_else(|| self.usual_udp(&peers, 0), Ok)?;
             let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
@@ -69,7 +70,11 @@ impl Init {
             if let Some(validator) = &mut config.validator {
                 (validator.key, validator.signer) = (NODE_KEY_FILE.into(), Some(signer));
             }
-            config.write(&self.home)?;
+            let config = config.write(&self.home)?;
+            // It is the node that approves changes, so what `init` has written at the signer counts for nothing.
+            if is_before_the_start(&config, &chain) && chain.members().number_of(&key.vote_key).is_some() {
+                config.approval().approve_newest_rules(&chain)?;
+            }
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
         if !self.follow.is_empty() && self.address.or(self.udp).is_none() {
@@ -101,8 +106,8 @@ impl Init {
         unwritten.checked_text()?;
         let is_first = !config.record_path().exists();
         let mut signer = config.open_signer_with(&keys, &chain)?;
-        // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
-        let is_early = now() <= chain.genesis().start && !config.store_path().exists();
+        // Nothing can have been signed for a chain that has not started.
+        let is_early = is_before_the_start(&config, &chain);
         let founded = if is_early { signer.found() } else { Ok(()) };
         // The next run would take half a record for a lost one.
         founded.inspect_err(|_| _ = is_first.then(|| fs::remove_file(config.record_path())))?;
@@ -135,6 +140,11 @@ impl Init {
             (Ipv4Addr::UNSPECIFIED, port).into()
         })
     }
+}
+
+/// A store shows that a node has run here, whatever the clock says.
+fn is_before_the_start(config: &Config, chain: &Chain) -> bool {
+    now() <= chain.genesis().start && !config.store_path().exists()
 }
 
 /// Run a validator or a follower, until SIGINT or SIGTERM.

@@ -6,6 +6,7 @@
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
 //! data/nodes/           at a remote signer, a file for each node that may use it
+//! data/listen           at a remote signer, where it last listened, so that its commands can hear from those nodes
 //! data/approval.json    the change that this validator approves, from `tessel upgrade approve`
 //! data/addresses        where peers have moved to, which any that it can reach tells again
 //! data/addresses.last   where each peer has been, since an old image of it may boot there

@@ -15,7 +15,7 @@ use tessel_signer::Assurance;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::handle::Handle;
-use crate::overrides::{Override, UPSTREAM_PATIENCE};
+use crate::overrides::{Asker, Override, UPSTREAM_PATIENCE};
 use crate::{Config, files};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,7 +35,7 @@ pub struct Vouching {
 struct Note {
     run: Hash,
     assurance: Assurance,
-    /// See [`Override::without`].
+    /// See [`Override::check`].
     #[serde(default)]
     without: Vec<String>,
     /// On the last word.
@@ -104,7 +104,8 @@ impl Vouching {
         let path = self.word.clone();
         let word = spawn_blocking(move || read(&path)).await?.ok().filter(|it| it.run == note.run);
         if let Some(word) = &word {
-            note.verdict = Some(take(config, node, word.assurance, &word.without, UPSTREAM_PATIENCE).await);
+            note.verdict =
+                Some(take(config, node, word.assurance, Some(&word.without), UPSTREAM_PATIENCE).await);
             tracing::info!(verdict = ?note.verdict, "its operator has given a word on its disk");
         }
         note.assurance = node.status().assurance.unwrap_or_default();
@@ -124,24 +125,26 @@ async fn take(
     config: &Config,
     node: &Handle,
     word: Assurance,
-    without: &[String],
+    without: Option<&[String]>,
     patience: Duration,
 ) -> Verdict {
     let status = node.status();
-    let without = (word != Assurance::Sure).then_some(without);
-    let asked =
-        Override { config, store: node.store(), chain: &status.chain, seat: status.validator, word, without };
-    let unheard = asked.check(patience).await.map_err(|refusal| format!("{refusal:#}"))?;
+    let asker = Asker { config, chain: &status.chain, seat: status.validator, word };
+    let findings = asker.gather(node.store(), patience).await;
+    let unheard = findings
+        .and_then(|it| Override::at(it).check(word, without))
+        .map_err(|refusal| format!("{refusal:#}"))?;
     while !node.vouch(word) {
         sleep(LOOK_INTERVAL).await;
     }
     Ok(unheard)
 }
 
-/// `never_restored`. A store that has gone back may catch up, so the word is tried until it passes.
+/// `never_restored`. A store that has gone back may catch up, so the word is tried until it passes. It is given for the
+/// case that others stay away, and no operator is there to name them, so any upstream may be silent.
 pub(crate) async fn take_standing_word(config: Config, node: Handle) {
     let (slot, mut has_warned) = (node.chain().slot_duration(), false);
-    while let Err(refusal) = take(&config, &node, Assurance::Sure, &[], slot).await {
+    while let Err(refusal) = take(&config, &node, Assurance::Sure, None, slot).await {
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!("never_restored does not vouch for this disk: {refusal}");
         }

@@ -61,6 +61,16 @@ impl Signer {
         Ok(self.record.mirror.write(history)?)
     }
 
+    /// Takes back the word that it need wait for no witnesses. Says whether there was one.
+    pub fn withdraw_risk(&mut self) -> Result<bool, SignerError> {
+        let is_risked = self.assurance() == Assurance::Risked;
+        if is_risked {
+            self.record.mirror.doubt();
+            self.assure(Assurance::Unsure)?;
+        }
+        Ok(is_risked)
+    }
+
     /// If a founder starts well after the genesis and has signed nothing, a copy of its home may have run in its place.
     pub fn doubt_a_late_founder(&mut self, now: Time) -> Result<(), SignerError> {
         let is_late_founder = self.is_unused_after_the_start(now) && self.record_epoch() == 0;

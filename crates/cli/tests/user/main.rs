@@ -25,6 +25,7 @@ mod seats;
 mod secrets;
 mod shares;
 mod shell;
+mod signers;
 mod slowness;
 mod stalls;
 mod stopping;

@@ -98,6 +98,8 @@ fn b1300_no_word_is_taken_for_a_disk_that_an_upstream_shows_to_be_old() {
         follower.signal(Signal::SIGSTOP);
         shell.fails("signer vouch --home v1 --accept-risk", "does not answer");
         drop(follower);
+        shell.fails(&rebooted("signer vouch --home v0"), "does not answer");
+        shell.ok(&rebooted(&format!("signer vouch --home v0 --without {}", url(4))));
         shell.fails("signer vouch --home v1 --accept-risk --without http://another", "does not answer");
         let said =
             shell.output(["signer", "vouch", "--home", "v1", "--accept-risk", "--without", &url(4)], []);

@@ -109,6 +109,10 @@ impl SignerLine {
         Box::new(Gate(self, wire))
     }
 
+    pub(super) fn destination(&self) -> (String, NodeKey) {
+        (self.address.clone(), self.key.clone())
+    }
+
     pub(crate) fn notice(&self) -> Option<Notice> {
         self.state.lock().notice
     }

@@ -2,8 +2,9 @@
 //!
 //! A signer's home is an ordinary validator's, with the key and the record. It [admits](admit) each node, which gets a
 //! [`NodeKey`] in place of the vote key. `server` and `line` are the two ends of the link, and `tls` is what carries it.
-//! `proving` shows the signer that a block is newer than its start.
+//! `proving` shows the signer that a block is newer than its start. By an `inquiry`, its operator's commands ask the nodes.
 
+mod inquiry;
 mod line;
 mod node_key;
 mod proving;
@@ -14,6 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_network::directory::Takeover;
 use tessel_signer::remote::Reply;
 
+pub(crate) use self::inquiry::answer_inquiries;
+pub use self::inquiry::{Answers, Footing, Inquiry, Question, has_nodes};
 pub use self::line::SignerLine;
 pub(crate) use self::line::{Attending, Herald};
 pub use self::node_key::{NodeKey, admit};

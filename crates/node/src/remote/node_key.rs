@@ -59,6 +59,10 @@ impl NodeKey {
     pub fn dial(&self, signer: &str) -> Result<Connection> {
         Connection::dial(signer, &LinkKey::from_seed(&self.link_seed)?, self.signer)
     }
+
+    pub(super) fn dial_for(&self, protocol: &[u8], signer: &str) -> Result<Connection> {
+        Connection::dial_for(protocol, signer, &LinkKey::from_seed(&self.link_seed)?, self.signer)
+    }
 }
 
 /// Lets a node that peers reach at `address` use this home's signer, and writes its key to `out`. Returns the file whose

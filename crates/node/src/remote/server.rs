@@ -77,6 +77,7 @@ pub fn serve(config: &Config, listen: SocketAddr) -> Result<Infallible> {
         let listener =
             tessel_network::bind_tcp(listen).with_context(|| format!("cannot listen on TCP {listen}"))?;
         listener.set_nonblocking(false)?;
+        super::inquiry::note_serving(config, &mut signer, listener.local_addr()?)?;
         tracing::info!(chain = %chain.id(), listen = %listener.local_addr()?, "the signer has started");
         let (failures, failed) = mpsc::channel();
         let server = Arc::new(Server {

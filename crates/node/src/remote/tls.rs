@@ -59,12 +59,16 @@ pub struct Connection(Box<dyn Stream>);
 
 impl Connection {
     pub(super) fn dial(address: &str, own: &LinkKey, signer: Hash) -> Result<Self> {
+        Self::dial_for(PROTOCOL, address, own, signer)
+    }
+
+    pub(super) fn dial_for(protocol: &[u8], address: &str, own: &LinkKey, signer: Hash) -> Result<Self> {
         let mut config = ClientConfig::builder_with_provider(provider().into())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Pinned(vec![signer])))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(Arc::clone(&own.0))));
-        (config.alpn_protocols, config.resumption) = (vec![PROTOCOL.into()], Resumption::disabled());
+        (config.alpn_protocols, config.resumption) = (vec![protocol.into()], Resumption::disabled());
         let mut socket = Err(io::Error::other("the name has no address"));
         for address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
@@ -75,11 +79,20 @@ impl Connection {
 
     /// Returns once the other end has proved that it has one of these keys, and says which.
     pub(super) fn accept(socket: TcpStream, own: &LinkKey, nodes: Vec<Hash>) -> Result<(Self, Hash)> {
+        Self::accept_for(PROTOCOL, socket, own, nodes)
+    }
+
+    pub(super) fn accept_for(
+        protocol: &[u8],
+        socket: TcpStream,
+        own: &LinkKey,
+        nodes: Vec<Hash>,
+    ) -> Result<(Self, Hash)> {
         let mut config = ServerConfig::builder_with_provider(provider().into())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(Arc::new(Pinned(nodes)))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&own.0))));
-        (config.alpn_protocols, config.send_tls13_tickets) = (vec![PROTOCOL.into()], 0);
+        (config.alpn_protocols, config.send_tls13_tickets) = (vec![protocol.into()], 0);
         config.session_storage = Arc::new(NoServerSessionStorage {});
         let (mut tls, mut socket) = (ServerConnection::new(config.into())?, tuned(socket)?);
         while tls.is_handshaking() {

@@ -1,5 +1,7 @@
 //! An operator's access to the signing record. Each command takes its lock, so for all but `vouch` the node must be stopped.
 
+mod words;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,13 +9,12 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
 use serde_json::json;
-use tessel_node::overrides::{Override, UPSTREAM_PATIENCE};
 use tessel_node::{Config, files, founding::read_chain, remote};
 use tessel_protocol::{Chain, Marks};
-use tessel_signer::{Assurance, FileMedium, Interchange, Loss, Signer, SignerError};
-use tessel_store::Store;
+use tessel_signer::{Assurance, Interchange, Loss, Signer, SignerError};
 use tokio::task::spawn_blocking;
 
+use self::words::{Seat, Sources};
 use crate::printout::Printout;
 use crate::saving::{self, save};
 
@@ -21,6 +22,8 @@ const WITHOUT_A_HISTORY: &str = "If that disk has failed, make sure that the old
                                  with no history: it joins a live chain by itself";
 
 /// Serve, inspect, move, create or vouch for a validator's signing record. Stop the node first, except to vouch or admit.
+///
+/// At a remote signer, stop the signer and leave its nodes running: `vouch`, `begin` and `init` ask them for their blocks.
 #[derive(Subcommand)]
 pub enum Command {
     /// Hold this home's key and signing record for nodes on other machines, until SIGINT or SIGTERM.
@@ -69,7 +72,7 @@ pub enum Command {
     ///
     /// It risks nothing if it is true. If a third of the validators vouch for old disks, the chain can fork and lose
     /// final payments. The command refuses if the store is behind what this node has reported, or lacks a vote of its
-    /// own that an upstream has.
+    /// own that an upstream has, and while an upstream does not answer.
     Vouch {
         #[command(flatten)]
         home: Home,
@@ -79,16 +82,20 @@ pub enum Command {
         // fork. Give it only by the runbook in docs/operate/runbook.md. See journal/330.
         #[arg(long)]
         accept_risk: bool,
-        /// Take the risk though this upstream does not answer. Name only one that is gone, or has no later blocks.
-        #[arg(long, value_name = "URL", requires = "accept_risk")]
-        without: Vec<String>,
+        #[command(flatten)]
+        sources: Sources,
     },
     /// Say that this chain has never run, as a founder who ran `tessel init` after its start.
     ///
     /// That is needed only if over a third of the founders were late. The chain then begins once every validator is up.
     ///
     /// Never do this after losing a disk. If every validator does, the chain begins anew and all its payments are lost.
-    Begin(Home),
+    Begin {
+        #[command(flatten)]
+        home: Home,
+        #[command(flatten)]
+        sources: Sources,
+    },
     /// Start a new record, when the old one is lost and the chain cannot go on without this validator.
     ///
     /// A validator with no record rejoins a live chain by itself, safely, and needs none of this. On a
@@ -109,9 +116,8 @@ pub enum Command {
         // a stall, by the runbook in docs/operate/runbook.md. See journal/14 and B62.
         #[arg(long)]
         accept_risk: bool,
-        /// Take the risk though this upstream does not answer. Name only one that is gone, or has no later blocks.
-        #[arg(long, value_name = "URL", requires = "accept_risk")]
-        without: Vec<String>,
+        #[command(flatten)]
+        sources: Sources,
     },
 }
 
@@ -125,7 +131,7 @@ pub struct Home {
 impl Command {
     pub async fn run(self) -> Result<Printout> {
         let (Self::Show(home)
-        | Self::Begin(home)
+        | Self::Begin { home, .. }
         | Self::Serve { home, .. }
         | Self::Admit { home, .. }
         | Self::Export { home, .. }
@@ -152,17 +158,12 @@ impl Command {
         if matches!(self, Self::Show(_)) {
             return config.look_at_signer(&chain, |signer| describe(&config, signer, None));
         }
-        if let Self::Vouch { accept_risk, without, .. } = &self {
-            return vouch(
-                &config,
-                &chain,
-                if *accept_risk { Assurance::Risked } else { Assurance::Sure },
-                without,
-            )
-            .await;
+        if let Self::Vouch { accept_risk, sources, .. } = &self {
+            let word = if *accept_risk { Assurance::Risked } else { Assurance::Sure };
+            return words::vouch(&config, &chain, word, sources).await;
         }
         ensure!(
-            matches!(self, Self::Export { .. } | Self::Begin(_))
+            matches!(self, Self::Export { .. } | Self::Begin { .. })
                 || !config.validator.as_ref().is_some_and(|it| it.never_restored),
             "never_restored would vouch for this record, which may lack votes: take that out of config.toml until the \
              validator is sure again"
@@ -201,9 +202,9 @@ impl Command {
                     "an EIP-3076 history",
                 )?)?)?;
             }
-            Self::Begin(_) => begin(&config, &mut signer).await?,
-            Self::Init { accept_risk, without, .. } => {
-                init(&config, &mut signer, accept_risk, &without).await?
+            Self::Begin { sources, .. } => Seat::of(&config, &keys, &mut signer, &sources)?.begin().await?,
+            Self::Init { accept_risk, sources, .. } => {
+                Seat::of(&config, &keys, &mut signer, &sources)?.init(accept_risk).await?
             }
         }
         Ok(describe(&config, &signer, exported))
@@ -240,91 +241,4 @@ fn describe(config: &Config, signer: &Signer, exported: Option<Marks>) -> Printo
     text.extend(retired.iter().map(|why| format!("\nBut {why}.")));
     let marks = signer.record_marks().or(exported);
     Printout::new(text, json!({ "validator": signer.seat(), "marks": marks, "retired": retired }))
-}
-
-async fn vouch(config: &Config, chain: &Arc<Chain>, word: Assurance, without: &[String]) -> Result<Printout> {
-    ensure!(config.validator.is_some(), "this node is a follower, and has no signing record");
-    config.retirement().check()?;
-    let no_record =
-        "this validator has no signing record to vouch for: start it, and `tessel status` says what it needs";
-    ensure!(config.record_path().try_exists()?, no_record);
-    // A running node needs no password again.
-    let is_running = matches!(FileMedium::open(&config.record_path()), Err(SignerError::Locked(_)));
-    if is_running {
-        warn_of(config.vouching().tell(word, without)?);
-    } else {
-        let mut signer = config.open_signer(chain)?;
-        ensure!(signer.record_marks().is_some(), no_record);
-        ensure!(
-            signer.has_mirror(),
-            "there is no mirror to keep this in: start the node, and vouch while it runs"
-        );
-        let (store, chain) = look_at_store(config, &signer)?;
-        check(config, &store, &chain, &signer, word, (word != Assurance::Sure).then_some(without)).await?;
-        signer.vouch(word)?;
-    }
-    let mut text = match word {
-        Assurance::Sure => "This validator is sure of its disk until the next reboot.".to_owned(),
-        _ => "This validator waits for no witnesses until the next reboot.".to_owned(),
-    };
-    if !is_running {
-        text += " Start it as this user and in this container, or else vouch again while it runs.";
-    }
-    Ok(Printout::new(text, json!({ "assurance": word, "running": is_running })))
-}
-
-async fn begin(config: &Config, signer: &mut Signer) -> Result<()> {
-    ensure!(signer.seat().is_some(), "this key is no founder's");
-    ensure!(signer.record_marks().is_none(), "this validator has a signing record, so just start it");
-    let has_run = "this chain has run, or this key has had a signing record here: start the node, and `tessel status` \
-                   says what it needs";
-    let (store, chain) = look_at_store(config, signer)?;
-    ensure!(chain.epoch().number == 0 && store.certified_marks()? == Marks::default(), has_run);
-    check(config, &store, &chain, signer, Assurance::Risked, None).await?;
-    signer.found_late()?;
-    ensure!(signer.loss() == Some(Loss::FoundedLate), has_run);
-    config.approval().approve_newest_rules(&chain)
-}
-
-async fn init(config: &Config, signer: &mut Signer, accept_risk: bool, without: &[String]) -> Result<()> {
-    // Only the store can tell whether a record counts in the chain's epoch.
-    let (store, chain) = look_at_store(config, signer)?;
-    let is_witnessed = signer.witness().map_or(Ok(false), |it| store.precedes(&chain, it))?;
-    signer.enter(Arc::clone(&chain), is_witnessed)?;
-    ensure!(signer.marks().is_none(), "this validator has a signing record, and needs no new one");
-    ensure!(
-        accept_risk,
-        "a new record cannot rule out a conflict with a lost vote; read `tessel signer init --help`, then import \
-         the old record or give --accept-risk"
-    );
-    check(config, &store, &chain, signer, Assurance::Risked, Some(without)).await?;
-    // A record that denied a vote in the store would be given up again. The node itself keeps above its head (L12).
-    signer.raise(store.certified_marks()?)?;
-    Ok(signer.vouch(Assurance::Risked)?)
-}
-
-/// The stopped node's store, and the chain in its epoch.
-fn look_at_store(config: &Config, signer: &Signer) -> Result<(Store, Arc<Chain>)> {
-    files::create_folder(&config.store_path())?;
-    let store = config.look_at_store(signer.chain())?;
-    let chain = store.follow(signer.chain())?;
-    Ok((store, chain.into()))
-}
-
-async fn check(
-    config: &Config,
-    store: &Store,
-    chain: &Chain,
-    signer: &Signer,
-    word: Assurance,
-    without: Option<&[String]>,
-) -> Result<()> {
-    let seat = chain.members().number_of(&signer.vote_key());
-    Override { config, store, chain, seat, word, without }.check(UPSTREAM_PATIENCE).await.map(warn_of)
-}
-
-fn warn_of(unheard: Vec<String>) {
-    for url in unheard {
-        eprintln!("The upstream {url} does not answer for this chain, so it was not compared.");
-    }
 }
