@@ -15,3 +15,5 @@ The same goes for a whole row whose next cell has four digits or more. A file wi
 **Test.** Two named `b719_…`, which fail without their fixes, and `known_b719_…`, in the command line's `ambiguous`.
 
 **Found by** an independent test of the journal, by a model.
+
+**Since [700](700-a-doubt-stops-a-file.md)** `12,50` before any column but the tag is refused, unless another row or a total vouches for it.

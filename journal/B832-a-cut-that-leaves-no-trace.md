@@ -15,3 +15,5 @@ Found by a model, in mending [B610](B610-files-that-were-misread.md).
 **Test.** `b832_…` in `crates/cli/tests/user/ambiguous.rs` cuts three files at every byte. `known_b832` shows the rest.
 
 **Since [475](475-one-rule-for-ids.md)** a file needs no last line break, so a cut within a row's last cell is paid again as it stands. [561](561-cut-files-and-rounded-ids.md) says which such cuts are refused all the same, and adds `--total`.
+
+**Since [700](700-a-doubt-stops-a-file.md)** every cut that could change a payment is refused again.

@@ -6,11 +6,15 @@ use csv::StringRecord;
 use crate::table::{self, DELIMITERS, may_name_a_wallet, whole_number};
 
 const REMARKS: [&str; 4] = ["note", "comment", "remark", "description"];
+/// What some exchanges call a tag, and books call other numbers.
+const REFERENCES: [&str; 7] =
+    ["reference", "ref", "referenceid", "referencenumber", "paymentreference", "paymentid", "extraid"];
 
 /// A header may put them in any order, among others.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Columns {
     pub id: usize,
+    /// The same as `id`, unless the header has both.
     pub order: Option<usize>,
     pub to: usize,
     pub amount: usize,
@@ -19,11 +23,22 @@ pub struct Columns {
     pub all: usize,
     /// A bit for each column of free text, which people often leave out of a row.
     remarks: u64,
+    /// The same for the other columns whose names say that they may hold tags.
+    other_tags: u64,
 }
 
 impl Columns {
-    pub const USUAL: Self =
-        Self { id: 0, order: None, to: 1, amount: 2, tag: Some(3), from: None, all: 4, remarks: 0 };
+    pub const USUAL: Self = Self {
+        id: 0,
+        order: None,
+        to: 1,
+        amount: 2,
+        tag: Some(3),
+        from: None,
+        all: 4,
+        remarks: 0,
+        other_tags: 0,
+    };
 
     pub fn named_in(header: &StringRecord) -> Result<Option<Self>> {
         let names = Vec::from_iter(header.iter().map(|cell| table::trim(cell).to_lowercase()));
@@ -34,11 +49,8 @@ impl Columns {
             Ok(first)
         };
         let [id, to, amount, tag] = [&["id"][..], &["to", "address"], &["amount"], &["tag"]].map(find);
-        // Beside `id`, a column `order` has always been a remark. To go by it now would pay such a file again.
-        let (id, order) = match id? {
-            None => find(&["order"]).map(|order| (order, order))?,
-            id => (id, names.iter().position(|name| name == "order")),
-        };
+        let order = find(&["order"])?;
+        let id = id?.or(order);
         let (Some(id), Some(to), Some(amount), tag) = (id, to?, amount?, tag?) else { return Ok(None) };
         ensure!(
             !["height", "nonce"].iter().all(|name| names.iter().any(|it| it == name)),
@@ -47,15 +59,36 @@ impl Columns {
         );
         // A deposit that lacks its tag may be lost.
         ensure!(
-            tag.is_some() || !names.iter().any(|name| name.contains("tag") || name.contains("memo")),
-            "a column may hold tags; name it `tag` if it does, and otherwise without `tag` or `memo`"
+            tag.is_some() || !names.iter().any(|name| is_a_tags_name(name)),
+            "a column may hold tags; name it `tag` if it does, and otherwise without `tag`, `memo` or `DT`"
         );
         let all = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         let from = names.iter().position(|name| name == "from");
-        let is_remark = |name: &String| REMARKS.iter().any(|word| name.contains(word));
-        let remarks =
-            names.iter().take(64).rev().fold(0, |bits, name| bits << 1 | u64::from(is_remark(name)));
-        Ok(Some(Self { id, order, to, amount, tag, from, all, remarks }))
+        let bits = |has: &dyn Fn(&str) -> bool| {
+            names.iter().take(64).rev().fold(0, |bits, name| bits << 1 | u64::from(has(name)))
+        };
+        let remarks = bits(&|name| REMARKS.iter().any(|word| name.contains(word)));
+        let other_tags = bits(&|name| match tag {
+            Some(_) => name != "tag" && is_a_tags_name(name),
+            None => REFERENCES.contains(&&*name.replace(|it: char| !it.is_alphabetic(), "")),
+        });
+        Ok(Some(Self { id, order, to, amount, tag, from, all, remarks, other_tags }))
+    }
+
+    /// A column that is not read, and in which this row has a number that may be meant in place of its `tag`.
+    pub fn rival_of_tag(&self, row: &StringRecord, tag: Option<u64>) -> Option<usize> {
+        let is_number = |cell: &str| {
+            cell.contains(|it: char| it.is_numeric())
+                && (!cell.contains(char::is_alphabetic) || table::has_exponent(cell))
+        };
+        // With no column `tag`, one can have come only with the address, and a reference is then something else.
+        let is_rival = |cell: &str| {
+            is_number(cell) && tag.is_none_or(|tag| self.tag.is_some() && whole_number(cell) != Some(tag))
+        };
+        row.iter()
+            .take(64)
+            .enumerate()
+            .position(|(column, cell)| self.other_tags >> column & 1 == 1 && is_rival(table::trim(cell)))
     }
 
     /// Whether its rows go by orders' numbers, and not by names.
@@ -67,7 +100,7 @@ impl Columns {
         column < 64 && self.remarks >> column & 1 == 1
     }
 
-    /// Whether a comment or a title is a list of columns that has the amount or the tag elsewhere.
+    /// Whether a comment or a title is a list of columns that has the amount or the tag elsewhere, or the other series.
     pub fn are_contradicted_by(&self, remark: &str) -> bool {
         let remark = remark.to_lowercase();
         let cells = remark.split(DELIMITERS.map(char::from));
@@ -75,8 +108,10 @@ impl Columns {
         let [amount, tag] = ["amount", "tag"].map(|name| names.iter().position(|it| *it == name));
         let is_tag_renamed =
             self.tag.and_then(|tag| names.get(tag)).is_some_and(|it| !it.is_empty() && !it.contains("tag"));
+        let other_series = if self.is_numbered() { "id" } else { "order" };
         names.len() >= 3
-            && (amount.is_some_and(|amount| amount != self.amount || is_tag_renamed)
+            && (amount.is_some() && names.get(self.id) == Some(&other_series)
+                || amount.is_some_and(|amount| amount != self.amount || is_tag_renamed)
                 || tag.is_some_and(|tag| Some(tag) != self.tag))
     }
 
@@ -89,4 +124,10 @@ impl Columns {
             && whole_number(cell(self.amount)).is_some()
             && (tag.is_empty() || whole_number(tag).is_some())
     }
+}
+
+/// As in `Destination Tag`, `memo_id` or `DT`, and not in `percentage`.
+fn is_a_tags_name(name: &str) -> bool {
+    let is_tag = |word: &str| word.starts_with("tag") || word.trim_end_matches('s').ends_with("tag");
+    name == "dt" || name.contains("memo") || name.split(|it: char| !it.is_alphabetic()).any(is_tag)
 }

@@ -1,53 +1,56 @@
 //! Whether a file whose last line has no break may have been cut short.
 //!
-//! Many programs write no last break, and a cut file is byte for byte a whole one with a shorter last cell. So these signs
-//! are only those that under one whole file in a thousand shows. Journal 561 has the rates, and what is missed.
+//! A cut file is byte for byte a whole one with a shorter last row. So that row is paid only if no longer one could have
+//! ordered another payment.
 
-use itertools::Itertools;
+use super::columns::Columns;
 
 /// A full disk, or a writer that dies, leaves whole blocks of this size.
 const BLOCK_BYTES: usize = 4096;
-/// How many rows must come before the last, to show what is usual for an id, and for an amount or a tag.
-const LEAST_IDS: usize = 4;
-const LEAST_NUMBERS: usize = 8;
 
 /// How a row ends.
 #[derive(Clone, Copy)]
 pub struct Ending {
     pub cells: usize,
-    /// The length of its last cell.
-    pub width: usize,
-    pub last: Last,
+    pub is_quoted: bool,
     pub has_line_break: bool,
 }
 
-/// What a cut within a row's last cell would change.
-#[derive(Clone, Copy)]
-pub enum Last {
-    Id,
-    Number,
-    /// It is a note, a payee with a checksum, or closed by a quote.
-    Nothing,
+/// What a cut may have taken.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loss {
+    /// The end of an id or an order, which leaves the name of another payment.
+    Name,
+    Tag,
+    Amount,
+    Rows,
 }
 
-/// The sign of a cut, in a file of so many `bytes` whose header has `named` columns.
-pub fn doubt(rows: &[Ending], named: usize, bytes: usize) -> Option<&'static str> {
-    let (last, above) = rows.split_last().filter(|(last, _)| !last.has_line_break)?;
-    let widths = || above.iter().filter(|it| it.cells == last.cells).map(|it| it.width);
-    let is_short = match last.last {
-        Last::Id => {
-            widths().count() >= LEAST_IDS && widths().all_equal() && widths().all(|it| it > last.width)
+impl Loss {
+    pub fn sign(self) -> &'static str {
+        match self {
+            Self::Name => "its id or order may be only a part of one",
+            Self::Tag => "it may have lost its tag, or a part of that",
+            Self::Amount => "its amount may be only a part of one",
+            Self::Rows => "it has fewer cells than the line above, or ends just where a disk's block does",
         }
-        Last::Number => {
-            widths().count() >= LEAST_NUMBERS && last.width > 0 && widths().all(|it| it >= last.width + 2)
-        }
-        Last::Nothing => false,
-    };
-    if last.cells < above.last().map_or(named, |it| it.cells) {
-        Some("fewer cells than the line above")
-    } else if is_short {
-        Some("a last cell that is shorter than all those above it")
-    } else {
-        bytes.is_multiple_of(BLOCK_BYTES).then_some("the file ends just where a disk's block does")
     }
+}
+
+/// For a file of so many `bytes`. One that `adds_up` to its user's total has all its rows and amounts.
+pub fn doubt(rows: &[Ending], header: Option<Columns>, bytes: usize, adds_up: bool) -> Option<Loss> {
+    let (last, above) = rows.split_last().filter(|(last, _)| !last.has_line_break)?;
+    let Columns { id, amount, tag, all, .. } = header.unwrap_or(Columns::USUAL);
+    let is_open = |column: usize| column + usize::from(!last.is_quoted) >= last.cells;
+    // With no header, only the rows show that a file has tags.
+    let tag = tag.filter(|&tag| header.is_some() || !adds_up || rows.iter().any(|it| it.cells > tag));
+    let is_short = last.cells < above.last().map_or(all, |it| it.cells);
+    [
+        (Loss::Name, is_open(id)),
+        (Loss::Amount, is_open(amount) && !adds_up),
+        (Loss::Tag, tag.is_some_and(is_open)),
+        (Loss::Rows, (is_short || bytes.is_multiple_of(BLOCK_BYTES)) && !adds_up),
+    ]
+    .into_iter()
+    .find_map(|(loss, is_possible)| is_possible.then_some(loss))
 }

@@ -41,7 +41,7 @@ use sending::{Rest, Sender};
 ///
 /// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left.
 ///
-/// With a column `id`, or with no header, a row is id,to,amount or id,to,amount,tag, and an id is any name. It is paid
+/// With a column `id` in place of `order`, or with no header, a row is id,to,amount or id,to,amount,tag, and an id is any name. It is paid
 /// once, whichever file or `tessel send --id` names it. That rests on the journal of `tessel send`. Nothing is paid if
 /// the funds are short, or if a row is equal to a payment of the wallet that the journal lacks.
 #[derive(clap::Args)]
@@ -59,6 +59,7 @@ pub struct Arguments {
     #[arg(long)]
     max_fee: Option<u64>,
     /// What your books say that the rows add up to. A file with another sum is refused, since it may have been cut short.
+    /// One with this sum needs no line break after its last amount.
     // It gains the refusal of any file that has lost a row or an amount's digit. Off, since only the file's maker knows the
     // sum. Give it in every script. See journal/561.
     #[arg(long, value_name = "UNITS")]
@@ -90,12 +91,17 @@ impl Arguments {
         let places = Places { chain: chain.id(), wallet: payer.account };
         let entries = match read().context(UNSENT)? {
             File::Named(entries) => entries,
-            File::Numbered(rows) => {
+            File::Numbered(rows, rounded) => {
                 let (all, at) = (Vec::from_iter(rows.iter().map(|it| it.1)), |row: usize| {
                     orders::at(&self.file, rows[row].0)
                 });
                 crossings::check_orders(&all, places, from.file(), self.books.journal.as_deref(), at)
                     .context(UNSENT)?;
+                if let Some(row) = rounded {
+                    crossings::check_round_order(all[row], &nodes, payer.account, patience)
+                        .await
+                        .with_context(|| format!("{UNSENT}: {}", at(row)))?;
+                }
                 let payer = Fees { fee: None, max_fee: self.max_fee }.apply(payer.payer(&nodes));
                 return Ok(self.pay_numbered(rows, payer, &nodes, format).await?.on(chain));
             }

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use itertools::Itertools;
 use rayon::prelude::*;
-use tessel_client::Nodes;
+use tessel_client::{Nodes, PayError};
 use tessel_node::files;
 use tessel_protocol::{Address, Chain, Hash};
 
 use super::columns::Columns;
-use super::ending::{self, Ending, Last};
+use super::ending::{self, Ending, Loss};
 use super::numbered;
 use crate::crossings;
 use crate::journal::{self, Journal, Terms, Wanted};
@@ -35,6 +35,10 @@ const CUT_SHORT: &str =
     "so the file may have been cut short; get all of it, or if this is all, add a line break after it";
 const ROUNDED: &str = "every long number ends in zeros, as if a spreadsheet had rounded it; format that column as text \
     and fill it again from its source, or if they are exact, put + before one";
+const TWO_SERIES: &str = "it has both an `id` and an `order`, and only one can say whether it is paid; rename the column \
+    that is not to count. Release 0.4.0 and earlier ones went by `id`, so finish by that any file that they began";
+const OTHER_TAG: &str =
+    "if that is the payee's tag, it belongs in a column `tag`, and if not, rename its column to `note`";
 
 /// `Id` is `()` until the journal has been asked.
 pub struct Order<Id = Hash> {
@@ -48,14 +52,15 @@ pub struct Entries {
     orders: Vec<Order<()>>,
     /// The rows that are paid only if the journal has their ids already, and why.
     doubts: Vec<(usize, String)>,
-    /// For each row, the order that it would be without its id.
+    /// For each row, the order that its id spells.
     numbers: Vec<Option<u64>>,
     has_header: bool,
 }
 
 pub enum File {
     Named(Entries),
-    Numbered(numbered::Rows),
+    /// With the row whose number a spreadsheet may have rounded, if only the chain can tell.
+    Numbered(numbered::Rows, Option<usize>),
 }
 
 /// A row, before its payee's address is worked out.
@@ -63,8 +68,10 @@ struct Row {
     line: usize,
     /// An id as it is written, or an order's number in its shortest form.
     name: String,
-    /// What is in its column `order`, or else its id, if that is a number.
+    /// The order that this cell names, or would under the header `order`.
     number: Option<u64>,
+    /// A column that may hold the tag that was meant.
+    other_tag: Option<usize>,
     may_be_rounded: bool,
     /// The wallet in a column `from`, if that names one.
     from: Option<Named>,
@@ -105,8 +112,10 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
         bail!("the rows of {} add up to {sum}, and --total is {total}; get all of the file", path.display());
     }
     let (mut lines, is_numbered) = (HashMap::new(), columns.is_some_and(|it| it.is_numbered()));
+    let has_whole_row = rows.iter().any(|it| it.split.is_none());
     for row @ Row { name, line, .. } in &rows {
-        check_commas(row, narrowest, columns).with_context(|| at(path, *line))?;
+        let is_vouched_for = has_whole_row || total.is_some() && row.split == columns.map(|it| it.amount);
+        check_commas(row, narrowest, columns, is_vouched_for).with_context(|| at(path, *line))?;
         if let Some(first) = lines.insert(journal::plain(name), line) {
             bail!(
                 "{}: line {first} has this {} too; give each payment its own",
@@ -117,19 +126,22 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
     }
     drop(lines);
     let mut doubts = Vec::from_iter(comments(&rows, columns.is_some()).map(|row| (row, MARKED.into())));
-    let cut = ending::doubt(
-        &rows.iter().map(|it| it.ending).collect_vec(),
-        columns.map_or(0, |it| it.all),
-        text.len(),
-    );
-    doubts.extend(cut.map(|sign| (rows.len() - 1, format!("it has no end, and {sign}, {CUT_SHORT}"))));
+    doubts.extend(rows.iter().enumerate().filter_map(|(row, it)| {
+        Some((row, format!("cell {} has a number that would not be sent; {OTHER_TAG}", it.other_tag? + 1)))
+    }));
+    let endings = rows.iter().map(|it| it.ending).collect_vec();
+    if let Some(loss) = ending::doubt(&endings, columns, text.len(), total.is_some()) {
+        let (row, doubt) = (rows.len() - 1, format!("it has no end, and {}, {CUT_SHORT}", loss.sign()));
+        // What is left of an id may be another, which the journal has.
+        ensure!(loss != Loss::Name, "{}: {doubt}", at(path, rows[row].line));
+        doubts.push((row, doubt));
+    }
     let numbers = rows.iter().map(|it| it.number).collect_vec();
     // A spreadsheet turns each digit after the 15th into a zero. One is that by chance a tenth of the time, and two seldom.
     let mut long = rows.iter().positions(|it| is_numbered && it.name.len() > table::SPREADSHEET_DIGITS);
     let zeros: usize = long.clone().map(|row| rows[row].name.len() - table::SPREADSHEET_DIGITS).sum();
-    if zeros > 1 && long.clone().all(|row| rows[row].may_be_rounded) {
-        doubts.extend(long.next().map(|row| (row, ROUNDED.into())));
-    }
+    let rounded = long.clone().all(|row| rows[row].may_be_rounded).then(|| long.next()).flatten();
+    doubts.extend(rounded.filter(|_| zeros > 1).map(|row| (row, ROUNDED.into())));
     let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
         ensure!(
             from.and_then(|it| it.address().ok()).is_none_or(|it| it == payer),
@@ -153,7 +165,10 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
         bail!("{}: {doubt}", at(path, orders[*row].line));
     }
     let numbered = |(it, number): (Order<()>, _)| (it.line, it.terms.as_order(number));
-    Ok(File::Numbered(orders.into_iter().zip_eq(numbers.into_iter().flatten()).map(numbered).collect()))
+    Ok(File::Numbered(
+        orders.into_iter().zip_eq(numbers.into_iter().flatten()).map(numbered).collect(),
+        rounded,
+    ))
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
@@ -178,7 +193,14 @@ pub async fn identify(
     let may_be_numbered = !has_header && numbers.iter().all(Option::is_some);
     let has_orders = async {
         let proof = nodes.ask(Instant::now() + patience, |node| node.account_proof(account)).await?;
-        anyhow::Ok(proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0))
+        if proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0) {
+            return Ok(true);
+        }
+        // A chain that was founded after a fork has no settings to show it.
+        match nodes.check_no_old_orders(account, Instant::now() + patience).await {
+            Err(PayError::Undecided(error)) => Err(error),
+            checked => Ok(checked.is_err()),
+        }
     };
     // A file of orders that is split among workers loses its header, and the chain knows no ids.
     ensure!(
@@ -215,7 +237,8 @@ fn comments(rows: &[Row], has_header: bool) -> impl Iterator<Item = usize> {
 }
 
 /// `2,500` is two cells only if a header names both, the second holds no remarks, and the row is as long as it should be.
-fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<()> {
+/// Unless the second is the tag, something must also vouch for it: a row that plainly has that column, or a total.
+fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>, is_vouched_for: bool) -> Result<()> {
     let Some(split) = row.split else { return Ok(()) };
     ensure!(
         row.ending.cells == narrowest.ending.cells,
@@ -229,13 +252,20 @@ fn check_commas(row: &Row, narrowest: &Row, columns: Option<Columns>) -> Result<
         )
     };
     ensure!(
-        row.ending.cells >= columns.all && !columns.is_remark(split + 1),
+        row.ending.cells >= columns.all
+            && !columns.is_remark(split + 1)
+            && (is_vouched_for || columns.tag == Some(split + 1)),
         "cells {} and {} may be one number with a comma; if so, {PLAIN_DIGITS}, and if not, put the second in quotes, \
          or move its column",
         split + 1,
         split + 2
     );
     Ok(())
+}
+
+/// Even one that saving has spoilt.
+fn may_be_an_order(cell: &str) -> bool {
+    read_number(cell).is_ok() || has_exponent(cell) || table::is_digits(&cell.replace([',', '.', ' '], ""))
 }
 
 fn read_tag(cell: &str) -> Result<Option<u64>> {
@@ -269,6 +299,10 @@ impl Table for Rows {
                 let has_cells =
                     row.len() >= Self::LEAST_CELLS && row.iter().filter(|it| !it.is_empty()).count() > 1;
                 self.strange = has_cells.then_some(line).or(self.strange);
+                ensure!(
+                    named.zip(self.columns).is_none_or(|(this, above)| this == above),
+                    "a header above it names other columns; delete the one that is wrong"
+                );
                 self.columns = named.or(self.columns);
                 self.header_cells = named.map_or(self.header_cells, |_| row.len());
             }
@@ -300,6 +334,10 @@ impl Table for Rows {
         let first = (0..row.len()).find(|&column| !cell(column).is_empty()).unwrap_or(0);
         ensure!(first == columns.id || !is_marked(cell(first)), MARKED);
         let (name, to, tag) = (cell(columns.id), cell(columns.to), columns.tag.map_or("", cell));
+        ensure!(
+            columns.is_numbered() || columns.order.is_none_or(|it| !may_be_an_order(cell(it))),
+            TWO_SERIES
+        );
         ensure!(!to.is_empty(), "it has no payee; each row must be {FORM}, and none a total");
         // A stray comma moves the later cells along. If the last may be empty, only their number shows that.
         let may_be_shifted = row.len() > self.header_cells.max(columns.all)
@@ -316,8 +354,7 @@ impl Table for Rows {
         let may_be_rounded = table::may_be_rounded(name);
         let name: String =
             if columns.is_numbered() { read_number(name)?.to_string() } else { check_name(name)?.into() };
-        let number =
-            columns.order.and_then(|it| read_number(cell(it)).ok()).or_else(|| read_number(&name).ok());
+        let (number, other_tag) = (read_number(&journal::plain(&name)).ok(), columns.rival_of_tag(row, tag));
         ensure!(self.rows.len() < MOST_ORDERS, "a file may order {MOST_ORDERS} payments at most; split it");
         let mut numbers = [Some(columns.amount), columns.tag].into_iter().flatten().sorted().rev();
         let may_split = |column| match source.comma_after(row, column) {
@@ -327,19 +364,15 @@ impl Table for Rows {
         };
         let split = numbers.find(|&column| may_split(column) && columns.fit_if_joined(row, column));
         let from = columns.from.and_then(|column| Named::parse(cell(column)).ok());
-        let last = match row.len() - 1 {
-            _ if source.text.ends_with('"') => Last::Nothing,
-            column if column == columns.id => Last::Id,
-            column if column == columns.amount || Some(column) == columns.tag => Last::Number,
-            _ => Last::Nothing,
-        };
-        let (width, has_line_break) = (cell(row.len() - 1).chars().count(), source.text.ends_with('\n'));
-        let ending = Ending { cells: row.len(), width, last, has_line_break };
+        // The quotes of `="17"` are within the cell, where the first looks like the last.
+        let is_quoted = source.text.ends_with('"') && !["=", "=\""].contains(&cell(row.len() - 1));
+        let ending = Ending { cells: row.len(), is_quoted, has_line_break: source.text.ends_with('\n') };
         let mark = is_marked(cell(first)).then(|| journal::plain(cell(first)));
         self.rows.push(Row {
             line,
             name,
             number,
+            other_tag,
             may_be_rounded,
             from,
             to,

@@ -162,8 +162,10 @@ impl Arguments {
             let mut journal = Journal::open(places, from.file(), self.books.journal.as_deref(), is_optional)?;
             intent.abandoned.retain(|it| it.signed.transfer.chain == chain.id());
             if let Some(name) = &self.id
-                && let Ok(number) = orders::read_number(name)
-                && journal.terms_by_name([name.clone()].into_iter())?(name).is_none()
+                && let Ok(number) = orders::read_number(&journal::plain(name))
+                && journal
+                    .first_equal(&[name], |it| (terms, [(*it).clone(), journal::plain(it)].into_iter()))?
+                    .is_none()
             {
                 let patience = Duration::from_secs(self.delivery.timeout.into());
                 crossings::check_new_ids(&[terms.as_order(number)], &nodes, wallet, patience, |_| {

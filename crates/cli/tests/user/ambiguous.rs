@@ -59,6 +59,9 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
     scene.refuses(&[
         ("id,to,amount\n\"a\",\"dev:1\",\"31", "line 2: a quote opens here and never closes"),
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it has no end"),
+        ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it has no end"),
+        ("a,dev:1,25\nb,dev:1,31", "line 2: it has no end"),
+        ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it has no end"),
         ("id,to,amount,tag\nb,dev:1,31", "line 2: it has no end"),
         ("a,dev:1,25,7\nb,dev:1,31", "line 2: it has no end"),
         ("id,to,amount,note\na,dev:1,2,500\nb,dev:1,3,gift\n", "line 2: cells 3 and 4 may be one number"),
@@ -79,53 +82,69 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
 }
 
 #[test]
-fn b832_a_file_that_is_cut_before_a_rows_last_cell_orders_no_payment_that_the_whole_one_does_not() {
+fn b832_a_file_that_is_cut_anywhere_orders_no_payment_that_the_whole_one_does_not() {
     let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
-    let orders = |text: &str| {
-        let checked = shell.output(format!("{} --check --json", scene.pay_file(text)).split(' '), []);
+    shell.ok(&format!("account set --from dev:0 --orders --node {}", scene.node));
+    let orders = |text: &str, options: &str| {
+        let checked =
+            shell.output(format!("{} --check --json{options}", scene.pay_file(text)).split(' '), []);
         serde_json::from_slice::<Value>(&checked.stdout).unwrap()["orders"].as_array().cloned()
     };
     for text in [
         "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,4017\n",
-        "\"a\",\"dev:1\",\"25\",\"7\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
+        "\"a\",\"dev:1\",\"25\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
         "to;amount;id;tag;note\ndev:1;31;ab;4017;gift\n",
     ] {
-        let whole = orders(text).unwrap();
-        let cells = |text: &str| text.rsplit('\n').next().unwrap().split([',', ';']).count();
-        (text.find('\n').unwrap()..text.len())
-            .filter(|&end| cells(&text[..end]) < cells(text.trim_end()))
-            .for_each(|end| assert!(whole.starts_with(&orders(&text[..end]).unwrap_or_default()), "{end}"));
+        let whole = orders(text, "").unwrap();
+        (0..text.len()).for_each(|end| {
+            assert!(whole.starts_with(&orders(&text[..end], "").unwrap_or_default()), "{end}")
+        });
+    }
+    // A total sees none of these cuts.
+    for text in [
+        "id,to,amount,tag\na,dev:1,25\nb,dev:1,31,4017\n",
+        "a,dev:1,25,7\nb,dev:1,31,4017\n",
+        "to,amount,order\ndev:1,25,7\ndev:1,31,4017\n",
+        "to,amount,id\ndev:1,25,a\ndev:1,31,=\"17\"\n",
+    ] {
+        let whole = orders(text, " --total 56").unwrap();
+        for end in text.find("31").unwrap()..text.len() {
+            assert!(orders(&text[..end], " --total 56").is_none_or(|it| it == whole), "{}", &text[..end]);
+        }
     }
 }
 
 #[test]
-fn b832_a_cut_within_the_last_cell_is_refused_where_the_rows_above_or_the_files_size_show_it() {
-    let scene = &Scene::with_wallets(2);
+fn b832_a_last_row_with_no_break_is_paid_only_if_no_longer_one_could_order_another_payment() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
     let file = |header: &str, row: fn(u32) -> String| format!("{header}\n{}", (1..=9).map(row).join("\n"));
     let files = [
-        (file("id,to,amount", |it| format!("a{it},dev:1,{}", 2500 * it)), 3),
-        (file("id;to;amount;tag", |it| format!("a{it};dev:1;5;40417{it}")), 2),
-        (file("to,amount,id", |it| format!("dev:1,5,INV-101{it}")), 1),
-        (file("to,amount,order", |it| format!("dev:1,5,2701001{it}")), 1),
+        file("id,to,amount", |it| format!("a{it},dev:1,{}", 2500 * it)),
+        file("id;to;amount;tag", |it| format!("a{it};dev:1;5;40417{it}")),
+        file("to,amount,id", |it| format!("dev:1,5,INV-101{it}")),
+        file("to,amount,order", |it| format!("dev:1,5,2701001{it}")),
     ];
-    scene.shell.ok(&format!("account set --from dev:0 --orders --node {}", scene.node));
-    for (whole, lost) in &files {
-        let cut = &whole[..whole.len() - lost];
-        scene.refuses(&[(cut, "line 10: it has no end, and a last cell that is shorter")]);
-        [whole, &format!("{cut}\n")].iter().for_each(|text| _ = scene.reads(text));
+    shell.ok(&format!("account set --from dev:0 --orders --node {}", scene.node));
+    for text in files.iter().flat_map(|whole| (0..4).map(|lost| &whole[..whole.len() - lost])) {
+        scene.refuses(&[(text, "line 10: it has no end")]);
+        scene.reads(&format!("{text}\n"));
     }
-    let padded = |bytes: usize| format!("a,dev:1,25,\n{}b,dev:1,31,", "\n".repeat(bytes - 23));
+    let padded = |bytes: usize| format!("id,to,amount,note\n{}b,dev:1,31,x", "\n".repeat(bytes - 30));
     scene.refuses(&[(&padded(8192), "ends just where a disk's block does")]);
-    let rows = files[0].0.rsplit_once(',').unwrap().0;
     for text in [
-        padded(8191),
-        padded(8191) + "\n",
-        format!("{rows},\"31\""),
-        format!("{rows},31,").replace("amount", "amount,tag"),
+        &padded(8191),
+        &(padded(8191) + "\n"),
+        "id,to,amount\nb,dev:1,\"31\"",
+        "id,to,amount,tag\nb,dev:1,31,\"\"",
+        "order,amount,tag,to\n7,31,,dev:1",
     ] {
-        assert_eq!(scene.reads(&text), "31");
+        assert_eq!(scene.reads(text), "31");
     }
-    assert_eq!(scene.reads(&format!("{rows},900")), "900");
+    shell.ok(&(scene.pay_file("order,to,tag,amount\n7,dev:1,4,31") + " --total 31"));
+
+    // What is left of INV-10 is an id that is paid.
+    shell.ok(&scene.pay_file("to,amount,id\ndev:1,5,INV-1\n"));
+    scene.refuses(&[("to,amount,id\ndev:1,5,INV-1", "it has no end")]);
 }
 
 #[test]
@@ -138,13 +157,11 @@ fn b832_with_a_total_no_cut_changes_an_amount_or_leaves_a_row_out() {
     assert_eq!(scene.paid(), [(25, 1), (3100, 1)].into());
 }
 
-/// The amount was 3100.
+/// The tag 4017 followed.
 #[test]
-fn known_b832_a_file_that_is_cut_within_its_last_cell_is_taken_and_the_whole_one_then_pays_no_more() {
+fn known_b832_a_total_does_not_see_that_a_file_with_no_header_has_lost_its_only_tag() {
     let scene = &Scene::with_wallets(2);
-    scene.shell.ok(&scene.pay_file("a,dev:1,25\nb,dev:1,31"));
-    scene.refuses(&[("a,dev:1,25\nb,dev:1,3100\n", "line 2: this id is for another payment")]);
-    assert_eq!(scene.paid(), [(25, 1), (31, 1)].into());
+    scene.shell.ok(&(scene.pay_file("a,dev:1,25\nb,dev:1,31") + " --total 56"));
 }
 
 /// More rows followed.
@@ -509,6 +526,16 @@ fn b719_a_decimal_comma_does_not_pass_for_the_end_of_the_amount() {
 }
 
 #[test]
+fn b719_nor_does_it_before_a_column_that_no_row_plainly_fills() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    let (decimals, tags) =
+        ("id,to,amount,dept\na,dev:1,12,50\nb,dev:1,2,500\n", "id,to,amount,tag,dept\na,dev:1,1400,40,417\n");
+    scene.refuses(&[(decimals, "line 2: cells 3 and 4 may be one number")]);
+    shell.fails(&(scene.pay_file(tags) + " --total 1400"), "cells 4 and 5 may be one number");
+    shell.ok(&(scene.pay_file(decimals) + " --total 14"));
+}
+
+#[test]
 fn known_b719_a_decimal_comma_before_a_missing_tag_is_read_as_an_amount_and_a_tag() {
     assert_eq!(
         Scene::with_wallets(2).reads("id,to,amount,tag\na,dev:1,12,50\n"),
@@ -525,9 +552,9 @@ fn b1430_ordinary_files_are_paid() {
         "id,to,amount\n#INV-1,dev:1,5\n",
         "to,amount,id\ndev:1,5,#3\ndev:1,5,4\n",
         "id,to,amount,dept\nd1,dev:1,5,42\nd2,dev:1,5,100\nd3,dev:1,5,HR\n",
-        "id,to,amount\ne1,dev:1,5\ne2,dev:1,5",
-        "id,to,amount,tag\nf1,dev:1,5,7\nf2,dev:1,5,",
-        "g1,dev:1,5",
+        "id,to,amount,note\ne1,dev:1,5,May\ne2,dev:1,5,June",
+        "id,amount,tag,to\nf1,5,7,dev:1\nf2,5,,dev:1",
+        "id,to,amount\ng1,dev:1,\"5\"",
         "why so late?,dev:1,5\n",
     ];
     files.iter().chain(&files).for_each(|text| _ = scene.shell.ok(&scene.pay_file(text)));
@@ -546,25 +573,48 @@ fn b1430_ordinary_files_are_paid() {
 
 /// The SDK's queue is given the same series.
 #[test]
-fn b1430_ids_that_count_up_are_paid_one_by_one_or_in_a_file_though_all_their_terms_are_equal() {
+fn b1430_ids_that_count_up_are_paid_one_by_one_and_in_a_file_though_all_their_terms_are_equal() {
     let (scene, ids) = (&Scene::with_wallets(2), include_str!("../../../../sdk/test/rewritten-ids.json"));
     let series: Vec<Vec<String>> =
         serde_json::from_value(serde_json::from_str::<Value>(ids).unwrap()["series"].take()).unwrap();
-    let count = series.concat().len();
-    for id in series.concat() {
-        scene.shell.ok(&scene.line(&format!("send --to dev:1 --amount 5 --id {id}")));
+    let amounts = 10..10 + series.concat().len() as u64;
+    for (id, amount) in series.concat().iter().zip(amounts.clone()) {
+        scene.shell.ok(&scene.line(&format!("send --to dev:1 --amount {amount} --id {id}")));
     }
-    scene.shell.ok(&scene
-        .pay_file(&String::from_iter((0..300_u64).map(|it| format!("{},dev:1,6\n", 10_u64.pow(17) + it)))));
-    assert_eq!(scene.paid(), [(5, count), (6, 300)].into());
+    for rows in [0..9, 9..300_u64] {
+        scene
+            .shell
+            .ok(&scene
+                .pay_file(&String::from_iter(rows.map(|it| format!("{},dev:1,6\n", 10_u64.pow(17) + it)))));
+    }
+    assert_eq!(scene.paid(), amounts.map(|it| (it, 1)).chain([(6, 300)]).collect());
 }
 
 #[test]
-fn b1430_an_id_that_lost_its_last_letter_is_refused_only_for_an_equal_payment() {
-    let scene = &Scene::with_wallets(2);
-    scene.shell.ok(&scene.pay_file("café,dev:1,5\n17Б,dev:1,5\n007,dev:1,5\n"));
-    scene.refuses(&[("caf?,dev:1,5\n", "this id may be"), ("17?,dev:1,5\n", "this id may be")]);
-    scene.shell.ok(&scene.pay_file("caf?,dev:1,6\n7,dev:1,6\n"));
+fn b2100_a_changed_copy_of_an_id_is_refused_for_the_same_payee_whatever_the_amount() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(3);
+    let pairs = [
+        ("café", "caf?"),
+        ("17Б", "17?"),
+        ("007", "7"),
+        ("inv-a", "INV-A"),
+        ("2029-01", "Jan-29"),
+        ("2027-01-17", "1/17/2027"),
+        ("Löhne", "LÃ¶hne"),
+        ("1234", "1.234"),
+        ("123456789012345678", "123456789012346000"),
+    ];
+    shell.ok(&scene.pay_file(&pairs.map(|(id, _)| format!("{id},dev:1,5\n")).concat()));
+    for (_, id) in pairs {
+        scene.refuses(&[(&format!("{id},dev:1,6\n"), "this id may be")]);
+        shell.fails(
+            &scene.line(&format!("send --to dev:1 --amount 5 --tag 1 --id {id}")),
+            "for the same payee",
+        );
+    }
+    scene.refuses(&[("008,dev:1,5\n8,dev:1,6\n", "line 2: this id may be")]);
+    shell.ok(&scene.pay_file(&pairs.map(|(_, id)| format!("{id},dev:2,6\n")).concat()));
+    assert_eq!(scene.paid(), [(5, pairs.len()), (6, pairs.len())].into());
 }
 
 #[test]
@@ -575,16 +625,59 @@ fn b1431_an_id_whose_last_digit_was_cut_off_is_not_taken_for_the_first_of_its_ow
             .pay_file(&String::from_iter((1..=3).map(|it| format!("202701100000000{it},dev:1,{it}\n")))));
     scene.refuses(&[("2027011000000000,dev:1,3\n", "may be \"2027011000000003\"")]);
     shell.fails(&scene.line("send --to dev:1 --amount 3 --id 2027011000000000"), "this id may be");
-    shell.ok(&scene.pay_file("2027011000000000,dev:1,4\n"));
+    shell.ok(&scene.pay_file("2027011000000000,dev:0,4\n"));
     assert_eq!(scene.paid(), [(1, 1), (2, 1), (3, 1), (4, 1)].into());
 }
 
-/// The last id was 2027011000000009 before it was rounded.
 #[test]
-fn known_b1431_a_rounded_id_that_is_the_next_of_a_count_is_paid_again() {
-    let scene = &Scene::with_wallets(2);
-    for id in [2027011000000008_u64, 2027011000000009, 2027011000000010] {
-        scene.shell.ok(&scene.pay_file(&format!("{id},dev:1,5\n")));
+fn b1431_a_round_id_or_order_that_is_the_next_of_a_count_is_not_paid_if_it_may_be_an_earlier_one() {
+    let scene @ Scene { shell, .. } = &Scene::with_wallets(2);
+    shell.ok(&format!("account set --from dev:0 --orders --node {}", scene.node));
+    for (series, amount, words) in
+        [("id", 5, "this id may be"), ("order", 6, "this may be order 2027011000000008")]
+    {
+        let row = |end: &str| format!("{series},to,amount\n20270110000000{end},dev:1,{amount}\n");
+        ["08", "09"].iter().for_each(|end| _ = shell.ok(&scene.pay_file(&row(end))));
+        scene.refuses(&[(&row("10"), words)]);
+        shell.ok(&scene.pay_file(&row("50")));
     }
-    assert_eq!(scene.paid(), [(5, 3)].into());
+    shell.ok(&scene.pay_file("order,to,amount\n+2027011000000010,dev:1,6\n"));
+    assert_eq!(scene.paid(), [(0, 1), (5, 3), (6, 4)].into());
+}
+
+#[test]
+fn b2001_no_header_chooses_in_silence_between_ids_and_orders() {
+    let scene = &Scene::with_wallets(2);
+    scene.shell.ok(&scene.pay_file("id,to,amount\n1001,dev:1,5\n"));
+    scene.refuses(&[
+        ("ID,order,to,amount\n1001,27020000,dev:1,5\n", "line 2: it has both an `id` and an `order`"),
+        ("order,id,to,amount\n,a,dev:1,5\n007,b,dev:1,5\n", "line 3: it has both"),
+        ("order,to,amount\nid,to,amount\n7,dev:1,5\n", "line 2: a header above it names other columns"),
+        ("# order,to,amount\n7,dev:1,5\n", "line 1 names other columns"),
+        ("order,to,amount\n7,dev:1,5\n# id,to,amount\n8,dev:1,5\n", "line 3 names other columns"),
+    ]);
+    assert_eq!(scene.reads("id,order,to,amount\na,two chairs,dev:1,6\n"), "6");
+    assert_eq!(scene.paid(), [(5, 1)].into());
+}
+
+#[test]
+fn b2101_a_tag_under_another_name_is_not_dropped() {
+    let scene = &Scene::with_wallets(2);
+    let unsent = "has a number that would not be sent";
+    scene.refuses(&[
+        ("id,to,amount,DT\na,dev:1,5,40417\n", "may hold tags"),
+        ("id,to,amount,DestinationTag\na,dev:1,5,40417\n", "may hold tags"),
+        ("id,to,amount,Payment ID\na,dev:1,5,40417\n", unsent),
+        ("order,to,amount,reference\n1,dev:1,5,rent\n2,dev:1,5,40417\n", unsent),
+        ("id,to,amount,tag,memo\na,dev:1,5,,40417\n", unsent),
+        ("id,to,amount,tag,dest_tag\na,dev:1,5,7,40417\n", unsent),
+    ]);
+    for text in [
+        "id,to,percentage,amount\na,dev:1,80,5\n",
+        "id,to,amount,reference\na,dev:1,5,INV-17\n",
+        "id,to,amount,tag,reference\na,dev:1,5,,40417\n",
+        "id,to,amount,tag,memo\na,dev:1,5,,rent for May 2027\nb,dev:1,5,40417,40417\n",
+    ] {
+        assert_eq!(scene.reads(text), "5");
+    }
 }

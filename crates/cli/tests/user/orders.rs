@@ -101,10 +101,8 @@ fn b1770_a_number_is_not_paid_both_as_an_order_and_as_an_id() {
         scene.line("pay rows.csv")
     };
     shell.ok(&pay("order,to,amount\n17,dev:1,5\n"));
-    for text in ["id,to,amount\nw-7,dev:1,6\n17,dev:1,5\n", "id,order,to,amount\na,,dev:1,6\nb,017,dev:1,5\n"]
-    {
-        shell.fails(&pay(text), "line 3: this may be order 17");
-    }
+    shell.fails(&pay("id,to,amount\nw-7,dev:1,6\n17,dev:1,5\n"), "line 3: this may be order 17");
+    shell.fails(&pay("id,order,to,amount\na,,dev:1,6\nb,017,dev:1,5\n"), "line 3: it has both");
     shell.fails(&scene.line("send --to dev:1 --amount 5 --id 17"), "may be order 17");
 
     shell.ok(&pay("id,to,amount\n#17,dev:1,7\n#18,dev:1,8\n"));
@@ -114,6 +112,24 @@ fn b1770_a_number_is_not_paid_both_as_an_order_and_as_an_id() {
     shell.fails(&scene.line("send --to dev:1 --amount 9 --order 19"), "with the id 19");
     shell.ok(&scene.line("send --to dev:1 --amount 10 --order 19"));
     assert_eq!(scene.paid(), [(0, 1), (5, 1), (7, 1), (8, 1), (9, 1), (10, 1)].into());
+}
+
+#[test]
+fn b2002_an_id_is_not_paid_again_as_an_order_however_its_number_was_spelt() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    for id in ["000017", "#0018", "=\"19\"", "'020", "+21", "２２"] {
+        shell.write("ids.csv", format!("id,to,amount\n{id},dev:1,5\n"));
+        shell.ok(&scene.line("pay ids.csv"));
+    }
+    shell.ok(&scene.line("send --to dev:1 --amount 5 --id 23.0"));
+    for number in 17..=23 {
+        shell.write("orders.csv", format!("order,to,amount\n1,dev:1,5\n{number},dev:1,5\n"));
+        shell.fails(&scene.line("pay orders.csv"), "line 3: the journal has an equal payment");
+        shell.fails(&scene.line(&format!("send --to dev:1 --amount 5 --order {number}")), "an equal payment");
+    }
+    shell.ok(&scene.line("send --to dev:1 --amount 5 --order 24"));
+    shell.fails(&scene.line("send --to dev:1 --amount 5 --id ２４"), "may be order 24");
+    assert_eq!(scene.orders(), [(24, 5)]);
 }
 
 #[test]
@@ -146,6 +162,11 @@ fn b1563_after_a_fork_an_account_that_paid_orders_takes_none_until_its_owner_has
     for options in ["--from dev:0", "--from dev:0 --out unsigned.json"] {
         shell.fails(&set(options), "--old-orders-closed");
     }
+    shell.write("rows.csv", "1,dev:2,5\n");
+    shell.fails(
+        &format!("pay rows.csv --from dev:0 --node {url} --genesis anew/genesis.json"),
+        "may be orders or ids",
+    );
     let liar = Gateway::to(&url);
     liar.state().denies_accounts = true;
     let chain = read_chain(&shell.path("anew/genesis.json")).unwrap();
@@ -205,7 +226,7 @@ fn a_file_of_orders_is_finished_from_another_home_and_no_row_holds_up_another() 
         "each repeat was asked for"
     );
 
-    shell.write("more.csv", "to;amount;order\ndev:1;2000000000;601\ndev:1;9;0005\ndev:1;602;602.0");
+    shell.write("more.csv", "to;amount;order\ndev:1;2000000000;601\ndev:1;9;0005\ndev:1;602;602.0\n");
     let ends = scene.failure("pay more.csv --from dev:0");
     let unpaid = Vec::from_iter(
         ends["unpaid"].as_array().unwrap().iter().map(|it| json!([it["order"], it["status"]])),
@@ -243,9 +264,6 @@ fn a_file_whose_numbers_may_have_changed_pays_nothing() {
         shell.write("bad.csv", format!("order,to,amount\n{rows}\n"));
         shell.fails(&scene.at("pay bad.csv --from dev:0"), words);
     }
-    // This file was paid by its ids before there were orders.
-    shell.write("both.csv", "order,id,to,amount\n1,a,dev:1,5\n");
-    shell.ok(&scene.line("pay both.csv"));
     shell.write("long.csv", "order,to,amount\n2027011000000009,dev:1,5\n2027011000000010,dev:1,5\n");
     shell.ok(&scene.at("pay long.csv --from dev:0"));
     assert_eq!(scene.orders(), [(2027011000000009, 5), (2027011000000010, 5)]);

@@ -1,7 +1,8 @@
 //! Which payment a name means, however it was typed or saved.
 //!
-//! Names that a person cannot tell apart are one id. Any other name is a new id, and is paid unless an **equal payment**
-//! has a name that saving a file could have turned into it, or made from it.
+//! Names that a person cannot tell apart are one id. Any other name is a new id, and is paid unless a payment **to the same
+//! payee** has a name that saving a file could have turned into it, or made from it. Where programs count through such
+//! names, as from `7.1` to `7.10`, that payment must be equal too.
 //!
 //! A journal holds only the hashes of its ids. So it is searched for each name that this one may have been.
 
@@ -26,6 +27,7 @@ use super::tries::{BAR, OPEN};
 use super::{Journal, Terms};
 use crate::table;
 pub use looks::plain;
+use rewrites::{Count, Shared};
 
 /// How many numbers are tried for all of a file's ids that look rounded. Ids that end in zeros by chance need two each.
 const MOST_UNROUNDED: usize = 30_000_000;
@@ -89,13 +91,28 @@ impl Journal {
         Ok(ids)
     }
 
-    /// Tells what any of these names pays, as it is spelt, if the journal has it.
-    pub fn terms_by_name(
+    /// The first payment that the journal has, with its terms, under one of the names that `describe` gives. With that name.
+    pub fn first_equal<T: Sync, I: Iterator<Item = String>>(
         &self,
-        names: impl Iterator<Item = String>,
-    ) -> Result<impl Fn(&str) -> Option<Terms>> {
-        let known = self.terms_of(&names.map(|it| hash(&it)).collect())?;
-        Ok(move |name: &str| known.get(&hash(name)).copied())
+        all: &[T],
+        describe: impl Fn(&T) -> (Terms, I) + Sync,
+    ) -> Result<Option<(usize, String)>> {
+        // A million rows have too many names to keep.
+        let starts = (all.len() > 1).then(|| self.starts()).transpose()?;
+        if starts.as_ref().is_some_and(HashSet::is_empty) {
+            return Ok(None);
+        }
+        let may_know = |id: &Hash| starts.as_ref().is_none_or(|it| it.contains(&start_of(id)));
+        let names = |(index, one)| {
+            let (terms, names) = describe(one);
+            names.map(move |name| (hash(&name), terms, index, name)).filter(|it| may_know(&it.0))
+        };
+        let likely: Vec<_> = all.par_iter().enumerate().flat_map_iter(names).collect();
+        let known = self.terms_of(&likely.iter().map(|it| it.0).collect())?;
+        Ok(likely
+            .into_iter()
+            .find(|(id, terms, ..)| known.get(id) == Some(terms))
+            .map(|(.., index, name)| (index, name)))
     }
 
     /// For before an id is paid. bf61214a looks a name up as it is spelt, so it would pay one again that is filed otherwise.
@@ -120,14 +137,18 @@ impl Journal {
         let may_know = |id: &Hash| starts.as_ref().is_none_or(|it| it.contains(&start_of(id)));
         let may_be_respelt =
             |it: &Wanted| starts.as_ref().is_none_or(|all| !all.is_empty() && !may_know(&hash(it.name)));
-        let counts_up = self.find_counts(all, rows, may_know)?;
-        let mut counts = all.iter().zip(&counts_up).scan(0, |count, (it, &counts_up)| {
-            *count += if may_be_respelt(it) && !counts_up { rewrites::count_unrounded(it.name) } else { 0 };
-            Some(*count)
+        let counts = self.find_counts(all, rows, may_know)?;
+        let mut guesses = all.iter().zip(&counts).scan(0, |sum, (it, &count)| {
+            *sum += if may_be_respelt(it) && count != Count::Shown {
+                rewrites::count_unrounded(it.name)
+            } else {
+                0
+            };
+            Some(*sum)
         });
         let has_others =
             starts.as_ref().is_none_or(|it| it.len() > all.iter().filter(|it| !may_be_respelt(it)).count());
-        if let Some(index) = counts.position(|count| count > MOST_UNROUNDED)
+        if let Some(index) = guesses.position(|sum| sum > MOST_UNROUNDED)
             && has_others
         {
             bail!(
@@ -137,10 +158,10 @@ impl Journal {
             );
         }
         // For each payment, the spellings that may be in the journal, its own first.
-        let spellings = |(wanted, &counts_up): (&Wanted, &bool)| {
+        let spellings = |(wanted, &count): (&Wanted, &Count)| {
             let name = plain(wanted.name);
             if !may_be_respelt(wanted) {
-                return vec![(hash(wanted.name), name)];
+                return vec![(hash(wanted.name), name, Shared::Payee)];
             }
             let own = [
                 wanted.name.into(),
@@ -153,15 +174,16 @@ impl Journal {
             // A file's own rows are compared with each other, so that a kill does not change the verdict on them.
             let others = has_others.then(|| {
                 let recoded = formulas::through(wanted.name, |name| {
-                    recodings::other_forms(name).flat_map(|it| [plain(&it), it])
+                    recodings::other_forms(name).flat_map(|it| [plain(&it), it]).map(|it| (it, Shared::Payee))
                 });
-                rewrites::other_forms(&name, counts_up).chain(recoded)
+                rewrites::other_forms(&name, count).chain(recoded)
             });
-            let others = others.into_iter().flatten().filter(|it| !rows.contains_key(it));
-            let all = own.into_iter().chain(disguises).chain(others).dedup().map(|it| (hash(&it), it));
-            Vec::from_iter(all.filter(|it| may_know(&it.0)).map(|(id, it)| (id, plain(&it))))
+            let others = others.into_iter().flatten().filter(|it| !rows.contains_key(&it.0));
+            let all = own.into_iter().chain(disguises).map(|it| (it, Shared::Payee)).chain(others).dedup();
+            let all = all.map(|(it, shared)| (hash(&it), it, shared)).filter(|it| may_know(&it.0));
+            Vec::from_iter(all.map(|(id, it, shared)| (id, plain(&it), shared)))
         };
-        let spellings: Vec<_> = all.par_iter().zip(&counts_up).map(spellings).collect();
+        let spellings: Vec<_> = all.par_iter().zip(&counts).map(spellings).collect();
         let known = self.terms_of(&HashSet::from_iter(spellings.iter().flatten().map(|it| it.0)))?;
         let identify = |(index, (wanted, spellings)): (_, (_, &Vec<_>))| {
             identify(wanted, spellings, &known).map_err(|error| error.context(at(index)))
@@ -175,22 +197,25 @@ impl Journal {
         all: &[Wanted],
         rows: &Rows,
         may_know: impl Fn(&Hash) -> bool,
-    ) -> Result<Vec<bool>> {
+    ) -> Result<Vec<Count>> {
         let neighbours = all.iter().filter_map(|it| rewrites::neighbours(it.name)).flatten();
         let sought = HashSet::from_iter(
             neighbours.filter(|it| !rows.contains_key(it)).map(|it| hash(&it)).filter(may_know),
         );
         let known = if sought.is_empty() { HashMap::new() } else { self.terms_of(&sought)? };
         let is_used = |name: &String| rows.contains_key(name) || known.contains_key(&hash(name));
-        Ok(all.iter().map(|it| is_in_a_count(it.name, rows, is_used)).collect())
+        Ok(all.iter().map(|it| count_of(it.name, rows, is_used)).collect())
     }
 }
 
 /// A count goes up. A round number that comes only after the two above it is what cutting their last digits off leaves.
-fn is_in_a_count(name: &str, rows: &Rows, is_used: impl Fn(&String) -> bool) -> bool {
-    let Some(near) = rewrites::neighbours(name) else { return false };
+fn count_of(name: &str, rows: &Rows, is_used: impl Fn(&String) -> bool) -> Count {
+    let Some(near) = rewrites::neighbours(name) else { return Count::None };
     let may_be_first = !table::may_be_rounded(name) || near[2..].iter().all(|it| rows.contains_key(it));
-    near.windows(2).take(if may_be_first { 3 } else { 2 }).any(|two| two.iter().all(&is_used))
+    if !near.windows(2).take(if may_be_first { 3 } else { 2 }).any(|two| two.iter().all(&is_used)) {
+        return Count::None;
+    }
+    if near.iter().any(|it| rows.contains_key(it)) { Count::Shown } else { Count::Likely }
 }
 
 /// Fails if two of a command's own names are alike, unless the journal has both.
@@ -200,26 +225,27 @@ fn check_apart(
     ids: &[(Hash, bool)],
     at: impl Fn(usize) -> String,
 ) -> Result<()> {
-    let counts_up = |name: &str| is_in_a_count(name, rows, |it| rows.contains_key(it));
+    let count = |name: &str| count_of(name, rows, |it| rows.contains_key(it));
     let pair = |(name, &index): (&String, &usize)| {
-        let recoded =
-            formulas::through(all[index].name, |name| recodings::forward_forms(name).map(|it| plain(&it)));
-        rewrites::forward_forms(name, counts_up(name)).chain(recoded).find_map(|form| {
+        let recoded = formulas::through(all[index].name, |name| {
+            recodings::forward_forms(name).map(|it| (plain(&it), Shared::Payee))
+        });
+        rewrites::forward_forms(name, count(name)).chain(recoded).find_map(|(form, shared)| {
             let other =
                 *rows.get(&form).filter(|&&other| other != index && !(ids[index].1 && ids[other].1))?;
             // An id that the journal has would be paid again if it were changed, so the other is the one to name.
             let mut pair = [index, other];
             pair.sort_by_key(|&row| (!ids[row].1, row));
             let [kept, changed] = pair;
-            (all[index].terms == all[other].terms).then_some((changed, kept))
+            shared.is_in(all[index].terms, all[other].terms).then_some((changed, kept))
         })
     };
     // A name like a date has thousands of forms, so they are listed only where another row could be the same payment.
-    let equals = all.iter().counts_by(|it| it.terms);
-    let repeated = rows.par_iter().filter(|&(_, &index)| equals[&all[index].terms] > 1);
+    let payees = all.iter().counts_by(|it| it.terms.to);
+    let repeated = rows.par_iter().filter(|&(_, &index)| payees[&all[index].terms.to] > 1);
     let Some((changed, kept)) = repeated.filter_map(pair).min() else { return Ok(()) };
     bail!(
-        "{}: this id may be {:?}, which another row has for an equal payment, but for its zeros, capitals or form. If it \
+        "{}: this id may be {:?}, which another row has for the same payee, but for its zeros, capitals or form. If it \
          is that payment, delete this row. If not, put a word before this id",
         at(changed),
         all[kept].name
@@ -228,19 +254,20 @@ fn check_apart(
 
 fn identify(
     wanted: &Wanted,
-    spellings: &[(Hash, String)],
+    spellings: &[(Hash, String, Shared)],
     known: &HashMap<Hash, Terms>,
 ) -> Result<(Hash, bool)> {
     let name = plain(wanted.name);
-    let mut found = spellings.iter().filter_map(|(id, other)| Some((id, other, known.get(id)?)));
+    let found = spellings.iter().filter_map(|(id, other, shared)| Some((id, other, shared, known.get(id)?)));
     // Journals have held names as they were spelt.
-    if let Some((id, ..)) = found.clone().find(|(_, other, _)| **other == name) {
+    if let Some((id, ..)) = found.clone().find(|(_, other, ..)| **other == name) {
         return Ok((*id, true));
     }
     check_whole(&name)?;
-    if let Some((_, other, _)) = found.find(|(.., terms)| **terms == wanted.terms) {
+    let alike = found.filter(|(.., shared, terms)| shared.is_in(**terms, wanted.terms));
+    if let Some((_, other, ..)) = alike.min_by_key(|(.., terms)| **terms != wanted.terms) {
         bail!(
-            "this id may be {other:?}, changed in typing or saving, which the journal has for an equal payment. If it is \
+            "this id may be {other:?}, changed in typing or saving, which the journal has for the same payee. If it is \
              that payment, spell it so. If not, put a word before it"
         );
     }

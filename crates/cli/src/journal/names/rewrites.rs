@@ -6,6 +6,7 @@ use itertools::{Itertools, iproduct};
 
 use super::formulas::{formula, text_of, through};
 use super::{dates, questions};
+use crate::journal::Terms;
 use crate::table::{self, SPREADSHEET_DIGITS};
 
 const LONGEST_NUMBER: usize = 20;
@@ -14,44 +15,84 @@ const MOST_RECASED_WORDS: usize = 3;
 /// How many zeros a number with decimals may have lost at either end.
 const MOST_ZEROS: usize = 5;
 
+/// What two payments must have in common, besides names that are alike, to be taken for one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shared {
+    Payee,
+    /// Programs count through ids that are alike in this way, so that alone says little.
+    Terms,
+}
+
+/// Whether a long number is one of three in a row.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Count {
+    None,
+    /// The others are in the journal. But `…010` after `…009` is also what rounding `…009` gives.
+    Likely,
+    /// One of them comes with it, which a spreadsheet would have rounded to the same.
+    Shown,
+}
+
+impl Shared {
+    pub fn is_in(self, one: Terms, other: Terms) -> bool {
+        if self == Self::Payee { one.to == other.to } else { one == other }
+    }
+
+    fn of(self, forms: impl IntoIterator<Item = String>) -> impl Iterator<Item = (String, Self)> {
+        forms.into_iter().map(move |it| (it, self))
+    }
+}
+
 /// `name` is in its plain form, and may be among the result.
-pub fn other_forms(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
+pub fn other_forms(name: &str, count: Count) -> impl Iterator<Item = (String, Shared)> {
     through(name, move |text| {
         let longer = other_numbers(text).into_iter().filter(move |it| it.len() > text.len());
-        let unrounded = before_a_float(text).into_iter().chain(unrounded(name)).filter(move |_| !counts_up);
-        rewritten(text, counts_up).chain(longer).chain(unrounded).chain(questions::earlier_forms(text))
+        let shared = if count == Count::None { Shared::Payee } else { Shared::Terms };
+        let unrounded = Shared::Terms.of(before_a_float(text)).chain(shared.of(unrounded(name)));
+        rewritten(text, count)
+            .chain(Shared::Terms.of(longer))
+            .chain(unrounded.take_while(move |_| count != Count::Shown))
+            .chain(Shared::Payee.of(questions::earlier_forms(text)))
     })
 }
 
 /// The same without the numbers that have more digits. Of two names that are alike, one is among the other's.
-pub fn forward_forms(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
-    through(name, move |text| rewritten(text, counts_up))
+pub fn forward_forms(name: &str, count: Count) -> impl Iterator<Item = (String, Shared)> {
+    through(name, move |text| rewritten(text, count))
 }
 
-/// The two numbers on either side of a long one. In a count of three, it is taken for exact.
+/// The two numbers on either side of a long one.
 pub fn neighbours(name: &str) -> Option<[String; 4]> {
     let number: i128 =
         name.parse().ok().filter(|_| table::is_digits(name) && name.len() > SPREADSHEET_DIGITS)?;
     Some([-2, -1, 1, 2].map(|step| format!("{:01$}", number.saturating_add(step), name.len())))
 }
 
-fn rewritten(name: &str, counts_up: bool) -> impl Iterator<Item = String> {
+fn rewritten(name: &str, count: Count) -> impl Iterator<Item = (String, Shared)> {
     let unmarked = name.trim_matches(|it: char| !it.is_alphanumeric());
-    let mut forms = vec![unmarked.into(), format!("#{name}"), name.into()];
-    forms.extend(name.contains('?').then(|| name.replace('?', "")));
-    forms.extend(other_cases(name));
-    forms.extend(text_of(name).into_iter().flat_map(padded).map(|it| formula(&it)));
-    forms.extend(padded(name));
+    let (mut sure, mut weak) = (vec![unmarked.into(), format!("#{name}"), name.into()], Vec::new());
+    sure.extend(name.contains('?').then(|| name.replace('?', "")));
+    sure.extend(other_cases(name));
+    sure.extend(text_of(name).into_iter().flat_map(padded).map(|it| formula(&it)));
+    sure.extend(padded(name));
     if table::is_digits(name) && name.len() <= LONGEST_NUMBER {
         let number = name.trim_start_matches('0');
-        forms.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
-        forms.extend(as_a_float(number).into_iter().map(|it| format!("{it}.0")));
-        forms.extend(rounded(number).into_iter().chain(as_a_float(number)).filter(|_| !counts_up));
-        forms.extend([",", ".", " "].map(|separator| grouped(number, separator)));
+        sure.extend(["+", "'"].map(|mark| format!("{mark}{name}")));
+        sure.extend([",", ".", " "].map(|separator| grouped(number, separator)));
+        weak.extend(as_a_float(number).into_iter().map(|it| format!("{it}.0")));
+        weak.extend(rounded(number).into_iter().chain(as_a_float(number)).filter(|_| count != Count::Shown));
     }
-    forms.extend(other_numbers(name).into_iter().filter(|it| it.len() <= name.len()));
-    forms.extend(dates::other_forms(name));
-    forms.into_iter()
+    for form in other_numbers(name).into_iter().filter(|it| it.len() <= name.len()) {
+        if table::is_digits(&form) { &mut sure } else { &mut weak }.push(form);
+    }
+    // Two numbers, or one, are less surely a date than three, or than a month's name.
+    let is_a_date = |text: &str| text.split(['-', '/', '.']).count() >= 3;
+    let has_a_month = |text: &str| text.contains(char::is_alphabetic);
+    for form in dates::other_forms(name) {
+        let is_sure = is_a_date(name) && is_a_date(&form) || has_a_month(name) || has_a_month(&form);
+        if is_sure { &mut sure } else { &mut weak }.push(form);
+    }
+    Shared::Payee.of(sure).chain(Shared::Terms.of(weak))
 }
 
 /// A whole number with any count of zeros before it.
@@ -163,7 +204,7 @@ mod tests {
         for (kind, is_alike) in [("alike", true), ("apart", false)] {
             for [one, other] in pairs[kind].iter().flat_map(|it| [[&it[0], &it[1]], [&it[1], &it[0]]]) {
                 assert_eq!(
-                    other_forms(&plain(one), false).any(|it| it == plain(other))
+                    other_forms(&plain(one), Count::None).any(|it| it.0 == plain(other))
                         || recodings::other_forms(one).any(|it| it == *other),
                     is_alike,
                     "{one} and {other}"
