@@ -90,6 +90,8 @@ impl Served {
         let mut http = http2::Builder::new(self.clone());
         http.timer(TokioTimer::new()).keep_alive_interval(HEAD_TIMEOUT).keep_alive_timeout(HEAD_TIMEOUT);
         http.max_concurrent_streams(STREAMS).max_header_list_size(BUFFER_BYTES as u32);
+        // A proxy passes on what all its clients give up or get wrong. Past these limits, hyper would cut them all off.
+        http.max_pending_accept_reset_streams(STREAMS as usize).max_local_error_reset_streams(None);
         // A request that is not being read must leave room for the others.
         http.initial_stream_window_size(WINDOW_BYTES).initial_connection_window_size(STREAMS * WINDOW_BYTES);
         let socket = TokioIo::new(Socket::new(socket, Arc::clone(&self.connection)));

@@ -262,6 +262,34 @@ mod multiplexed {
     }
 
     #[test]
+    fn b2020_requests_that_are_given_up_in_a_burst_cost_no_other_its_answer() {
+        use std::io::{Read, Write};
+        let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+            [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
+        };
+        // In HPACK: GET, http, and the path /health.
+        let get = |stream| frame(1, 5, stream, b"\x82\x86\x04\x07/health");
+        let mut burst = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &[])].concat();
+        for stream in (1..1_001).step_by(2) {
+            burst.extend([get(stream), frame(3, 0, stream, &8u32.to_be_bytes())].concat());
+        }
+        burst.extend(get(1_001));
+        let stage = Stage::new(4, toml::from_str("trusted_proxies = ['127.0.0.1']").unwrap());
+        let address = stage.url.trim_start_matches("http://").to_owned();
+        let ask = move || {
+            let (mut proxy, mut head) = (std::net::TcpStream::connect(address).unwrap(), [0; 9]);
+            proxy.write_all(&burst).unwrap();
+            while head[3..] != [1, 4, 0, 0, 0x03, 0xe9] {
+                proxy.read_exact(&mut head).expect("the connection stays open");
+                proxy.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).unwrap();
+                // The answer may end with its head.
+                head[4] &= !1;
+            }
+        };
+        stage.run(async { tokio::task::spawn_blocking(ask).await.unwrap() });
+    }
+
+    #[test]
     fn nobody_else_may_speak_it() {
         let stage = stage();
         assert!(stage.run(async { ask(connect(&stage).await, 1, "/health", Vec::new()).await }).is_err());
