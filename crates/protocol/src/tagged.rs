@@ -54,9 +54,13 @@ impl FromStr for Payee {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        match read_bech32m(text, PREFIX) {
+        match read(text) {
             Some((address, tag)) => Ok(Self { address, tag: Some(tag) }),
             None => Ok(Self { address: text.parse()?, tag: None }),
         }
     }
+}
+
+pub(crate) fn read(text: &str) -> Option<(Address, u64)> {
+    read_bech32m(text, PREFIX)
 }

@@ -77,8 +77,13 @@ impl FromStr for Address {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        read_bech32m(text, PREFIX)
-            .ok_or(ParseError("an address (tsl1...) with a correct checksum; look for a typing mistake"))
+        read_bech32m(text, PREFIX).ok_or_else(|| match crate::tagged::read(text) {
+            Some(_) => ParseError(
+                "an account's plain address (tsl1...), and this one carries a tag; all tags share one account, whose \
+                 address `tessel balance` shows for it",
+            ),
+            None => ParseError("an address (tsl1...) with a correct checksum; look for a typing mistake"),
+        })
     }
 }
 

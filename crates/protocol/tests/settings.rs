@@ -155,6 +155,14 @@ fn a_tag_beside_a_tagged_address_must_be_the_same() {
     assert_eq!((plain.to_string(), plain.to_string().parse()), (address(0).to_string(), Ok(plain)));
 }
 
+#[test]
+fn b2019_a_good_address_with_a_tag_is_no_typing_mistake() {
+    let tagged = Payee { address: address(0), tag: Some(7) }.to_string();
+    let why = |text: &str| Address::entered(text).unwrap_err().to_string();
+    assert!(why(&tagged).contains("carries a tag") && !why(&tagged).contains("mistake"));
+    assert!(why(&tagged[..74]).contains("typing mistake"));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(9), ..Default::default() })]
 
