@@ -54,8 +54,8 @@ impl Chain {
         py: Python,
         receipt: &str,
         to: &str,
-        amount: u64,
-        tag: Option<u64>,
+        #[pyo3(from_py_with = values::number)] amount: u64,
+        #[pyo3(from_py_with = values::number)] tag: Option<u64>,
     ) -> PyResult<Receipt> {
         let expected = values::payee(to, tag, &self.inner)?;
         // It is locked only together with the interpreter, so no fork finds it taken.

@@ -33,7 +33,7 @@ impl Payer {
         client: Py<Client>,
         wallet: Py<Wallet>,
         account: Option<&str>,
-        max_fee: Option<u64>,
+        #[pyo3(from_py_with = values::number)] max_fee: Option<u64>,
     ) -> PyResult<Self> {
         let (chain, own) = (&client.get().chain, wallet.get().0.address());
         chain.check_use(own).map_err(bad_value)?;
@@ -47,7 +47,11 @@ impl Payer {
     }
 
     #[pyo3(signature = (*, timeout = 120.0))]
-    fn enable_orders(&self, py: Python, timeout: f64) -> PyResult<Receipt> {
+    fn enable_orders(
+        &self,
+        py: Python,
+        #[pyo3(from_py_with = values::number)] timeout: f64,
+    ) -> PyResult<Receipt> {
         let change = |present| Choice { takes_orders: true, ..present };
         let changed = wait(py, self.payer(py)?.set(change, deadline(timeout)?))?;
         Ok(self.receipts(py)?.of(changed.map_err(|error| of_payer(py, error))?))
@@ -57,11 +61,11 @@ impl Payer {
     fn pay(
         &self,
         py: Python,
-        number: u64,
+        #[pyo3(from_py_with = values::number)] number: u64,
         to: &str,
-        amount: u64,
-        tag: Option<u64>,
-        timeout: f64,
+        #[pyo3(from_py_with = values::number)] amount: u64,
+        #[pyo3(from_py_with = values::number)] tag: Option<u64>,
+        #[pyo3(from_py_with = values::number)] timeout: f64,
     ) -> PyResult<Receipt> {
         let order = self.order(number, to, amount, tag)?;
         let paid = wait(py, self.payer(py)?.pay(order, deadline(timeout)?))?;
@@ -69,7 +73,12 @@ impl Payer {
     }
 
     #[pyo3(signature = (orders, *, timeout = 120.0))]
-    fn pay_all(&self, py: Python, orders: &Bound<PyAny>, timeout: f64) -> PyResult<Vec<Py<PyAny>>> {
+    fn pay_all(
+        &self,
+        py: Python,
+        orders: &Bound<PyAny>,
+        #[pyo3(from_py_with = values::number)] timeout: f64,
+    ) -> PyResult<Vec<Py<PyAny>>> {
         let (mut all, mut places) = (Vec::new(), HashMap::new());
         for given in orders.try_iter()? {
             let Given { number, to, amount, tag } = given?.extract()?;
@@ -92,7 +101,12 @@ impl Payer {
     }
 
     #[pyo3(signature = (number, *, timeout = 120.0))]
-    fn cancel(&self, py: Python, number: u64, timeout: f64) -> PyResult<Receipt> {
+    fn cancel(
+        &self,
+        py: Python,
+        #[pyo3(from_py_with = values::number)] number: u64,
+        #[pyo3(from_py_with = values::number)] timeout: f64,
+    ) -> PyResult<Receipt> {
         let end = wait(py, self.payer(py)?.cancel(checked(number)?, deadline(timeout)?))?;
         match end.map_err(|error| of_payer(py, error))? {
             Cancellation::Cancelled(receipt) => Ok(self.receipts(py)?.of(receipt)),
@@ -133,9 +147,12 @@ fn checked(number: u64) -> PyResult<u64> {
 /// An `Order`, or any object with its fields.
 #[derive(FromPyObject)]
 struct Given {
+    #[pyo3(from_py_with = values::number)]
     number: u64,
     to: String,
+    #[pyo3(from_py_with = values::number)]
     amount: u64,
+    #[pyo3(from_py_with = values::number)]
     tag: Option<u64>,
 }
 

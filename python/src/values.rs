@@ -1,5 +1,6 @@
 //! Arguments from Python, and the values of `tessel/values.py`.
 
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyType;
@@ -12,13 +13,27 @@ pub fn to_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("no format has a map whose keys are not text")
 }
 
-/// An address that may be used on this chain.
-pub fn address(text: &str, chain: &Chain) -> PyResult<Address> {
-    let address = Address::entered(text).map_err(bad_value)?;
-    chain.check_use(address).map(|()| address).map_err(bad_value)
+/// Python's `False` is also the integer 0, which is a tag, an amount and an order's number like any other.
+pub fn number<'py, T: FromPyObjectOwned<'py>>(given: &Bound<'py, PyAny>) -> PyResult<T> {
+    match given.extract::<bool>() {
+        Ok(_) => {
+            Err(PyTypeError::new_err(format!("expected a number, and not {given}; for no tag, give None")))
+        }
+        Err(_) => given.extract().map_err(Into::into),
+    }
 }
 
-/// The same for an address that may carry a tag, with the tag that was given beside it.
+/// A whole account. What is said of it must not pass for what is said of one of its tags.
+pub fn address(text: &str, chain: &Chain) -> PyResult<Address> {
+    match payee(text, None, chain)? {
+        Payee { address, tag: None } => Ok(address),
+        Payee { address, tag: Some(tag) } => Err(bad_value(format!(
+            "that address carries the tag {tag}, and this is about a whole account with all its tags: give {address}"
+        ))),
+    }
+}
+
+/// An address that may be used on this chain and may carry a tag, with the tag that was given beside it.
 pub fn payee(text: &str, tag: Option<u64>, chain: &Chain) -> PyResult<Payee> {
     let payee = Payee::entered(text).map_err(bad_value)?.with_tag(tag).map_err(bad_value)?;
     chain.check_use(payee.address).map(|()| payee).map_err(bad_value)
@@ -27,7 +42,11 @@ pub fn payee(text: &str, tag: Option<u64>, chain: &Chain) -> PyResult<Payee> {
 pub fn transfer<'py>(py: Python<'py>, transfer: &Transfer) -> PyResult<Bound<'py, PyAny>> {
     static TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
     let Transfer { from, to, amount, fee, tag, .. } = *transfer;
-    let order = if let Serial::Order(number) = transfer.serial() { Some(number) } else { None };
+    let order = match transfer.serial() {
+        // A wage has a number in that range too.
+        Serial::Order(number) if from != Address::MINT => Some(number),
+        _ => None,
+    };
     let fields = (transfer.id().to_string(), from.to_string(), to.to_string(), amount, fee, tag, order);
     TYPE.import(py, "tessel.values", "Transfer")?.call1(fields)
 }

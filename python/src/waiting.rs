@@ -1,10 +1,16 @@
-//! Waiting for the async client from Python, while other threads run and signals are heeded.
+//! Waiting for the async client from Python, while other threads or greenlets run and signals are heeded.
 
-use std::pin::pin;
+use std::io::Write;
+use std::os::fd::IntoRawFd;
+use std::os::unix::net::UnixStream;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{IntoPyDict, PyDict};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::errors::bad_value;
@@ -25,14 +31,64 @@ pub fn runtime(py: Python) -> PyResult<Arc<Runtime>> {
     })
 }
 
-/// If a signal's handler raises, as that of Ctrl-C does, the call is dropped. One that has finished is never dropped.
+/// If a signal's handler raises, as that of Ctrl-C does, the call is dropped.
 pub fn wait<T: Send>(py: Python, call: impl Future<Output = T> + Send) -> PyResult<T> {
-    let (runtime, mut call) = (runtime(py)?, pin!(call));
+    // On the heap, since greenlets take turns on one stack, and the runtime's threads point into the call's timers.
+    let (runtime, mut call) = (runtime(py)?, Box::pin(call));
+    if let Some(socket_type) = green_socket_type(py)? {
+        return wait_green(py, &runtime, &socket_type, call.as_mut());
+    }
     loop {
         match py.detach(|| runtime.block_on(async { tokio::time::timeout(SIGNALS_EVERY, &mut call).await })) {
             Ok(result) => return Ok(result),
             Err(_) => py.check_signals()?,
         }
+    }
+}
+
+/// `socket.socket`, if gevent or eventlet has put its own there.
+fn green_socket_type(py: Python) -> PyResult<Option<Bound<PyAny>>> {
+    static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    let Some(module) = MODULES.import(py, "sys", "modules")?.get_item("socket")? else { return Ok(None) };
+    // Another thread may be importing it just now.
+    let Some(socket_type) = module.getattr_opt("socket")? else { return Ok(None) };
+    let home = socket_type.getattr_opt("__module__")?.map(|it| it.to_string()).unwrap_or_default();
+    Ok((home.starts_with("gevent.") || home.starts_with("eventlet.")).then_some(socket_type))
+}
+
+/// Waits by reading from such a socket, which lets the other greenlets run, and their timeouts end the call.
+fn wait_green<T: Send>(
+    py: Python,
+    runtime: &Runtime,
+    socket_type: &Bound<PyAny>,
+    mut call: Pin<&mut (impl Future<Output = T> + Send)>,
+) -> PyResult<T> {
+    let (bell, ear) = UnixStream::pair()?;
+    bell.set_nonblocking(true)?;
+    let waker = Waker::from(Arc::new(Bell(bell)));
+    let ear = socket_type.call((), Some(&[("fileno", ear.into_raw_fd())].into_py_dict(py)?))?;
+    let mut listen = || loop {
+        let polled = py.detach(|| {
+            let _entered = runtime.enter();
+            call.as_mut().poll(&mut Context::from_waker(&waker))
+        });
+        if let Poll::Ready(result) = polled {
+            return Ok(result);
+        }
+        // The program may have set a default timeout for its sockets.
+        ear.call_method1("settimeout", (py.None(),))?;
+        ear.call_method1("recv", (4096,))?;
+    };
+    let result = listen();
+    ear.call_method0("close").and(result)
+}
+
+struct Bell(UnixStream);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        // A full socket has rung already, and a closed one has nobody to wake.
+        _ = (&self.0).write(&[0]);
     }
 }
 

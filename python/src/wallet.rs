@@ -6,7 +6,7 @@ use anyhow::Context;
 use pyo3::prelude::*;
 use tessel_files::keyfile::{self, KeyFile};
 use tessel_files::keystore::Password;
-use tessel_protocol::{self as protocol, Payee, Slot, Transfer};
+use tessel_protocol::{self as protocol, Payee, Serial, Slot, Transfer};
 
 use crate::chain::Chain;
 use crate::errors::{bad_value, of_file};
@@ -44,7 +44,7 @@ impl Wallet {
     }
 
     #[staticmethod]
-    fn dev(number: u32) -> Self {
+    fn dev(#[pyo3(from_py_with = values::number)] number: u32) -> Self {
         Self(protocol::Wallet::dev(number))
     }
 
@@ -59,12 +59,15 @@ impl Wallet {
         &self,
         chain: &Chain,
         to: &str,
-        amount: u64,
-        fee: u64,
-        nonce: u64,
-        last_valid_slot: u32,
-        tag: Option<u64>,
+        #[pyo3(from_py_with = values::number)] amount: u64,
+        #[pyo3(from_py_with = values::number)] fee: u64,
+        #[pyo3(from_py_with = values::number)] nonce: u64,
+        #[pyo3(from_py_with = values::number)] last_valid_slot: u32,
+        #[pyo3(from_py_with = values::number)] tag: Option<u64>,
     ) -> PyResult<String> {
+        if let Serial::Settings(_) = Serial::of(nonce) {
+            return Err(bad_value("that nonce would change the account's settings, and is no payment's"));
+        }
         let (from, last_valid_slot) = (self.0.address(), Slot(last_valid_slot));
         chain.inner.check_use(from).map_err(bad_value)?;
         let (Payee { address: to, tag }, chain) = (values::payee(to, tag, &chain.inner)?, chain.inner.id());

@@ -1,5 +1,6 @@
 # A call that waits lets other threads run, and heeds Ctrl-C. Timeouts are in seconds, and may be `math.inf`.
 # Every object may be shared between threads, and goes on working in a forked child.
+# Where an `int` is asked for, a `bool` raises `TypeError`.
 
 from collections.abc import Iterable, Sequence
 from os import PathLike
@@ -87,7 +88,7 @@ class Client:
 
 @final
 class Deposits:
-    """Never ends. It raises `Unavailable` after `timeout` with no block, and can then be read on.
+    """Never ends. It raises `Unavailable` after `timeout` with no block. After that or Ctrl-C it can be read on.
 
     A fork brings credits with no transfers, whose cursor stops every later reader, and then `Forked`.
     """

@@ -20,7 +20,7 @@ class Transfer(NamedTuple):
     fee: int
     tag: int | None
     order: int | None
-    """Its number, if it is an order."""
+    """Its number, if it is an order. A validator's wage is none."""
 
 
 class Credits(NamedTuple):

@@ -7,11 +7,17 @@ import os
 import pickle
 import signal
 import socket
+import subprocess
+import sys
 import threading
+import time
 import unittest
 import urllib.request
 from collections.abc import Callable
+from decimal import Decimal
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import tessel
 from devnet import Devnet, await_handover, command, dev, new_address, shared, silent_node
@@ -219,6 +225,40 @@ class Waiting(unittest.TestCase):
                 timeouts += 1
         self.assertEqual(heights, list(range(heights[0], heights[0] + len(heights))))
 
+    def test_b2005_a_block_whose_return_is_interrupted_comes_again(self) -> None:
+        class Late(Exception):
+            pass
+
+        def interrupt(*_: object) -> None:
+            raise Late
+
+        deposits, heights = net.client.deposits(dev(0), net.chain.first_cursor), []
+        for _ in range(3):
+            # A signal's handler raises in the first Python code that runs, which is what makes the block's value.
+            with patch.object(Credits, "__new__", interrupt):
+                self.assertRaises(Late, next, deposits)
+            heights.append(next(deposits).height)
+        self.assertEqual(heights, [1, 2, 3])
+
+    def test_b2003_a_node_that_cannot_be_checked_for_a_fork_is_logged(self) -> None:
+        with silent_node() as (closed, _):
+            pass
+        with self.assertLogs("tessel", "WARNING") as logged:
+            next(Client(net.chain, [net.urls[0], closed]).deposits(dev(0), net.chain.first_cursor))
+        self.assertIn(f"{closed} may know of a fork", logged.output[0])
+
+    def test_b2018_other_greenlets_run_during_a_call_and_can_end_it(self) -> None:
+        with silent_node() as (silent, _):
+            line = [sys.executable, str(Path(__file__).with_name("green.py")), str(net.genesis), net.urls[0], silent]
+            self.assertEqual(subprocess.check_output(line, text=True, timeout=300), f"{10**9} 50\n")
+
+    def test_b2120_a_balance_waits_for_a_node_that_is_down(self) -> None:
+        with silent_node() as (closed, _):
+            pass
+        began = time.monotonic()
+        self.assertRaises(tessel.Unavailable, Client(net.chain, [closed]).balance, dev(0), timeout=4)
+        self.assertGreater(time.monotonic() - began, 2.5)
+
     def test_a_forked_child_and_its_parent_both_go_on(self) -> None:
         deposits = net.client.deposits(dev(0), net.client.cursor_now())
         height = next(deposits).height
@@ -243,3 +283,32 @@ class Waiting(unittest.TestCase):
         self.assertRaises(TypeError, net.chain.verify, "", to=dev(0), amount=12.5)
         self.assertRaises(OverflowError, net.chain.verify, "", to=dev(0), amount=-1)
         self.assertEqual(net.client.balance(new_address()), 0)
+
+    def test_b2006_only_an_integer_passes_for_one(self) -> None:
+        payer, to = tessel.Payer(net.client, Wallet.dev(6)), dev(1)
+        terms: dict[str, Any] = {"to": to, "amount": 1, "fee": 1, "nonce": 0, "last_valid_slot": 1, "tag": 1}
+        calls: list[Callable[[Any], object]] = [
+            lambda it: payer.pay(it, to, 1),
+            lambda it: payer.pay(1, to, it),
+            lambda it: payer.pay(1, to, 1, it),
+            lambda it: payer.pay_all([tessel.Order(it, to, 1)]),
+            lambda it: payer.pay_all([tessel.Order(1, to, it)]),
+            lambda it: payer.pay_all([tessel.Order(1, to, 1, it)]),
+            lambda it: payer.cancel(it),
+            lambda it: tessel.Payer(net.client, Wallet.dev(6), max_fee=it),
+            lambda it: net.chain.verify("", to=to, amount=it),
+            lambda it: net.chain.verify("", to=to, amount=1, tag=it),
+            Wallet.dev,
+        ]
+        for value in [False, True, 1.0, "1", Decimal(1)]:
+            for call in calls:
+                self.assertRaises(TypeError, call, value)
+            for name in terms.keys() - {"to"}:
+                self.assertRaises(TypeError, Wallet.dev(6).sign, net.chain, **terms | {name: value})
+        self.assertRaises(TypeError, net.client.balance, to, timeout=True)
+        self.assertRaisesRegex(ValueError, "settings", Wallet.dev(6).sign, net.chain, **terms | {"nonce": 2**62})
+
+    def test_b2019_an_address_with_a_tag_is_no_account_and_no_typing_mistake(self) -> None:
+        tagged, advice = command("wallet", "address", "dev:1", "--tag", 42), f"the tag 42.*give {dev(1)}"
+        self.assertRaisesRegex(ValueError, advice, net.client.balance, tagged)
+        self.assertRaisesRegex(ValueError, advice, net.client.deposits, tagged.upper(), net.chain.first_cursor)
