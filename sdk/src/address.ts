@@ -4,7 +4,7 @@ import { fromBech32m, toBech32m } from "@exodus/bytes/bech32.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 
 import { Invalid, address as Address, addressOf, encode, isAddress as isSpelledAddress } from "./encoding.js";
-import { parse, struct, u64 } from "./encoding.js";
+import { digitsOf, parse, struct, u64 } from "./encoding.js";
 
 /** A wallet that knows only plain addresses refuses this prefix, and so cannot drop the tag. */
 const TAGGED_PREFIX = "tslt";
@@ -27,7 +27,7 @@ export function isAddress(value: unknown): boolean {
 
 /** One string that holds an address and a tag, for a customer to copy. */
 export function taggedAddress(address: string, tag: bigint | string): string {
-  return toBech32m(TAGGED_PREFIX, encode(Tagged, { to: spelled(address), tag: String(tag) }));
+  return toBech32m(TAGGED_PREFIX, encode(Tagged, { to: spelled(address), tag: digitsOf(tag, "a tag") }));
 }
 
 /** A payment's `to` and `tag`, from an address that is plain or tagged. Throws `Invalid` if it is mistyped. */

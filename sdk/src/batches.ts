@@ -79,9 +79,16 @@ export const STILL_PENDING =
   "the transfer is still pending: an earlier nonce or a higher fee is due, or the chain has stalled";
 
 /** Only the code is quoted, since a message could hold a secret from the node's URL. */
-function refusalOf({ transfer }: SignedTransfer, answer: any): string {
+function wordIn(answer: any): string {
   const code = String(answer?.code ?? answer?.status);
-  return `it does not take transfer ${transferId(transfer)}${/^[a-z_]{1,40}$/.test(code) ? ` (${code})` : ""}`;
+  return /^[a-z_]{1,40}$/.test(code) ? code : "";
+}
+
+export type OnWord = (transfer: Transfer, word: string) => void;
+
+function refusalOf({ transfer }: SignedTransfer, answer: unknown): string {
+  const code = wordIn(answer);
+  return `it does not take transfer ${transferId(transfer)}${code && ` (${code})`}`;
 }
 
 export class Batches {
@@ -103,6 +110,7 @@ export class Batches {
     transfers: SignedTransfer[],
     onReceipt: (receipt: Receipt) => void,
     signal: AbortSignal | undefined,
+    onWord?: OnWord,
   ): Promise<void> {
     const placeOf = ({ transfer }: SignedTransfer) => `${transfer.from} ${transfer.nonce}`;
     const unpaid = new Set(transfers.map(placeOf));
@@ -114,6 +122,7 @@ export class Batches {
         const answers = await this.submit(batch, ask, waitMs);
         const blocks: Blocks = new Map();
         for (const [at, signed] of batch.entries()) {
+          if (answers[at]?.status !== "finalized") onWord?.(signed.transfer, wordIn(answers[at]));
           if (answers[at]?.status !== "finalized" || !unpaid.has(placeOf(signed))) continue;
           const receipt = await receiptOf(signed.transfer, answers[at], ask, blocks);
           // Another node's turn may have brought it meanwhile.

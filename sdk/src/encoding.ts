@@ -129,6 +129,13 @@ export const u64: Type<string> = (value, out) => {
   out.littleEndian(Number(large >> 32n), 4);
 };
 
+/** A whole number that a program gave, as the formats spell it. `String` would also take `[5]`, or a float that has lost digits. */
+export function digitsOf(value: unknown, name: string): string {
+  const isExact = typeof value === "string" || typeof value === "bigint" || Number.isSafeInteger(value);
+  ensure(isExact, `give ${name} as a bigint or a string of digits`);
+  return String(value);
+}
+
 export function versioned(...known: number[]): Type<number> {
   return (value, out) => {
     ensure(known.includes(value as number), `only version ${known.join(" or ")} is known`);

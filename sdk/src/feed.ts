@@ -207,14 +207,17 @@ export class Feed {
         const [{ height }, server] = [sample, at % this.#nodes.urls.length];
         if (!(await this.#nodes.once(server, this.#signal, (ask) => this.#branch!.retrace(height, ask))))
           continue;
-        await this.#compare(node, this.#signal, sample).catch(() => this.#signal?.throwIfAborted());
+        await this.#compare(node, this.#signal, sample).catch((trouble) => {
+          this.#signal?.throwIfAborted();
+          this.#lookout.noteUncompared(node, trouble);
+        });
         if (this.#unreached.get(node) === sample) this.#unreached.delete(node);
         break;
       }
     }
   }
 
-  /** Opens an inquest if a node proves another final block than the feed's branch has at that height. */
+  /** Opens an inquest if a node proves another final block than the feed's branch has at that height. Throws if it cannot tell. */
   async #compare(node: number, signal: AbortSignal | undefined, sample?: Sample): Promise<void> {
     const [branch, serving] = [this.#branch, this.#server];
     if (!branch || (node === serving && !sample)) return;
@@ -236,8 +239,10 @@ export class Feed {
         const theirs = await anyBlockAt(height, ask);
         if (theirs.cursor.checkpoint.hash !== ours) this.#open(this.#inquestInto(cursor, theirs.block, node));
       } catch (trouble) {
-        if (trouble instanceof Invalid)
-          this.#open(this.#inquestIntoParting(await ask.epochs.parting(ask), node));
+        const inquest =
+          trouble instanceof Invalid && this.#inquestIntoParting(await ask.epochs.parting(ask), node);
+        if (!inquest) throw trouble;
+        this.#open(inquest);
       }
     });
   }

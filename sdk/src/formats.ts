@@ -227,6 +227,15 @@ export type FeedPage = Json<typeof FeedPage>;
 const Finalization = struct({ justify: Certificate, finalize: Certificate });
 export type Finalization = Json<typeof Finalization>;
 
+/** What `tessel checkpoint` saves. Its handovers are checked as they are followed. */
+export const TrustedCheckpoint = struct({
+  version: u32,
+  header: Header,
+  finalized_by: Finalization,
+  handovers: () => {},
+  justifications: (value, out) => list(Certificate)(value === undefined ? [] : value, out),
+});
+
 const place = { height: u32, checkpoint: Checkpoint, epoch: optional(EpochId) };
 /** What a cursor says of its block. */
 export const Place = struct(place);

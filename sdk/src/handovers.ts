@@ -6,7 +6,7 @@ import { Chain, entering } from "./chain.js";
 import { ensure, freeze, hash, outline, parse, u32 } from "./encoding.js";
 import { nextEpoch } from "./epoch.js";
 import { type Parting, loneEnd } from "./evidence.js";
-import { type Cursor, type Finality, Handover, type Header, Terms } from "./formats.js";
+import { type Cursor, type Finality, Handover, type Header, Terms, TrustedCheckpoint } from "./formats.js";
 import { isOutlived, isSpent } from "./halting.js";
 import { checkpointOf, epochOf } from "./header.js";
 import { verifyFinality } from "./proofs.js";
@@ -47,6 +47,7 @@ export const keptOf = ({ atGenesis }: Chain): Chain => checkpoints.get(atGenesis
 export function withCheckpoint(chain: Chain, checkpoint: unknown): Chain {
   const { finalized_by, handovers = finalized_by && [] } = (checkpoint ?? {}) as Record<string, unknown>;
   ensure(Array.isArray(handovers), "expected a checkpoint, as `tessel checkpoint` saves it");
+  if (Object.keys(checkpoint!).some((name) => name !== "handovers")) parse(TrustedCheckpoint, checkpoint);
   // One of its own, so that other holders of `chain` still get whole proofs.
   const first = new Chain(chain.genesis, { checkedId: chain.id });
   const notebook = notebooks.get(chain.atGenesis);

@@ -71,7 +71,8 @@ function fieldsIn(value: unknown): number {
   return fields;
 }
 
-export function* parsingJson(text: string): Steps<unknown> {
+/** A node's readings may be negative or have fractions, so its answer `mayHaveAnyNumber`. Each field that is used is checked for its type. */
+export function* parsingJson(text: string, mayHaveAnyNumber = false): Steps<unknown> {
   const { fields, hasOddNumber } = yield* checkingShape(text);
   let value: unknown;
   try {
@@ -80,7 +81,7 @@ export function* parsingJson(text: string): Steps<unknown> {
   } catch {
     throw new Invalid("that is not JSON");
   }
-  ensure(!hasOddNumber, "a number is not in plain digits");
+  ensure(mayHaveAnyNumber || !hasOddNumber, "a number is not in plain digits");
   if (fields >= FIELDS_PER_STEP) yield;
   ensure(fieldsIn(value) === fields, "an object repeats a field");
   return value;

@@ -30,7 +30,8 @@ defaults.notebookOf = ({ id }) => notebookIn(() => join(defaultNotes(), `${id}.f
 
 /** A file's text, in UTF-8 or by its byte-order mark, as Windows and spreadsheets save it. */
 export function readText(file: string): string {
-  return legacyHookDecode(readFileSync(file));
+  // `parseJson` drops one mark too, and must still refuse a file that has two.
+  return legacyHookDecode(readFileSync(file)).replace(/^\uFEFF/, "$&$&");
 }
 
 /** Whoever can write a note can have a rogue key accepted. */

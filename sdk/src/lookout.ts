@@ -28,6 +28,8 @@ interface Watch {
   isMute?: boolean;
   /** Why its last answer could not be read, and when that is to be told. */
   failure?: { trouble: unknown; dueMs: number } | undefined;
+  /** While its branch cannot be compared, when that is next to be told. */
+  uncomparedDueMs?: number | undefined;
   /** Ends with the open question, or with its turn. */
   hearing?: Promise<void> | undefined;
   /** Aborts if the grace ends with no word from this node, though another has answered. */
@@ -136,29 +138,37 @@ export class Lookout {
 
   async #question(node: number): Promise<void> {
     const [watch, closed, askedMs] = [this.#watches[node]!, this.#closed.signal, Date.now()];
-    const pausesMs = watch.failure ? [] : [...RETRY_PAUSES_MS];
     // A timer may be a little early by this clock.
     const isOver = () => Date.now() - askedMs >= 0.99 * Math.min(this.#timeoutMs, MAX_TURN_MS);
-    // A node that does not show its branch proves nothing by that.
-    const comparing = this.#compare(node, closed).catch(() => {});
-    for (;;) {
-      try {
-        const fork = await this.#nodes.forkAt(node, closed, this.#timeoutMs);
-        this.#fork ??= fork;
-        // No other answer matters now.
-        if (fork) this.close();
-        watch.failure = undefined;
-        break;
-      } catch (trouble) {
-        if (closed.aborted) return;
-        if (pausesMs.length === 0 || isOver()) {
-          this.#noteFailure(node, trouble);
-          break;
+    const insist = async <T>(question: () => Promise<T>, hasBeenFailing: boolean): Promise<T> => {
+      for (const pauseMs of hasBeenFailing ? [] : RETRY_PAUSES_MS) {
+        try {
+          return await question();
+        } catch (trouble) {
+          if (closed.aborted || isOver()) throw trouble;
+          await new Promise((resume) => setTimeout(resume, pauseMs));
         }
-        await new Promise((resume) => setTimeout(resume, pausesMs.shift()));
       }
+      return question();
+    };
+    const comparing = insist(() => this.#compare(node, closed), watch.uncomparedDueMs !== undefined).then(
+      () => (watch.uncomparedDueMs = undefined),
+      (trouble) => ({ trouble }),
+    );
+    try {
+      const fork = await insist(() => this.#nodes.forkAt(node, closed, this.#timeoutMs), !!watch.failure);
+      this.#fork ??= fork;
+      // No other answer matters now.
+      if (fork) this.close();
+      watch.failure = undefined;
+    } catch (trouble) {
+      if (closed.aborted) return;
+      this.#noteFailure(node, trouble);
     }
-    await comparing;
+    const uncompared = await comparing;
+    // A node that is down or slow is told of once that has lasted for a turn.
+    if (uncompared && (watch.failure || isOver())) watch.uncomparedDueMs ??= askedMs + 0.99 * MAX_TURN_MS;
+    if (uncompared && !watch.failure) this.noteUncompared(node, uncompared.trouble);
     const repaidMs = Math.max(watch.repaidMs, askedMs) + REST_FACTOR * (Date.now() - askedMs);
     Object.assign(watch, {
       askedMs,
@@ -166,6 +176,15 @@ export class Lookout {
       isMute: isOver(),
       tookMs: watch.failure ? 0 : Date.now() - askedMs,
     });
+  }
+
+  /** No one node may stop a feed, so that goes on. Its user must know that it may be on a branch of its own. */
+  noteUncompared(node: number, cause: unknown): void {
+    const watch = this.#watches[node]!;
+    if (this.#closed.signal.aborted || Date.now() < (watch.uncomparedDueMs ?? 0)) return;
+    watch.uncomparedDueMs = Date.now() + MAX_TURN_MS;
+    const message = `its branch cannot be compared with the feed's, so a fork may go unseen: ${cause}`;
+    this.#nodes.onTrouble(this.#nodes.urls[node]!, new Error(message, { cause }));
   }
 
   /** The feed goes on without this node's word, which its user must know if that lasts. */

@@ -6,7 +6,7 @@ import { fromHex } from "@exodus/bytes/hex.js";
 import { readPayee, spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
-import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
+import { Invalid, digitsOf, encode, ensure, outline, parse, same } from "./encoding.js";
 import { AccountProof, Balances, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
 import { Finality, Header, Inclusion, Leaf, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
@@ -19,7 +19,7 @@ import {
   roleOf,
 } from "./header.js";
 import { isLinked } from "./runs.js";
-import { hasUsed, serialOf } from "./serial.js";
+import { hasUsed, paysAs, serialOf } from "./serial.js";
 import { type Steps, finish } from "./steps.js";
 import { climb, growing } from "./tree.js";
 
@@ -91,7 +91,7 @@ function checkExpected(transfer: Transfer, expected: Expected): void {
     const terms =
       name === "to"
         ? readPayee(value)
-        : { [name]: name === "from" ? spelled(value) : String(value ?? "none") };
+        : { [name]: name === "from" ? spelled(value) : value == null ? "none" : digitsOf(value, name) };
     for (const [field, wanted] of Object.entries(terms)) {
       const found = transfer[field as keyof Expected] ?? "none";
       ensure(
@@ -180,10 +180,8 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
       "the rival has another sender or nonce",
     );
     ensure(transferId(rival) !== id, "the rival is the transfer itself");
-    const isAlike =
-      rival.to === transfer.to && rival.amount === transfer.amount && rival.tag === transfer.tag;
     ensure(
-      !isAlike || serialOf(transfer).series !== "order",
+      !paysAs(rival, transfer) || serialOf(transfer).series !== "order",
       "the rival has paid this order on the same terms",
     );
   }

@@ -43,7 +43,7 @@ function linesIn(text: string): string[] {
 }
 
 async function objectIn(text: string): Promise<Record<string, unknown>> {
-  const json = await paced(parsingJson(text));
+  const json = await paced(parsingJson(text, true));
   ensure(typeof json === "object" && json !== null, "the answer is not an object");
   return json as Record<string, unknown>;
 }

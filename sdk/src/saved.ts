@@ -3,10 +3,11 @@
 // The verifiers in proofs.ts and evidence.ts refuse handovers. The client uses those, and fetches the handovers once.
 
 import type { Chain } from "./chain.js";
-import { ensure, outline } from "./encoding.js";
+import { ensure, outline, same } from "./encoding.js";
 import * as evidence from "./evidence.js";
-import { type Cursor, type FeedBlock, FeedPage } from "./formats.js";
+import { type Cursor, type FeedBlock, FeedPage, type Handover, Header } from "./formats.js";
 import { keptOf, verifyHandover } from "./handovers.js";
+import { epochOf, roleOf } from "./header.js";
 import * as proofs from "./proofs.js";
 
 /** A file's handovers, and the rest of it. A failure proof has them in the proof that is inside it. */
@@ -30,18 +31,30 @@ export function chainOf(chain: Chain, json: unknown): Chain {
   if (handovers.length === 0 && first === chain.epoch.number) return chain;
   ensure(!(first! > kept.epoch.number), `it needs a checkpoint of epoch ${first} or later`);
   const last = handovers.reduce<Chain>(verifyHandover, kept.inEpoch(first! > 0 ? first! : 0));
-  const shared = Math.min(last.epoch.number, kept.epoch.number);
-  const isOnePast = last.inEpoch(shared).origin.hash === kept.inEpoch(shared).origin.hash;
-  ensure(
-    isOnePast,
-    "its handovers are not the checkpoint's, so one of the two is from a fork or a forged past",
-  );
+  checkBlock(chain, last.inEpoch(Math.min(last.epoch.number, kept.epoch.number)).handover?.finality.header);
   return last;
 }
 
-/** That of the block which a proof is about, unless it is 0. */
+/** Refuses a block that is higher than the checkpoint's close of its epoch, or is another close. That epoch's keys may have signed it since. */
+function checkBlock(chain: Chain, header: Header | undefined): void {
+  const kept = keptOf(chain);
+  if (!header || epochOf(header) >= kept.epoch.number) return;
+  const closing = kept.inEpoch(epochOf(header) + 1).handover!.finality.header;
+  const mayPrecede = roleOf(header) === "plain" && header.height <= closing.height;
+  ensure(
+    mayPrecede || same(Header, header, closing),
+    "its blocks or handovers are not the checkpoint's, so one of the two is from a fork or a forged past",
+  );
+}
+
+/** The block that a receipt, a balance proof or a failure proof is about. */
+function headerOf(json: any): Header | undefined {
+  return (json?.reason?.sender ?? json?.reason?.rival ?? json)?.finality?.header;
+}
+
+/** That of the evidence, or of the block which a proof is about, unless it is 0. */
 function statedEpoch(json: any): number | undefined {
-  const epoch = (json?.reason?.sender ?? json?.reason?.rival ?? json)?.finality?.header?.extension?.epoch;
+  const epoch = json?.kind === "evidence" ? json.epoch?.number : headerOf(json)?.extension?.epoch;
   return typeof epoch === "number" ? epoch : undefined;
 }
 
@@ -49,6 +62,7 @@ function statedEpoch(json: any): number | undefined {
 function following<More extends unknown[], T>(verify: (chain: Chain, json: unknown, ...more: More) => T) {
   return (chain: Chain, json: unknown, ...more: More): T => {
     verify(chainOf(chain, json), split(json)[1], ...more);
+    checkBlock(chain, headerOf(json));
     return json as T;
   };
 }
@@ -86,5 +100,6 @@ export function verifyFeed(
   let cursor = after;
   for (const block of blocks) ({ cursor } = proofs.verifyFeedBlock(chainFor(block), cursor, block));
   ensure(chain.epoch.number >= handovers.length, "the page has a handover too many");
+  for (const { finality } of [...(handovers as Handover[]), ...blocks]) checkBlock(chain, finality.header);
   return { blocks, after, cursor };
 }

@@ -1,6 +1,6 @@
 // What a transfer is, by the range of its nonce.
 
-import { ensure, hash, parse, u64 } from "./encoding.js";
+import { digitsOf, ensure, hash, parse, u64 } from "./encoding.js";
 import { type Account, Hash, type Settings, type Transfer, transferId } from "./formats.js";
 
 const FIRST = { plain: 0n, change: 1n << 62n, order: 1n << 63n };
@@ -19,13 +19,7 @@ export function serialOf({ nonce }: Pick<Transfer, "nonce">): Serial {
 
 /** The nonce of the transfer that pays this order. Throws `Invalid` unless its number is from 0 to 2^63 − 1. */
 export function nonceOfOrder(number: bigint | number | string): string {
-  ensure(
-    typeof number !== "number" || Number.isSafeInteger(number),
-    "give a large order's number as a bigint",
-  );
-  const order = BigInt(
-    parse(u64, typeof number === "string" || typeof number === "object" ? number : String(number)),
-  );
+  const order = BigInt(parse(u64, digitsOf(number, "an order's number")));
   ensure(order < FIRST.order, "an order's number is below 2^63");
   return String(FIRST.order + order);
 }

@@ -64,6 +64,8 @@ type Limit = { maxFee?: bigint; changesSettings?: boolean; account?: string };
 /** What a client and a queue sign with: a `Wallet`, or a `RemoteWallet`. */
 export interface Signer {
   readonly address: string;
+  /** Whether it signs with the account's spending key, which must leave a reserve. */
+  readonly isSpendingKey?: boolean;
   sign(payment: Payment, limit?: Limit): SignedTransfer | Promise<SignedTransfer>;
 }
 
@@ -88,7 +90,11 @@ function prepared(
 
 function spending(key: Signer, from: string): Signer {
   const account = spelled(from);
-  return { address: account, sign: (payment, limit) => key.sign(payment, { ...limit, account }) };
+  return {
+    address: account,
+    isSpendingKey: account !== key.address,
+    sign: (payment, limit) => key.sign(payment, { ...limit, account }),
+  };
 }
 
 /** A secret key. It is held in a private field, which neither JSON nor a log shows. */

@@ -4,7 +4,16 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 
-import { Chain, Client, Invalid, proxyFor, requestUri, verifyReceipt } from "../src/index.js";
+import {
+  Chain,
+  Client,
+  Invalid,
+  nonceOfOrder,
+  proxyFor,
+  requestUri,
+  taggedAddress,
+  verifyReceipt,
+} from "../src/index.js";
 import { node } from "./node.js";
 import { chain, pinned, walletOf } from "./pinned.js";
 
@@ -64,4 +73,15 @@ test("B629: a feed leaves nothing on its caller's signal", async (t) => {
   // Node.js 20 keeps an entry on each signal that was ever given to that.
   assert.ok(any.mock.calls.every(({ arguments: [sources] }) => !sources.includes(signal)));
   assert.deepEqual(getEventListeners(signal, "abort"), []);
+});
+
+test("B2006: no float that has lost digits, and no list, passes for a whole number", () => {
+  const receipt = pinned("a tagged transfer");
+  const { to, amount } = receipt.transfer;
+  assert.equal(taggedAddress(to, 42 as any), taggedAddress(to, 42n));
+  for (const tag of [2 ** 53 + 2, [5], false, null] as any[]) {
+    assert.throws(() => taggedAddress(to, tag), Invalid);
+    assert.throws(() => nonceOfOrder(tag), Invalid);
+  }
+  assert.throws(() => verifyReceipt(chain, receipt, { amount: [amount] as any }), Invalid);
 });

@@ -243,3 +243,38 @@ test("B977: a feed gets on with a slow node, though a stale one answers at once"
   t.after(() => feed.return(undefined));
   assert.equal((await feed.next()).value.cursor.height, 1);
 });
+
+test("B2003: a branch that cannot be compared is told of before any block comes", async (t) => {
+  const other = { ...pinned("three blocks").blocks[0].finality.header, beat: 99 };
+  const cases = [
+    { "/v1/status": BUSY },
+    { "/v1/status": { height: null } },
+    { "/v1/status": { height: 5 }, "/v1/headers": { headers: [] } },
+    { "/v1/status": { height: 5 }, "/v1/headers": { headers: [other] }, "/v1/blocks": BUSY },
+    { "/v1/status": { height: 5 }, "/v1/headers": { headers: [other] }, "/v1/blocks": { finality: {} } },
+  ];
+  for (const answers of cases) {
+    const [witness, told] = [await node(t, { ...answers, "/": NOT_FOUND }), [] as string[]];
+    const onTrouble = (url: string, why: unknown) => told.push(`${url}: ${why}`);
+    const feed = new Client(chain, [await unaware(t), witness], { onTrouble }).blocks(
+      chain.firstCursor,
+      bounded(),
+    );
+    t.after(() => feed.return(undefined));
+    await feed.next();
+    assert.match(told.join(), new RegExp(`${witness}: Error: its branch cannot be compared`));
+  }
+});
+
+test("B2003: a comparison that fails once is made again before any block comes", async (t) => {
+  let [asked, compared] = [0, false];
+  const witness = await node(t, {
+    "/v1/status": () => (++asked <= 2 ? BUSY : { height: 5, readings: { clock_ahead_ms: -10 } }),
+    "/v1/headers": () => ((compared = true), { headers: [pinned("three blocks").blocks[0].finality.header] }),
+    "/": NOT_FOUND,
+  });
+  const feed = new Client(chain, [await unaware(t), witness], quiet).blocks(chain.firstCursor, bounded());
+  t.after(() => feed.return(undefined));
+  await feed.next();
+  assert.ok(compared);
+});

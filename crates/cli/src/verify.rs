@@ -71,10 +71,8 @@ const KINDS: [(&str, Check); 6] = [
     (EvidenceKind::NAME, evidence),
     (BalanceKind::NAME, account),
     (FailureKind::NAME, failure),
-    (BlockKind::NAME, |file, known| {
-        feed(&BlockPage::of(vec![json::read(file)?]), known.chain().at_genesis())
-    }),
-    (FeedKind::NAME, |file, known| feed(&json::read(file)?, known.chain().at_genesis())),
+    (BlockKind::NAME, |file, known| feed(&BlockPage::of(vec![json::read(file)?]), known)),
+    (FeedKind::NAME, |file, known| feed(&json::read(file)?, known)),
 ];
 
 impl Arguments {
@@ -108,7 +106,7 @@ impl Arguments {
                 )
             };
             let (mut text, mut json, claims) =
-                match file.check(&known).or_else(|error| file.borrowing(&files, &chain).ok_or(error)) {
+                match file.check(&known).or_else(|error| file.borrowing(&files, &known).ok_or(error)) {
                     Ok(proved) => proved,
                     Err(error) => return Ok(named(error).on(&chain)),
                 };
@@ -189,13 +187,13 @@ struct Proof {
 
 impl Proof {
     /// Nodes serve blocks without handovers, so those of another file will do.
-    fn borrowing(&self, files: &[Self], chain: &Chain) -> Option<Proved> {
+    fn borrowing(&self, files: &[Self], known: &KnownEpochs) -> Option<Proved> {
         let block = json::read(self.text.as_bytes()).map(|block| BlockPage::of(vec![block]));
         let mut page = block.or_else(|_| json::read::<BlockPage>(self.text.as_bytes())).ok()?;
         let epoch = page.blocks.last().filter(|_| page.handovers.is_empty())?.finality.header.epoch();
         files.iter().find_map(|lender| {
             page.handovers = lender.handovers.get(..epoch as usize)?.to_vec();
-            feed(&page, chain).ok()
+            feed(&page, known).ok()
         })
     }
 
@@ -237,6 +235,7 @@ fn receipt(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut receipt: Receipt = json::read(file)?;
     let (ref chain, handovers) = known.following(&mut receipt.handovers, receipt.finality.header.epoch())?;
     receipt.verify(chain)?;
+    known.check_block(&receipt.finality.header)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
         json!({ "id": transfer.id(), "transfer": transfer, "round": header.round, "height": header.height });
@@ -262,6 +261,7 @@ fn account(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let mut proof: AccountProof = json::read(file)?;
     let (ref chain, handovers) = known.following(&mut proof.handovers, proof.finality.header.epoch())?;
     proof.verify(chain)?;
+    known.check_block(&proof.finality.header)?;
     Ok(after(
         handovers,
         (
@@ -277,6 +277,7 @@ fn failure(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     let epoch = proof.reason.finality().header.epoch();
     let (ref chain, handovers) = known.following(proof.reason.handovers_mut(), epoch)?;
     proof.verify(chain)?;
+    known.check_block(&proof.reason.finality().header)?;
     Ok(after(
         handovers,
         (
@@ -287,8 +288,10 @@ fn failure(file: &[u8], known: &KnownEpochs) -> Result<Proved> {
     ))
 }
 
-fn feed(page: &BlockPage, chain: &Chain) -> Result<Proved> {
-    let ((start, end), blocks) = (page.verify(chain)?, &page.blocks);
+fn feed(page: &BlockPage, known: &KnownEpochs) -> Result<Proved> {
+    let ((start, end), blocks) = (page.verify(known.chain().at_genesis())?, &page.blocks);
+    let mut proofs = page.handovers.iter().map(|it| &it.finality).chain(blocks.iter().map(|it| &it.finality));
+    proofs.try_for_each(|it| known.check_block(&it.header))?;
     let earlier = match start.height {
         Height(0) => "Their certificates go back to the genesis (S6).",
         _ => "The certificates of earlier blocks are not in the file, and were not checked.",

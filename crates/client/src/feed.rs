@@ -90,7 +90,7 @@ impl Feed {
         self.cursor.clone()
     }
 
-    /// The nodes whose evidence could not be read when they were last asked, by URL and with the reason. Blocks go on
+    /// The nodes whose evidence or blocks could not be read when they were last asked, by URL and with the reason. Blocks go on
     /// without them, or any one node could stop the feed. So a fork that only they know of is not seen.
     pub fn unheard(&self) -> Vec<(String, Error)> {
         self.lookout.unheard()

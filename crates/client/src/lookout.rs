@@ -47,6 +47,8 @@ struct Record {
     is_silent: bool,
     /// Why its last answer could not be read. That is never taken for "no fork".
     trouble: Option<Error>,
+    /// Why its blocks could not be set against the feed's, when that was last tried. Its evidence says nothing of that.
+    uncompared: Option<Error>,
     /// A fork that it has proved, while it has yet to say whether it is spent.
     suspected: Option<Evidence>,
     branch: Branch,
@@ -136,11 +138,12 @@ impl Lookout {
     /// A final block, if a node proves one, that rivals this mark or an earlier one. The fork may be spent.
     pub async fn rival(&self, mark: Mark) -> Option<SeenFork> {
         let dissent = |watch: &Arc<Watch>| {
-            let branch = &mut watch.record().branch;
+            let Record { branch, uncompared, .. } = &mut *watch.record();
             let (&height, &hash) = branch.hashes.range(..=mark.height).next_back()?;
             let ours = if height == mark.height { mark } else { *self.trail.get(&height)? };
             // What it cannot prove is not looked into again.
             (ours.checkpoint.hash != hash).then(|| branch.hashes.clear())?;
+            *uncompared = Some(Error::nonsense(format!("it names another block at height {height}")));
             Some(timeout(TURN_GRACES * self.grace, Arc::clone(watch).prove_rival(ours)))
         };
         let proofs = Vec::from_iter(self.watches.iter().filter_map(dissent));
@@ -155,9 +158,12 @@ impl Lookout {
         }
     }
 
-    /// The URL of each node whose evidence could not be read when it was last asked, and why.
+    /// The URL of each node whose evidence or blocks could not be read when it was last asked, and why.
     pub fn unheard(&self) -> Vec<(String, Error)> {
-        let of = |watch: &Arc<Watch>| Some((watch.node.endpoint().url(), watch.record().trouble.clone()?));
+        let of = |watch: &Arc<Watch>| {
+            let record = watch.record();
+            Some((watch.node.endpoint().url(), record.trouble.clone().or(record.uncompared.clone())?))
+        };
         self.watches.iter().filter_map(of).collect()
     }
 
@@ -239,9 +245,11 @@ impl Watch {
     async fn read_branch(&self, mark: Option<Mark>) -> Result<(), Error> {
         let Some(mark) = mark else { return Ok(()) };
         self.record().branch.unseen = None;
-        match Branch::at(&self.node, mark).await {
+        let branch = Branch::at(&self.node, mark).await;
+        self.record().uncompared = branch.as_ref().err().cloned();
+        match branch {
             Ok(branch) => self.record().branch = branch,
-            // It has no blocks of that time to show.
+            // Asking again would only hold the block up.
             Err(Error::Node(it)) if !["busy", "rate_limited", "halted"].contains(&&*it.code) => {}
             Err(error) => return Err(error),
         }

@@ -73,6 +73,17 @@ async fn a_node_that_can_never_be_read_is_named_and_stops_no_feed() {
 }
 
 #[tokio::test]
+async fn b2003_a_node_that_knows_of_no_fork_and_does_not_show_its_branch_is_named() {
+    let witness =
+        serve(|path, stream| refuse(&stream, if path == "/v1/evidence" { "not_found" } else { "internal" }));
+    let (mut feed, _cue) = feed_with(witness.clone());
+    feed.next().await.unwrap();
+    assert!(
+        matches!(&feed.unheard()[..], [(url, Error::Node(it))] if *url == witness && &*it.code == "internal")
+    );
+}
+
+#[tokio::test]
 async fn b780_a_block_waits_for_a_node_that_is_always_slow() {
     let knows = Arc::new(AtomicBool::new(false));
     let its_knowledge = Arc::clone(&knows);

@@ -149,7 +149,15 @@ impl Story {
             page.verify(chain.at_genesis()).is_ok(),
             json!(page),
         );
-        [&receipts[..], &balances, &failures, &[feed]].concat()
+        let respelled = ["/transfer", "/reason/rival/transfer"].map(|side| {
+            let mut proof = failures[1]["proof"].clone();
+            proof.pointer_mut(side).unwrap()["tag"] = Value::Null;
+            let mut read: FailureProof = json::read(proof.to_string().as_bytes()).unwrap();
+            read.reason.handovers_mut().clear();
+            let about = format!("an order that another signing paid, with a tag of null in {side}");
+            case("failure", &about, false, read.verify(chain).is_ok(), proof)
+        });
+        [&receipts[..], &balances, &failures, &[feed], &respelled].concat()
     }
 }
 

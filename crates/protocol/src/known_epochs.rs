@@ -1,6 +1,6 @@
 //! The epochs up to a checkpoint that a wallet keeps, so that its proofs need not each carry the handovers that lead there.
 
-use crate::{Chain, EpochId, Handover, ProofError};
+use crate::{Chain, EpochId, Handover, Header, ProofError, Role};
 
 /// Handovers from the genesis on, and the chain after them.
 #[derive(Debug, Clone)]
@@ -49,11 +49,18 @@ impl KnownEpochs {
                 Some(next) if known == Some(&handover) => next,
                 _ => chain.after(&handover)?,
             };
-            if known.is_some_and(|known| known.begins() != handover.begins()) {
-                return Err(ProofError::OtherPast(handover.terms.epoch));
-            }
+            self.check_block(&handover.finality.header)?;
             all.push(handover);
         }
         Ok((chain, all))
+    }
+
+    /// Refuses a block that is higher than the known close of its epoch, or is another close. The keys of that epoch may have
+    /// signed it since. Ask this of every block that a saved proof calls final.
+    pub fn check_block(&self, header: &Header) -> Result<(), ProofError> {
+        let Some(known) = self.handovers.get(header.epoch() as usize) else { return Ok(()) };
+        let closing = &known.finality.header;
+        let may_precede = header.role() == (Role::Plain {}) && header.height <= closing.height;
+        if may_precede || header == closing { Ok(()) } else { Err(ProofError::OtherPast(known.terms.epoch)) }
     }
 }

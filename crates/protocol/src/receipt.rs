@@ -29,7 +29,7 @@ pub enum ProofError {
     )]
     Shortened(u32),
     #[error(
-        "its handover to epoch {0} is not the checkpoint's, so one of the two is from a fork or a forged past"
+        "its way to epoch {0} is not the checkpoint's, so one of the two is from a fork or a forged past"
     )]
     OtherPast(u32),
     #[error("the block trails the one that closed its epoch, and is not part of the chain")]

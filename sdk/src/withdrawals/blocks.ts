@@ -5,6 +5,8 @@ import { warner } from "../trouble.js";
 export type Block =
   /** Pay into the wallet, or `cancel` these. */
   | { reason: "funds"; orders: string[] }
+  /** The chain's rules forbid these as they stand, and `code` says why. Others are paid meanwhile. */
+  | { reason: "refused"; code: string; orders: string[] }
   /** No node shows that one of the queue's transfers used this nonce. List an archive, or see `skip`. */
   | { reason: "nonce"; nonce: bigint }
   /** A transfer that was skipped has these orders' payee, amount and tag. Tell `skip` what it paid. */
@@ -20,10 +22,22 @@ export type Block =
   /** The least fee for these orders is over `maxFee`. Others are paid meanwhile. */
   | { reason: "untaken"; nonce: bigint; orders: string[] };
 
+/** The refusals that neither waiting nor a higher fee mends, and what does. */
+export const LASTING = new Map([
+  ["tag_missing", "Its payee requires a tag. Cancel it, and pay it with the tag under a new id"],
+  ["reserve", "A spending key must leave a reserve in the account. Pay into it, or cancel the order"],
+  ["not_spending_key", "The key is not the account's spending key. Open the queue with the present one"],
+  ["old_rules", "The chain's rules have no spending keys yet. Open the queue with the account's own key"],
+  ["overflow", "Its amount and fee are too large. Cancel it"],
+  ["weak_address", "Anyone can sign for its payee. Cancel it"],
+]);
+
 function adviceOn(block: Block): string {
   switch (block.reason) {
     case "funds":
       return "the wallet cannot cover the order and its fees. Pay into it, or cancel the order";
+    case "refused":
+      return `the chain refuses the order (${block.code}). ${LASTING.get(block.code)}`;
     case "nonce":
       return `the journal does not know what used nonce ${block.nonce}. List an archive, or after a restore call reconcile`;
     case "lookalike":

@@ -26,6 +26,8 @@ export interface Fees {
   most: bigint;
   /** The least for each payee, as far as known. */
   byPayee: Map<string, bigint>;
+  /** The payees that are proved to require a tag. */
+  wantTags: Set<string>;
   /** The transfers, by signature, that the nodes have had for a whole round while the chain went on. */
   overdue: Set<string>;
   /** A node's word for what gets into a block. */
@@ -42,6 +44,8 @@ export interface Batch {
   lacksFees: boolean;
   /** Those of them that cost more than `most`. */
   tooDear: string[];
+  /** Orders that lack a tag which their payee requires. They hold no nonce either. */
+  untagged: string[];
 }
 
 export interface Payment {
@@ -83,7 +87,14 @@ export function mayBegin(books: Books, standing: Standing): boolean {
 }
 
 export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, fees: Fees): Batch {
-  const made: Batch = { items: [], unfunded: [], uncancellable: [], lacksFees: false, tooDear: [] };
+  const made: Batch = {
+    items: [],
+    unfunded: [],
+    uncancellable: [],
+    lacksFees: false,
+    tooDear: [],
+    untagged: [],
+  };
   if (fees.least > fees.most) return { ...made, lacksFees: true };
   // The seal comes first.
   let spare = balance - fees.least;
@@ -97,8 +108,12 @@ export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, 
     const markedAs = books.aliasOf(id);
     add({ id, fee: String(fees.least), cancels: true, ...(markedAs && { markedAs }) }, fees.least);
   }
-  for (const { id, to, amount } of pays) {
+  for (const { id, to, amount, tag } of pays) {
     if (made.items.length === BATCH_ORDERS) break;
+    if (!tag && fees.wantTags.has(to)) {
+      made.untagged.push(id);
+      continue;
+    }
     const [least, left] = [fees.byPayee.get(to), spare - BigInt(amount)];
     if ((least === undefined || least > fees.most) && left >= 0n) {
       made.lacksFees = true;

@@ -7,6 +7,7 @@ import type { Moment } from "./facts.js";
 
 /** The wallet, after a final block. */
 export interface Standing {
+  /** What its key may spend. */
   balance: bigint;
   nonce: bigint;
   moment: Moment;
@@ -23,13 +24,14 @@ const ROUNDING_SLOTS = 1e-4;
 export class Watch {
   readonly #client: Client;
   readonly #address: string;
+  readonly #isSpendingKey: boolean;
   /** The latest block in which a node has proved the wallet, recent or not. */
   #latestTime: number | undefined;
   #isDenied = false;
   #hasAdvanced = false;
 
-  constructor(client: Client, address: string) {
-    [this.#client, this.#address] = [client, address];
+  constructor(client: Client, address: string, isSpendingKey = false) {
+    [this.#client, this.#address, this.#isSpendingKey] = [client, address, isSpendingKey];
   }
 
   /** Why the last call of `prove` did not end, as far as the nodes' answers tell. */
@@ -56,6 +58,10 @@ export class Watch {
       beat / parameters.blocks_per_slot,
     ];
     if (time > (this.#latestTime ?? -1)) [this.#latestTime, this.#hasAdvanced] = [time, true];
-    return { balance: BigInt(account.balance), nonce: BigInt(account.nonce), moment, time, slot, closedSlot };
+    const reserve = this.#isSpendingKey
+      ? BigInt(parameters.fees.least) + BigInt(parameters.fees.opening)
+      : 0n;
+    const spare = BigInt(account.balance) - reserve;
+    return { balance: spare > 0n ? spare : 0n, nonce: BigInt(account.nonce), moment, time, slot, closedSlot };
   }
 }
