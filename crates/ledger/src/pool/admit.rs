@@ -4,13 +4,14 @@ use tessel_protocol::{
     Account, AccountNumber, Address, SignedTransfer, Time, Transfer, TransferId, Verified,
 };
 
+use super::outbox::Stage;
 use super::rank::{Gap, Means, Rank, Sender};
 use super::{Entry, Key, Pool, is_numbered};
 use crate::Refusal;
 
 /// How many different transfers with one nonce are held. A further one takes the place of the
-/// cheapest if it pays a tenth more than any. One that can run, where none of them can, is taken all
-/// the same: it is how a sender gets past its overdrafts.
+/// cheapest if it pays a tenth more than any, or at any fee that of one which the final state would refuse. One that can
+/// run, where none of them can, is taken all the same: it is how a sender gets past its overdrafts.
 const MAX_RIVALS: usize = 4;
 
 impl Pool {
@@ -27,8 +28,10 @@ impl Pool {
         }
         let (number, account) = self.screen(&signed)?;
         self.take_from_ration(number, account.nonce, &transfer, now)?;
-        let has_rivals = self.entries.range(Key::rivals(number, transfer.nonce)).next().is_some();
-        let displaced = if has_rivals { self.displaced_rival(number, &transfer)? } else { None };
+        let rivals = self.entries.range(Key::rivals(number, transfer.nonce));
+        let (count, does_rival_run) =
+            rivals.fold((0, false), |(count, runs), (_, it)| (count + 1, runs || it.runnable));
+        let displaced = if count < MAX_RIVALS { None } else { self.displaced_rival(number, &transfer)? };
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
         self.arrivals += 1;
         let newcomer = || {
@@ -37,19 +40,21 @@ impl Pool {
         };
         let sender = self.senders.entry(number).or_insert_with(newcomer);
         let is_numbered = is_numbered(transfer.nonce);
-        (sender.held, sender.numbered) = (sender.held + 1, sender.numbered + u32::from(is_numbered));
+        sender.held += 1;
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
         let since = sender.queue(transfer.nonce, now, self.spacing_us, self.chain.slot_ms());
         // It may outbid one that runs.
-        sender.is_stale |= if is_numbered { has_rivals } else { transfer.nonce < sender.ahead.nonce };
-        let rank = match sender.ahead.can_pay(&transfer) && !(is_numbered && has_rivals) {
+        sender.is_stale |= if is_numbered { does_rival_run } else { transfer.nonce < sender.ahead.nonce };
+        let rank = match sender.ahead.can_pay(&transfer) && !(is_numbered && does_rival_run) {
             true => Rank::Far { gap: Gap(0) },
             false => sender.rank_waiting(&transfer, since, true),
         };
-        let earned = sender.has_earned(transfer.nonce, sender.numbered);
-        let (came_ms, runs_from) = (self.progress_ms, self.slot);
-        let mut entry = Entry { id, signed, rank, runnable: false, earned, since, came_ms, runs_from };
-        if is_numbered && !has_rivals && sender.ahead.spend(&transfer).is_some() {
+        let earned = sender.has_earned(transfer.nonce, sender.numbered + 1);
+        let (came_ms, runs_from, stage, is_again) = (self.progress_ms, self.slot, Stage::Queued, false);
+        let mut entry =
+            Entry { id, signed, rank, runnable: false, stage, is_again, earned, since, came_ms, runs_from };
+        if is_numbered && !does_rival_run && sender.ahead.spend(&transfer).is_some() {
+            sender.numbered += 1;
             (entry.rank, entry.runnable) = (Rank::Due(entry.bid()), true);
         }
         self.room.insert(key, &entry);
@@ -57,10 +62,10 @@ impl Pool {
         self.entries.insert(key, entry.into());
         self.run_ahead(number);
         self.make_room(key).inspect_err(|_| _ = self.give_up(key))?;
-        if let Some(rival) = displaced {
-            self.evict(rival, Refusal::Outbid { needed: replacing_fee(transfer.fee) });
+        displaced.into_iter().for_each(|(rival, refusal)| self.evict(rival, refusal));
+        if let Some((entry, sender)) = self.entries.get_mut(&key).zip(self.senders.get_mut(&number)) {
+            self.release.queue(key, entry, &mut sender.outbox);
         }
-        self.entries.get(&key).into_iter().for_each(|entry| self.release.queue(key, entry, false));
         Ok(())
     }
 
@@ -69,10 +74,12 @@ impl Pool {
     fn admit_again(&mut self, key: Key, signed: Verified<SignedTransfer>) -> Result<(), Refusal> {
         if self.entries.get(&key).is_some_and(|held| held.signed.signer != signed.signer) {
             self.bar(&signed).map_or(Ok(()), Err)?;
-            if let Some(entry) = self.entries.get_mut(&key).filter(|held| held.signed.signer.is_some()) {
+            if let Some(entry) = self.entries.get_mut(&key).filter(|held| held.signed.signer.is_some())
+                && let Some(sender) = self.senders.get_mut(&{ key.sender })
+            {
                 entry.signed = signed;
                 // A lane may hold it under the other signature.
-                self.release.queue(key, entry, true);
+                self.release.repeat(key, entry, &mut sender.outbox);
             }
         }
         Ok(())
@@ -123,21 +130,30 @@ impl Pool {
         Some((number, Account { address, balance, nonce }))
     }
 
-    /// The rival that must go if `transfer` is to be held.
-    fn displaced_rival(&self, number: AccountNumber, transfer: &Transfer) -> Result<Option<Key>, Refusal> {
+    /// Which of [`MAX_RIVALS`] or more must go if `transfer` is to be held, and what it is told.
+    fn displaced_rival(
+        &self,
+        number: AccountNumber,
+        transfer: &Transfer,
+    ) -> Result<Option<(Key, Refusal)>, Refusal> {
         let rivals = || self.entries.range(Key::rivals(number, transfer.nonce));
-        let Some((_, best)) = rivals().min_by_key(|(_, entry)| entry.bid()) else { return Ok(None) };
-        let runs = !is_numbered(transfer.nonce)
-            && self.senders.get(&number).is_some_and(|sender| sender.ahead.can_pay(transfer));
-        if runs || rivals().count() < MAX_RIVALS {
+        if self.senders.get(&number).is_some_and(|sender| sender.ahead.can_pay(transfer))
+            && !rivals().any(|(_, entry)| entry.runnable)
+        {
             return Ok(None);
         }
-        let needed = replacing_fee(best.signed.transfer.fee);
+        match rivals().find_map(|(&key, entry)| Some((key, self.screen(&entry.signed).err()?))) {
+            Some((key, Refusal::InsufficientFunds)) => return Ok(Some((key, Refusal::Stalled))),
+            Some(barred) => return Ok(Some(barred)),
+            None => {}
+        }
+        let needed = replacing_fee(rivals().map(|(_, entry)| entry.signed.transfer.fee).max().unwrap_or(0));
         if transfer.fee < needed {
             return Err(Refusal::Outbid { needed });
         }
         // The one that runs stays, since the newcomer may turn out to be an overdraft.
-        Ok(rivals().max_by_key(|(_, entry)| (!entry.runnable, entry.bid())).map(|(&key, _)| key))
+        let worst = rivals().max_by_key(|(_, entry)| (!entry.runnable, entry.bid()));
+        Ok(worst.map(|(&key, _)| (key, Refusal::Outbid { needed: replacing_fee(transfer.fee) })))
     }
 
     /// Drops a transfer if the one at `key` has overfilled its room. Fails if that one is the worst.

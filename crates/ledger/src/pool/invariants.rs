@@ -1,13 +1,14 @@
 //! What must be true of the pool between any two calls.
 
-use super::rank::{Means, Rank};
+use super::outbox::Stage;
+use super::rank::{Means, Rank, Sender};
 use super::{Entry, Key, Pool, is_numbered};
 
 /// The most transfers that one check looks at singly. Which they are changes with each arrival and block.
 const CHECKED_TRANSFERS: usize = 32;
 
 impl Pool {
-    /// Says which invariant is broken, if any is. Its cost does not grow with the number of transfers.
+    /// Says which invariant is broken, if any is. It looks at a sample of the transfers.
     pub fn check(&self) -> Result<(), String> {
         self.check_counts().map_err(|broken| format!("the pool {broken}"))?;
         let accounts = u64::from(self.state.summary().accounts.max(1));
@@ -39,7 +40,10 @@ impl Pool {
             "is filed under another's key",
         )?;
         require(sender.account == Means::from(account), "is judged by an old balance or nonce")?;
-        require(sender.held > 0 && (sender.numbered > 0 || !is_numbered), "is not counted as its sender's")?;
+        require(
+            sender.held > 0 && (sender.numbered > 0 || !is_numbered || !entry.runnable),
+            "is not counted as its sender's",
+        )?;
         require(transfer.nonce >= account.nonce, "has a nonce that is used")?;
         require(transfer.last_valid_slot > self.slot, "has expired")?;
         require(
@@ -61,11 +65,28 @@ impl Pool {
             "leaves its sender another balance than the pool thinks",
         )?;
         require(sender.valid_until <= transfer.last_valid_slot, "would outlive its last slot")?;
+        if entry.runnable && entry.stage == Stage::Waiting {
+            require(sender.outbox.holds(key, entry), "can run, and waits where no block looks")?;
+            require(
+                !self.release.is_reviewed || self.has_one_going(key, sender),
+                "can run, and its wallet has none that is queued or sent",
+            )?;
+        }
         let payable = !is_numbered && sender.account.can_pay(transfer);
         require(
             !(payable && matches!(entry.rank, Rank::Resting { .. })),
             "can be paid, and is the first to go",
         )
+    }
+
+    /// Among the runnable transfers of this one's kind. Of plain ones only the first counts, since the others wait for it.
+    fn has_one_going(&self, key: Key, sender: &Sender) -> bool {
+        let span = match is_numbered(key.nonce) {
+            true if sender.outbox.has_sent_a_numbered() => return true,
+            true => Key::numbered(key.sender),
+            false => Key::rivals(key.sender, sender.account.nonce),
+        };
+        self.entries.range(span).any(|(_, entry)| entry.runnable && entry.stage != Stage::Waiting)
     }
 }
 

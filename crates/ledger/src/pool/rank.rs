@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use tessel_protocol::{Account, AccountNumber, Chain, Slot, Time, Transfer};
 
 use super::credit::Credit;
+use super::outbox::Outbox;
 use super::settle::IDLE_SLOTS;
 use super::{Entries, Entry, Key, Pool, is_numbered};
 use crate::compact;
@@ -34,7 +35,7 @@ pub(super) struct Bid {
 }
 
 impl Bid {
-    const BEST: Self = Self { fee: Reverse(u64::MAX), since: Time(0) };
+    pub const BEST: Self = Self { fee: Reverse(u64::MAX), since: Time(0) };
 }
 
 /// How many of the sender's nonces must be paid before this one.
@@ -102,9 +103,10 @@ impl Means {
 
 /// A sender that has transfers in the pool.
 pub(super) struct Sender {
-    /// How many it has here, and how many of those are numbered.
+    /// How many it has here, and how many of those are numbered and runnable.
     pub held: u32,
     pub numbered: u32,
+    pub outbox: Outbox,
     /// Its account in the final state.
     pub account: Means,
     /// Its account once its runnable transfers are paid, and the worst bid among those.
@@ -134,6 +136,7 @@ impl Sender {
         Self {
             held: 0,
             numbered: 0,
+            outbox: Outbox::new(account.nonce),
             account,
             ahead: account,
             floor: Bid::BEST,
@@ -167,7 +170,7 @@ impl Sender {
             / 1_000
     }
 
-    /// A numbered transfer goes by its `place` among those.
+    /// A numbered transfer goes by its `place` among the runnable ones.
     pub fn has_earned(&self, nonce: u64, place: u32) -> bool {
         if is_numbered(nonce) {
             u64::from(place) <= 1 + self.credit.nonces()
@@ -240,7 +243,7 @@ impl Pool {
             if let Some(entry) = self.entries.get_mut(&key) {
                 entry.begin_to_run(self.slot);
                 self.room.refile(key, entry, rank, true, sender.has_earned(key.nonce, 0));
-                self.release.wake(key, entry);
+                self.release.wake(key, entry, &mut sender.outbox);
             }
         }
     }
@@ -269,13 +272,14 @@ impl Pool {
 
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
+        self.release.is_reviewed = false;
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { held, numbered, account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
-            *sender = Sender { held, numbered, is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
+            let Sender { held, account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
+            let outbox = std::mem::take(&mut sender.outbox);
+            *sender = Sender { held, outbox, is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
             let mut runnable = sender.run_plain(number, &self.entries);
-            let all = self.entries.range(Key::all_of(number)).skip((held - numbered) as usize);
-            runnable.extend(sender.run(all));
-            let (mut runnable, mut place) = (runnable.into_iter().peekable(), 0);
+            runnable.extend(sender.run(self.entries.range(Key::numbered(number))));
+            let mut runnable = runnable.into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));
                 let is_new = self.progress_ms - entry.came_ms < IDLE_SLOTS * self.chain.slot_ms();
@@ -284,10 +288,23 @@ impl Pool {
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
                 let could_run = entry.runnable;
                 entry.begin_to_run(self.slot);
-                place += u32::from(is_numbered(key.nonce));
-                self.room.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce, place));
-                if runs.is_some() && !could_run {
-                    self.release.wake(key, entry);
+                sender.numbered += u32::from(runs.is_some() && is_numbered(key.nonce));
+                let has_turned = runs.is_some() != could_run;
+                if has_turned {
+                    sender.outbox.remove(key, entry);
+                }
+                self.room.refile(
+                    key,
+                    entry,
+                    rank,
+                    runs.is_some(),
+                    sender.has_earned(key.nonce, sender.numbered),
+                );
+                if has_turned {
+                    sender.outbox.add(key, entry);
+                }
+                if has_turned && entry.runnable {
+                    self.release.wake(key, entry, &mut sender.outbox);
                 }
             }
         }

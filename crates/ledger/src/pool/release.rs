@@ -1,22 +1,22 @@
 //! P2: when a client's transfer goes to the lanes, and when it goes again.
 //!
-//! Each goes once, best first. While the lanes are crowded, a node has only as many on their way as it lately had packed
-//! in half a second, so the rest wait here, where a higher fee can pass them. If the nonce before one is at another node,
-//! it then goes only within twice its wallet's [`Stride`]. So no node runs far ahead of the others that have the same wallet.
-//! But if the last block had room, it is processors that are short, and it waits until it can run.
+//! Each goes once, best first, as far as its wallet's [`outbox`](super::outbox) allows. While the lanes are crowded, a node
+//! has only as many on their way as it lately had packed in half a second, so the rest wait here, where a higher fee can
+//! pass them. If the nonce before one is at another node, it then goes only within its wallet's stride. So no node runs far
+//! ahead of the others that have the same wallet. But if the last block had room, it is processors that are short, and it
+//! waits until it can run.
 //!
 //! A transfer that was packed goes again once its batch has expired or a block with room has left it out, if it can run or
-//! its sender's nonce has moved since. So one behind a gap that is never filled is spread once.
+//! its sender's nonce has moved since.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use foldhash::{HashMap, HashSet};
 use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, ValidatorId};
 
-use super::credit::Stride;
+use super::outbox::{FLIGHT_MS, Limits, Outbox, Stage};
 use super::rank::{Means, Rank, SENDERS_PART, Sender};
-use super::{Entry, Key, Pool, is_numbered};
+use super::{Entries, Entry, Key, Pool, is_numbered};
 use crate::Refusal;
 
 /// How many may be on their way at any fee. It is also no more than the chain pays in [`PACE_MS`], since lanes that
@@ -27,12 +27,10 @@ const PACE_MS: u64 = 500;
 /// For so long after the lanes were crowded, the pace may only double. All that waits would otherwise go at once, be
 /// packed out of order, and fill the lanes with nonces that cannot run.
 const WARY_MS: u64 = 4_000;
-/// A wallet's nonces go only as far ahead as the chain pays in this and a beat, which is what all lanes may hold (P5).
-const FLIGHT_MS: u64 = 1_000;
-/// However short its stride, a wallet's nonces may be so far ahead of its account's.
-const LEAST_AHEAD: u64 = 4;
 /// So many blocks may have been cut before a batch reached their leaders.
 const UNAWARE_BLOCKS: u32 = 3;
+/// A wallet keeps to its credit for so many blocks after a packer has found it early. The lane may be strict no more by then.
+const RATIONED_BLOCKS: u32 = 16;
 
 /// Stands for a transfer until the lanes say that it is packed.
 #[derive(Debug, Clone, Copy)]
@@ -86,9 +84,6 @@ pub(super) struct Release {
     doubtful: BinaryHeap<Reverse<(Rank, Key, bool)>>,
     /// How many are on their way, by [`class`].
     carried: BTreeMap<Option<u64>, usize>,
-    /// Each sender's first nonce that is neither paid nor on its way, unless that is its account's.
-    fronts: HashMap<AccountNumber, u64>,
-    strides: HashMap<AccountNumber, Stride>,
     /// When tickets lately came back, and how many.
     pace: VecDeque<(Time, usize)>,
     is_crowded: bool,
@@ -96,16 +91,15 @@ pub(super) struct Release {
     /// Those that are not overdue yet, and then those whose batches have yet to expire. The oldest are first.
     packed: VecDeque<Packed>,
     expiring: VecDeque<Packed>,
-    /// Those that wait for their senders' accounts to change from these, or with `None` only for the next block.
-    parked: BTreeMap<Key, bool>,
-    parked_at: BTreeMap<AccountNumber, Option<Means>>,
-    /// A packer has found a transfer of these senders early. They keep within their credit while any of theirs is parked.
-    rationed: HashSet<AccountNumber>,
+    /// Those that a packer has found early since the last final block.
+    early: Vec<Key>,
     /// How many blocks have become final, and the time of the last.
     blocks: u32,
     time: Time,
     /// How many had when the last one came that had room for more.
     roomy_blocks: u32,
+    /// No transfer has left the pool or been ranked again since the outboxes were last looked at.
+    pub is_reviewed: bool,
 }
 
 impl Release {
@@ -118,19 +112,29 @@ impl Release {
         had_room && is_next(account.nonce)
     }
 
-    pub fn queue(&mut self, key: Key, entry: &Entry, is_again: bool) {
-        if is_again && let Some(front) = self.fronts.get_mut(&{ key.sender }) {
-            *front = key.nonce.min(*front);
+    /// Puts one that is not in the queue there.
+    pub fn queue(&mut self, key: Key, entry: &mut Entry, outbox: &mut Outbox) {
+        outbox.move_to(key, entry, Stage::Queued);
+        if entry.is_again {
+            outbox.front = key.nonce.min(outbox.front);
         }
-        match entry.is_due() {
-            true => self.due.push(Reverse((entry.rank, key, is_again))),
-            false => self.doubtful.push(Reverse((entry.rank, key, is_again))),
+        let heap = if entry.is_due() { &mut self.due } else { &mut self.doubtful };
+        heap.push(Reverse((entry.rank, key, entry.is_again)));
+    }
+
+    /// A lane has it, or has had it, and that is not enough.
+    pub fn repeat(&mut self, key: Key, entry: &mut Entry, outbox: &mut Outbox) {
+        entry.is_again = true;
+        if entry.stage != Stage::Queued {
+            self.queue(key, entry, outbox);
         }
     }
 
-    /// The nonce before this one has come, or has gone to the lanes.
-    pub fn wake(&mut self, key: Key, entry: &Entry) {
-        self.parked.remove(&key).into_iter().for_each(|is_again| self.queue(key, entry, is_again));
+    /// Spares one that waits the time until the next final block.
+    pub fn wake(&mut self, key: Key, entry: &mut Entry, outbox: &mut Outbox) {
+        if entry.stage == Stage::Waiting {
+            self.queue(key, entry, outbox);
+        }
     }
 
     /// Those on their way hold back no higher bid.
@@ -138,23 +142,10 @@ impl Release {
         self.carried.range(class(bid)..).map(|(_, count)| count).sum::<usize>() < most
     }
 
-    fn park(&mut self, key: Key, is_again: bool, account: Means) {
-        self.parked.insert(key, is_again);
-        self.parked_at.entry(key.sender).or_insert(Some(account));
-    }
-
     fn land(&mut self, bid: Option<u64>) {
         if let Some(count) = self.carried.remove(&class(bid)).filter(|&count| count > 1) {
             self.carried.insert(class(bid), count - 1);
         }
-    }
-
-    /// Whether it would lie in a lane for long before the nonces that it waits for are paid.
-    fn is_beyond_stride(&mut self, key: Key, sender: &Sender, chain: &Chain) -> bool {
-        let (nonce, blocks) = (sender.account.nonce, self.blocks);
-        let stride = self.strides.entry(key.sender).or_insert(Stride::new(nonce, blocks));
-        let flight = 1.0 + FLIGHT_MS as f32 / chain.beat_duration().as_millis() as f32;
-        sender.account.is_beyond(key.nonce, LEAST_AHEAD.max(2 * stride.at(nonce, blocks, flight)))
     }
 }
 
@@ -168,11 +159,27 @@ fn bid_of(rank: Rank) -> Option<u64> {
     if let Rank::Due(bid) = rank { Some(bid.fee.0) } else { None }
 }
 
+/// A transfer and its sender, unless it has left the pool or that stage.
+fn find<'a>(
+    entries: &'a mut Entries,
+    senders: &'a mut BTreeMap<AccountNumber, Sender>,
+    key: Key,
+    stage: Stage,
+) -> Option<(&'a mut Entry, &'a mut Sender)> {
+    Some((entries.get_mut(&key).filter(|it| it.stage == stage)?, senders.get_mut(&{ key.sender })?))
+}
+
 impl Pool {
     /// Forgets what has been released, so that everything goes again. `time` is that of the last final block.
     pub fn release_anew(&mut self, time: Time) {
         self.release = Release { time, ..Release::default() };
-        self.entries.iter().for_each(|(&key, entry)| self.release.queue(key, entry, false));
+        for (&number, sender) in &mut self.senders {
+            sender.outbox = Outbox::new(sender.account.nonce);
+            for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
+                (entry.stage, entry.is_again) = (Stage::Queued, false);
+                self.release.queue(key, entry, &mut sender.outbox);
+            }
+        }
     }
 
     /// The transfers to hand to the lanes now.
@@ -211,54 +218,49 @@ impl Pool {
     }
 
     fn release_within(&mut self, most: usize, reach: u64, is_wary: bool, count: usize) -> Vec<Released> {
-        let (release, mut released) = (&mut self.release, Vec::new());
+        let (Self { release, entries, senders, chain, .. }, mut released) = (self, Vec::new());
+        let limits = Limits { chain, blocks: release.blocks, reach };
         let is_short_of_checks = is_wary && release.is_crowded && release.roomy_blocks == release.blocks;
         while released.len() < count {
             let best = release.due.peek().map(|&Reverse((rank, key, is_again))| {
                 // Those on their way may all be waiting for this one.
-                let is_awaited = is_again
-                    && self.senders.get(&{ key.sender }).is_some_and(|it| it.account.nonce == key.nonce);
+                let is_awaited =
+                    is_again && senders.get(&{ key.sender }).is_some_and(|it| it.account.nonce == key.nonce);
                 is_awaited || release.has_room(bid_of(rank), most)
             });
             let next = match best {
                 Some(false) => None,
-                Some(true) => release.due.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
+                Some(true) => release.due.pop(),
                 None if (is_wary && release.is_crowded) || !release.has_room(None, most) => None,
-                None => release.doubtful.pop().map(|Reverse((_, key, is_again))| (key, is_again)),
+                None => release.doubtful.pop(),
             };
-            let Some((key, is_again)) = next else { break };
-            let Some((entry, sender)) = self.entries.get(&key).zip(self.senders.get(&{ key.sender })) else {
-                continue;
-            };
-            let front = release.fronts.entry(key.sender).or_default();
-            if sender.account.is_beyond(key.nonce, reach)
-                || (!entry.earned && release.rationed.contains(&{ key.sender }))
+            let Some(Reverse((_, key, _))) = next else { break };
+            let Some(entry) = entries.get_mut(&key).filter(|it| it.stage == Stage::Queued) else { continue };
+            let Some(sender) = senders.get_mut(&{ key.sender }) else { continue };
+            let is_plain = !is_numbered(key.nonce);
+            let is_behind_gap = is_plain && key.nonce > sender.account.nonce.max(sender.outbox.front);
+            let keeps_to_stride = is_behind_gap
+                && (is_wary || (!entry.runnable && (entry.is_again || !sender.outbox.is_empty())));
+            if !sender.allows(key, entry, limits)
+                || (keeps_to_stride
+                    && (is_short_of_checks || key.nonce - sender.account.nonce > sender.stride(limits)))
             {
-                release.park(key, is_again, sender.account);
-                continue;
-            } else if is_numbered(key.nonce) {
-                // Nothing waits for it, and it waits for nothing.
-            } else if key.nonce <= sender.account.nonce.max(*front) {
-                let next = key.nonce.saturating_add(1);
-                *front = next.max(*front);
-                let successors = release.parked.range(Key::rivals(key.sender, next));
-                for key in Vec::from_iter(successors.map(|(&key, _)| key)) {
-                    self.entries.get(&key).into_iter().for_each(|entry| release.wake(key, entry));
-                }
-            } else if (is_wary
-                || (!entry.runnable && (is_again || release.parked_at.contains_key(&{ key.sender }))))
-                && (is_short_of_checks || release.is_beyond_stride(key, sender, &self.chain))
-            {
-                release.park(key, is_again, sender.account);
+                sender.outbox.move_to(key, entry, Stage::Waiting);
                 continue;
             }
-            let ticket = Ticket {
-                key,
-                bid: bid_of(entry.rank),
-                is_rationed: release.rationed.contains(&{ key.sender }),
-            };
+            sender.outbox.move_to(key, entry, Stage::Sent);
+            let ticket = Ticket { key, bid: bid_of(entry.rank), is_rationed: sender.is_rationed(limits) };
             *release.carried.entry(class(ticket.bid)).or_default() += 1;
-            released.push(Released { ticket, signed: *entry.signed, is_again });
+            released.push(Released { ticket, signed: *entry.signed, is_again: entry.is_again });
+            if is_plain && !is_behind_gap {
+                sender.outbox.front = sender.outbox.front.max(key.nonce + 1);
+                for key in Vec::from_iter(sender.outbox.waiting(Key::rivals(key.sender, key.nonce + 1))) {
+                    entries
+                        .get_mut(&key)
+                        .into_iter()
+                        .for_each(|it| release.wake(key, it, &mut sender.outbox));
+                }
+            }
         }
         released
     }
@@ -285,24 +287,26 @@ impl Pool {
         }
     }
 
-    /// A packer has no room for these yet. They go again once a block is final and they are within their wallets' credit.
+    /// A packer has no room for these yet. They go again once a block is final, as far as their wallets' credit allows.
     pub fn on_early(&mut self, tickets: &[Ticket]) {
         for &Ticket { key, bid, .. } in tickets {
             self.release.land(bid);
-            self.release.parked.insert(key, false);
-            self.release.parked_at.insert(key.sender, None);
-            self.release.rationed.insert(key.sender);
+            self.release.early.push(key);
+            if let Some(sender) = self.senders.get_mut(&{ key.sender }) {
+                sender.outbox.rationed_until = self.release.blocks + RATIONED_BLOCKS;
+            }
         }
     }
 
-    /// Call this after settling a block of this time. Blocks may be leaving a transfer out because its key has been
-    /// replaced, or its recipient has come to demand a tag. Such ones are returned, and nobody is blamed for them.
+    /// Call this after settling a block of this time. Packers and blocks may be leaving a transfer out because its recipient
+    /// has come to demand a tag, or it now needs a higher fee. Such ones are returned, and nobody is blamed for them.
     pub fn drop_barred(&mut self, time: Time) -> Vec<(TransferId, Refusal)> {
-        let Release { packed, blocks, .. } = &self.release;
+        let Release { packed, early, blocks, .. } = &self.release;
         let overdue = packed.iter().take_while(|it| it.is_overdue(blocks + 1, time, &self.chain));
-        let overdue =
-            Vec::from_iter(overdue.filter_map(|it| Some((it.key, &*self.entries.get(&it.key)?.signed))));
-        let barred = overdue.chunks(crate::PREFETCHED_TRANSFERS).flat_map(|some| {
+        let left_out = overdue.map(|it| it.key).chain(early.iter().copied());
+        let left_out =
+            Vec::from_iter(left_out.filter_map(|key| Some((key, &*self.entries.get(&key)?.signed))));
+        let barred = left_out.chunks(crate::PREFETCHED_TRANSFERS).flat_map(|some| {
             self.prefetch(some.iter().map(|&(_, signed)| signed));
             some.iter().filter_map(|&(key, signed)| Some((key, self.bar(signed)?)))
         });
@@ -313,18 +317,17 @@ impl Pool {
     /// Call this next. The block `had_room` for more or was full, and batches last for `lifetime` blocks.
     /// Returns the packers that seem to have lost a transfer.
     pub fn review_packed(&mut self, time: Time, had_room: bool, lifetime: u32) -> Vec<ValidatorId> {
-        let (reach, release) = (self.reach(), &mut self.release);
-        let (entries, senders, mut blamed) = (&self.entries, &self.senders, Vec::new());
-        let find = |key: Key| Some((&**entries.get(&key)?, senders.get(&{ key.sender })?.account));
+        let (reach, mut blamed) = (self.reach(), Vec::new());
+        let Self { release, entries, senders, chain, .. } = self;
         (release.blocks, release.time) = (release.blocks + 1, time);
         let blocks = release.blocks;
         release.roomy_blocks = if had_room { blocks } else { release.roomy_blocks };
 
-        while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, &self.chain)) {
-            match find(packed.key) {
-                Some((entry, account)) if entry.runnable && release.was_missed(&packed, account) => {
+        while let Some(packed) = release.packed.pop_front_if(|it| it.is_overdue(blocks, time, chain)) {
+            match find(entries, senders, packed.key, Stage::Sent) {
+                Some((entry, sender)) if entry.runnable && release.was_missed(&packed, sender.account) => {
                     blamed.extend(packed.could_run.then_some(packed.packer));
-                    release.queue(packed.key, entry, true);
+                    release.repeat(packed.key, entry, &mut sender.outbox);
                 }
                 Some(_) => release.expiring.push_back(packed),
                 None => {}
@@ -335,56 +338,33 @@ impl Pool {
         while let Some(Packed { key, nonce, .. }) = (release.expiring)
             .pop_front_if(|it| it.blocks + lifetime <= blocks || it.blocks + unaware < release.roomy_blocks)
         {
-            match find(key) {
-                Some((entry, account)) if entry.runnable || account.nonce > nonce => {
-                    release.queue(key, entry, true)
-                }
-                Some((_, account)) => release.park(key, true, account),
-                None => {}
+            let Some((entry, sender)) = find(entries, senders, key, Stage::Sent) else { continue };
+            entry.is_again = true;
+            match entry.runnable || sender.account.nonce > nonce {
+                true => release.queue(key, entry, &mut sender.outbox),
+                false => sender.outbox.move_to(key, entry, Stage::Waiting),
             }
         }
-        // Those that the lanes have had no room for. They may be due by the time that their account has changed.
-        for Reverse((_, key, is_again)) in std::mem::take(&mut release.doubtful) {
-            match find(key) {
-                Some((entry, account)) if release.is_crowded && !entry.is_due() => {
-                    release.park(key, is_again, account)
-                }
-                Some((entry, _)) => release.queue(key, entry, is_again),
-                None => {}
+        for key in std::mem::take(&mut release.early) {
+            if let Some((entry, sender)) = find(entries, senders, key, Stage::Sent) {
+                release.queue(key, entry, &mut sender.outbox);
             }
         }
-        release.rationed.retain(|sender| release.parked_at.contains_key(sender));
-        for (number, then) in std::mem::take(&mut release.parked_at) {
-            let account = senders.get(&number).map(|sender| sender.account);
-            if account.is_some() && account == then {
-                release.parked_at.insert(number, then);
-                continue;
-            }
-            let is_far = |key: &Key| account.is_some_and(|it| it.is_beyond(key.nonce, reach));
-            let near = Vec::from_iter(release.parked.extract_if(Key::all_of(number), |key, _| !is_far(key)));
-            if let Some(account) =
-                account.filter(|_| release.parked.range(Key::all_of(number)).next().is_some())
-            {
-                release.parked_at.insert(number, Some(account));
-            }
-            for (key, is_again) in near {
-                match find(key) {
-                    Some((entry, account))
-                        if entry.runnable
-                            || (then.is_none_or(|it| account.nonce > it.nonce)
-                                && !release.is_beyond_stride(key, &senders[&number], &self.chain)) =>
-                    {
-                        release.queue(key, entry, is_again)
-                    }
-                    Some((_, account)) => release.park(key, is_again, account),
-                    None => {}
-                }
+        // Those that the lanes have had no room for. They may be due by now.
+        for Reverse((_, key, _)) in std::mem::take(&mut release.doubtful) {
+            let Some((entry, sender)) = find(entries, senders, key, Stage::Queued) else { continue };
+            match release.is_crowded && !entry.is_due() {
+                true => sender.outbox.move_to(key, entry, Stage::Waiting),
+                false => release.queue(key, entry, &mut sender.outbox),
             }
         }
-        if release.fronts.len() > 2 * senders.len() {
-            release.fronts.retain(|sender, _| senders.contains_key(sender));
-            release.strides.retain(|sender, _| senders.contains_key(sender));
+        for sender in senders.values_mut() {
+            let can_run = |key| entries.get(&key).is_some_and(|it| it.runnable);
+            for key in sender.resumed(Limits { chain, blocks, reach }, can_run) {
+                entries.get_mut(&key).into_iter().for_each(|it| release.wake(key, it, &mut sender.outbox));
+            }
         }
+        release.is_reviewed = true;
         if release.due.len() > 2 * entries.len() {
             release.due.retain(|Reverse((_, key, _))| entries.contains_key(key));
         }

@@ -82,7 +82,7 @@ impl Pool {
     }
 
     /// Only the `touched` accounts, which are sorted, may have changed. The other senders change only with the slot.
-    /// Returns the transfers that have expired, and the plain ones whose nonces are used.
+    /// Returns the transfers that have expired, the plain ones whose nonces are used, and those that new settings forbid.
     fn move_to(
         &mut self,
         state: State,
@@ -90,13 +90,17 @@ impl Pool {
         mut touched: &[AccountNumber],
         nonce_used: Refusal,
     ) -> Vec<(Key, Refusal)> {
-        self.state = state;
+        let before = std::mem::replace(&mut self.state, state);
         self.state.tree.prefetch(touched.iter().copied().filter(|it| self.senders.contains_key(it)));
-        let mut dead = Vec::new();
+        let (mut dead, mut reset) = (Vec::new(), Vec::new());
         for (&number, sender) in &mut self.senders {
             touched = &touched[touched.iter().take_while(|&&it| it < number).count()..];
             let account = match touched.first() == Some(&number) {
-                true => self.state.get(number).map_or(sender.account, Means::from),
+                true => {
+                    let changes = |state: &State| state.records().get(number).map(|it| it.changes);
+                    reset.extend((changes(&before) != changes(&self.state)).then_some(number));
+                    self.state.get(number).map_or(sender.account, Means::from)
+                }
                 false if is_new_slot => sender.account,
                 false => continue,
             };
@@ -139,6 +143,11 @@ impl Pool {
                     let used = (key.nonce < account.nonce).then_some(nonce_used);
                     Some((key, used.or(expired.then_some(Refusal::Expired))?))
                 }));
+            }
+        }
+        for (&key, entry) in reset.into_iter().flat_map(|number| self.entries.range(Key::all_of(number))) {
+            if let Some(refusal @ (Refusal::NotSpendingKey | Refusal::NoOrders)) = self.bar(&entry.signed) {
+                dead.push((key, refusal));
             }
         }
         dead

@@ -4,10 +4,10 @@
 
 use std::collections::HashMap;
 
-use tessel_ledger::{Executed, Pool, Refusal};
+use tessel_ledger::{Executed, Pool, Refusal, Released};
 use tessel_protocol::{Choice, MAX_BODY_BYTES, Serial, SignedTransfer, Slot, Transfer, TransferId};
 
-use crate::fixture::{Node, address, sign};
+use crate::fixture::{Node, PACKER, address, sign};
 
 const BALANCE: u64 = 1_000_000;
 const ORDERS: Choice = Choice { takes_orders: true, requires_tags: false, spending_key: None };
@@ -152,7 +152,8 @@ fn b1475_an_order_is_released_once_the_one_that_had_the_money_expires() {
 }
 
 /// Wallet 0 has named wallet 3's key, which has signed an order that the pool has released. Then it names wallet 4's.
-fn with_a_replaced_key() -> (Node, SignedTransfer) {
+/// Also returns what that block made fail.
+fn with_a_replaced_key() -> (Node, SignedTransfer, Failed) {
     let mut node = node(Pool::DEFAULT_LIMIT);
     let (changes, signed) =
         ([(3, 1), (4, 2)].map(|(key, it)| change(&node, 0, naming(key), it)), order(&node, 1, 5, 1));
@@ -161,24 +162,147 @@ fn with_a_replaced_key() -> (Node, SignedTransfer) {
     assert_eq!(run(&mut node, 1), (1, vec![]));
     admit(&mut node, by_key(signed, 3)).unwrap();
     node.drain();
-    assert_eq!(finalize(&mut node, &[changes[1], by_key(signed, 3)]).0.transfers.len(), 1);
-    (node, signed)
+    let (block, failed) = finalize(&mut node, &[changes[1], by_key(signed, 3)]);
+    assert_eq!(block.transfers.len(), 1);
+    (node, signed, failed)
 }
 
 #[test]
 fn an_order_by_a_key_that_has_been_replaced_is_given_back() {
-    let (mut node, signed) = with_a_replaced_key();
+    let (mut node, signed, failed) = with_a_replaced_key();
+    assert_eq!(failed, [(id(signed), Refusal::NotSpendingKey)]);
     assert_eq!(admit(&mut node, by_key(signed, 5)), Err(Refusal::NotSpendingKey));
-    assert_eq!(run(&mut node, 4), (0, vec![(id(signed), Refusal::NotSpendingKey)]));
+    assert_eq!(run(&mut node, 4), (0, vec![]));
 }
 
 #[test]
 fn b1420_the_accounts_signature_or_the_new_keys_takes_the_place_of_the_old_keys() {
     for signer in [None, Some(address(4))] {
-        let (mut node, signed) = with_a_replaced_key();
+        let (mut node, signed, _) = with_a_replaced_key();
         admit(&mut node, SignedTransfer { signer, ..signed }).unwrap();
         assert_eq!(run(&mut node, 5), (1, vec![]), "signed by {signer:?}");
     }
+}
+
+#[test]
+fn the_accounts_signature_takes_the_place_of_a_key_that_is_about_to_be_replaced() {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    let ([first, second], signed) =
+        ([(3, 1), (4, 2)].map(|(key, it)| change(&node, 0, naming(key), it)), order(&node, 1, 5, 1));
+    finalize(&mut node, &[first]);
+    admit(&mut node, by_key(signed, 3)).unwrap();
+    node.drain();
+    admit(&mut node, signed).unwrap();
+    assert_eq!(finalize(&mut node, &[second]).1, []);
+    assert_eq!(run(&mut node, 1), (1, vec![]));
+}
+
+/// Four signings of the order 1 by wallet 3's key, which offer nearly the whole balance. Then most of the money is spent.
+fn with_dear_overdrafts() -> (Node, [SignedTransfer; 4]) {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    let naming = change(&node, 0, naming(3), 1);
+    finalize(&mut node, &[naming]);
+    let rivals = [1, 2, 3, 4].map(|amount| by_key(order(&node, 1, amount, BALANCE * 9 / 10), 3));
+    rivals.into_iter().for_each(|it| admit(&mut node, it).unwrap());
+    let spending = order(&node, 2, BALANCE / 2, 1);
+    assert_eq!(finalize(&mut node, &[spending]).1, []);
+    assert_eq!(run(&mut node, 3 * LIFETIME), (0, vec![]));
+    (node, rivals)
+}
+
+#[test]
+fn b2032_what_waits_for_funds_is_given_back_as_soon_as_the_settings_forbid_it() {
+    let no_orders = Choice { takes_orders: false, ..naming(3) };
+    for (choice, refusal) in [(naming(4), Refusal::NotSpendingKey), (no_orders, Refusal::NoOrders)] {
+        let (mut node, rivals) = with_dear_overdrafts();
+        let change = change(&node, 0, choice, 2);
+        assert_eq!(finalize(&mut node, &[change]).1, rivals.map(|it| (id(it), refusal)));
+    }
+}
+
+#[test]
+fn b2032_rivals_that_cannot_be_paid_outbid_nothing() {
+    let (mut node, rivals) = with_dear_overdrafts();
+    let [payment, cancellation] = [(100, 1), (0, 2)].map(|(amount, fee)| order(&node, 1, amount, fee));
+    assert_eq!([payment, cancellation].map(|it| admit(&mut node, it)), [Ok(()); 2]);
+    assert_eq!(node.pool.take_evicted(), [(id(rivals[0]), Refusal::Stalled)]);
+    assert_eq!(run(&mut node, 1).0, 1);
+}
+
+/// Hands what the pool releases to a strict packer, and returns what that takes. It finds a wallet early unless that keeps
+/// to its credit, and takes nothing that the settings forbid.
+fn pack_strictly(node: &mut Node) -> Vec<SignedTransfer> {
+    let mut packed = Vec::new();
+    while let released @ [_, ..] = &node.pool.release(node.now)[..] {
+        for Released { ticket, signed, .. } in released {
+            if ticket.is_rationed() && node.state.check_settings(&node.chain, signed).is_ok() {
+                node.pool.on_packed(node.now, &[(*ticket, PACKER)], false);
+                packed.push(*signed);
+            } else {
+                node.pool.on_early(&[*ticket]);
+            }
+        }
+        assert_eq!(node.pool.check(), Ok(()));
+    }
+    packed
+}
+
+/// Returns how many each of so many blocks paid.
+fn run_strictly(node: &mut Node, blocks: u32) -> Vec<usize> {
+    let pay = |_| {
+        let packed = pack_strictly(node);
+        finalize(node, &packed).0.transfers.len()
+    };
+    (0..blocks).map(pay).collect()
+}
+
+#[test]
+fn b2030_orders_that_a_packer_finds_early_go_in_step_with_what_is_paid() {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    run(&mut node, 2);
+    for number in 0..2_000 {
+        let signed = order(&node, number, 5, 1);
+        admit(&mut node, signed).unwrap();
+    }
+    assert_eq!(run_strictly(&mut node, 10), [0, 1, 3, 9, 25, 69, 189, 517, 1_187, 0]);
+    assert!(node.pool.is_empty());
+}
+
+#[test]
+fn b2030_a_wallet_that_keeps_to_its_credit_sends_its_best_bid_first() {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    run(&mut node, 2);
+    let orders =
+        Vec::from_iter((0..100).map(|number| order(&node, number, 5, if number == 70 { 9 } else { 1 })));
+    orders.iter().for_each(|&it| admit(&mut node, it).unwrap());
+    run_strictly(&mut node, 1);
+    assert_eq!(pack_strictly(&mut node), [orders[70]]);
+}
+
+#[test]
+fn b2031_an_unfunded_order_holds_up_no_later_one_and_can_be_cancelled() {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    for number in 0..50 {
+        let signed = order(&node, number, BALANCE / 10, 1);
+        admit(&mut node, signed).unwrap();
+    }
+    assert_eq!(run_strictly(&mut node, 12).iter().sum::<usize>(), 9);
+    let later = [order(&node, 50, 1, 1), order(&node, 9, 0, 2)];
+    later.into_iter().for_each(|it| admit(&mut node, it).unwrap());
+    assert_eq!(run_strictly(&mut node, 3).iter().sum::<usize>(), 2);
+    assert!(later.iter().all(|&it| !node.pool.contains(&id(it))));
+}
+
+#[test]
+fn b2031_an_order_that_a_strict_lane_will_never_take_is_given_back_and_holds_up_no_other() {
+    let mut node = node(Pool::DEFAULT_LIMIT);
+    let (bare, tagged) =
+        (order(&node, 1, 5, 2), sign(Transfer { tag: Some(7), ..order(&node, 2, 5, 1).transfer }));
+    [bare, tagged].into_iter().for_each(|it| admit(&mut node, it).unwrap());
+    pack_strictly(&mut node);
+    let demand = change(&node, 5, Choice { requires_tags: true, ..ORDERS }, 0);
+    assert_eq!(finalize(&mut node, &[demand]).1, [(id(bare), Refusal::TagMissing)]);
+    assert_eq!(run_strictly(&mut node, 1), [1]);
 }
 
 #[test]
@@ -213,17 +337,28 @@ fn one_wallets_orders_at_a_high_fee_keep_no_other_wallet_out_of_a_full_pool() {
     assert_eq!((1..6).map(|wallet| node.submit(wallet, 0)).collect::<Vec<_>>(), [Ok(()); 5]);
 }
 
-/// Orders, nonces, changes, keys, rivals, overdrafts and expiries in a tiny pool, beside other nodes' transfers,
-/// lost batches, crowded lanes and snapshots.
 #[test]
 fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
+    mix(12, Node::drain);
+}
+
+/// The pool's own check runs after each step, and says if a wallet that can pay has nothing queued or sent.
+#[test]
+fn b2030_nor_does_anything_that_can_be_paid_stay_behind_in_strict_lanes() {
+    mix(12, pack_strictly);
+    mix(30, pack_strictly);
+}
+
+/// Orders, nonces, changes, keys, rivals, overdrafts and expiries in a tiny pool, beside other nodes' transfers,
+/// lost batches, crowded lanes and snapshots.
+fn mix(limit: usize, pack: fn(&mut Node) -> Vec<SignedTransfer>) {
     for first_seed in 0..300_u64 {
         let mut seed = first_seed;
         let mut draw = |below: u64| {
             seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             (seed >> 33) % below
         };
-        let (mut node, mut owed, mut others) = (node(12), HashMap::new(), Vec::new());
+        let (mut node, mut owed, mut others) = (node(limit), HashMap::new(), Vec::new());
         let mut changes = [1; 3];
         for step in 0..300 + 3 * u64::from(LIFETIME) {
             let (is_calm, from) = (step >= 300, draw(3) as u32);
@@ -253,7 +388,7 @@ fn nothing_leaves_without_a_word_and_all_that_can_be_paid_is_in_the_end() {
             let mut told = Vec::new();
             if is_calm || draw(12) == 0 {
                 let mut lanes = std::mem::take(&mut others);
-                let released = node.drain();
+                let released = pack(&mut node);
                 lanes.extend(released.into_iter().filter(|_| is_calm || draw(3) > 0));
                 node.pool.on_packed(node.now, &[], !is_calm && draw(3) == 0);
                 let (block, failed) = finalize(&mut node, &lanes);
