@@ -19,7 +19,6 @@ pub(crate) enum Notice {
     Admitted {
         ticket: u64,
         results: Vec<Result<(), Refusal>>,
-        kept: Vec<TransferId>,
     },
     Finalized {
         block: Arc<FinalBlock>,

@@ -63,8 +63,6 @@ struct Files {
 struct Watch {
     /// Whether this node's pool holds the transfer. A client may also wait for one sent elsewhere.
     held: bool,
-    /// Whether the pool took it while the node was behind, and the node has not accepted it since.
-    is_unconfirmed: bool,
     accepted: Option<Instant>,
     sender: Option<Sender>,
     /// The transfer, if it is an order.
@@ -116,11 +114,6 @@ impl Desk {
         lock(&self.files).watched.get(id).is_some_and(|watch| watch.held)
     }
 
-    /// Whether the pool holds this transfer although the node refused it, for being behind.
-    pub fn is_unconfirmed(&self, id: &TransferId) -> bool {
-        lock(&self.files).watched.get(id).is_some_and(|watch| watch.is_unconfirmed)
-    }
-
     /// Why the pool last dropped this transfer, if it did so lately.
     pub fn failure(&self, id: &TransferId) -> Option<(Refusal, Option<Sender>)> {
         lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, failure)| failure)
@@ -142,13 +135,8 @@ impl Desk {
         self.height.subscribe()
     }
 
-    fn admitted(&self, api: &Api, ticket: u64, results: Vec<Result<(), Refusal>>, kept: Vec<TransferId>) {
+    fn admitted(&self, api: &Api, ticket: u64, results: Vec<Result<(), Refusal>>) {
         let mut files = lock(&self.files);
-        for id in kept {
-            let watch = files.watched.entry(id).or_default();
-            watch.is_unconfirmed |= !watch.held;
-            watch.held = true;
-        }
         let (batch, now) = (files.submitted.remove(&ticket).unwrap_or_default(), Instant::now());
         let roomy_blocks = Some(files.roomy_blocks);
         for ((signed, waiter), result) in batch.into_iter().zip(results) {
@@ -156,7 +144,7 @@ impl Desk {
                 Ok(()) => {
                     waiter.accept();
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
-                    (watch.held, watch.is_unconfirmed) = (true, false);
+                    watch.held = true;
                     watch.accepted.get_or_insert(now);
                     watch.sender =
                         Some(Sender { address: signed.transfer.from, nonce: signed.transfer.nonce });
@@ -312,7 +300,7 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
                 api.watches.wake_all();
             }
             Notice::Halted => {}
-            Notice::Admitted { ticket, results, kept } => desk.admitted(&api, ticket, results, kept),
+            Notice::Admitted { ticket, results } => desk.admitted(&api, ticket, results),
             Notice::Finalized { block, .. } => {
                 desk.finalized(&api, &Arc::new(block.proof.clone()), &block.transfers);
                 let tip = Arc::new(Tip::of(&api.node.chain(), &block));

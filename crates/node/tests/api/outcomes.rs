@@ -243,15 +243,14 @@ fn b711_a_node_that_is_left_with_no_seat_and_no_upstream_gives_its_transfers_bac
 }
 
 #[test]
-fn b173_a_transfer_that_was_refused_but_kept_is_pending_once_the_node_has_caught_up() {
+fn b173_a_transfer_that_was_accepted_stays_pending_though_a_repeat_is_refused_by_a_node_that_is_behind() {
     let stage = stage();
     let signed = stage.payment(0, 0);
-    stage.core().enter(Phase::CatchingUp);
-    stage.core().keep(signed);
     stage.run(async {
         let look_up = async || stage.client.transfer(signed.transfer.id(), NOW).await;
+        assert_eq!(stage.client.submit(&signed, NOW).await, Ok(Outcome::Pending));
+        stage.core().enter(Phase::CatchingUp);
         assert_eq!(word(stage.client.submit(&signed, NOW).await), "catching_up");
-        assert_eq!(code(look_up().await), "catching_up");
         stage.core().enter(Phase::Running);
         assert_eq!(look_up().await, Ok(Some(Outcome::Pending)));
         stage.core().finalize();

@@ -194,11 +194,9 @@ impl Core {
             (Some(queue), input) => queue.push(input),
             (None, Input::Submit { ticket, transfers }) => {
                 let refusal = self.status.phase.refusal();
-                let refused = transfers.iter().filter(|_| refusal.is_some()).map(|it| it.transfer.id());
-                let kept = refused.filter(|id| self.pool.contains(id)).collect();
                 let admit = |transfer| refusal.map_or_else(|| self.take(transfer), Err);
                 let results = transfers.into_iter().map(admit).collect();
-                self.output(Output::Admitted { ticket, results, kept });
+                self.output(Output::Admitted { ticket, results });
             }
             (None, Input::Errand { ticket, errand }) => {
                 let found = self.peers.iter().find(|block| errand == Errand::Block(block.header.height));
@@ -360,12 +358,6 @@ impl Core {
         self.output(Output::Failed(failed));
         (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
         told
-    }
-
-    /// Takes a client's transfer in without a word, as a node that is behind does.
-    #[allow(dead_code, reason = "only the API's tests use it")]
-    pub fn keep(&mut self, signed: SignedTransfer) {
-        self.take(signed.verify(&self.chain).unwrap()).unwrap();
     }
 
     /// Says that the pool has dropped a transfer, as a full one would.

@@ -1,9 +1,8 @@
 //! Taking clients' transfers in, also while this node is behind.
 //!
-//! A node that is behind cannot tell a client anything: the transfer may be final already, or its
-//! sender may have been paid since. But a refusal sends the client away for a while, and every
-//! later nonce of its wallet waits too. So the node sends on what it can at once, and holds back
-//! only its answer, until it has caught up or a slot has passed.
+//! A node that is behind can neither answer a client nor judge its transfer: that may be final already, its sender may have
+//! been paid since, or its recipient may have come to demand a tag. But a refusal sends the client away for a while. So the
+//! node holds the transfer, outside the pool, until it has caught up or a slot has passed.
 
 use std::collections::VecDeque;
 
@@ -45,9 +44,6 @@ impl Mempool {
         if !is_behind(phase) || transfers.is_empty() || !has_room {
             return self.answer(cx, phase, ticket, transfers);
         }
-        // These verdicts come from an old state, so nobody hears them.
-        transfers.iter().for_each(|transfer| _ = self.admit(cx, transfer.clone()));
-        tell_of_failures(cx, self.pool.take_evicted());
         self.unanswered.transfers += transfers.len();
         self.unanswered.submissions.push_back(Submission { ticket, transfers, came: cx.now });
     }
@@ -65,20 +61,14 @@ impl Mempool {
     }
 
     fn answer(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
-        let refused = transfers.iter().filter(|_| phase.refusal().is_some()).map(|it| it.transfer.id());
-        let kept = refused.filter(|id| self.pool.contains(id)).collect();
         let (mut results, mut rest) = (Vec::with_capacity(transfers.len()), transfers.into_iter());
         while rest.len() > 0 {
             self.pool.prefetch(rest.as_slice().iter().take(PREFETCHED_TRANSFERS).map(|it| &**it));
-            let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
+            let verdict = |transfer| phase.refusal().map_or_else(|| self.pool.admit(transfer, cx.now), Err);
             results.extend(rest.by_ref().take(PREFETCHED_TRANSFERS).map(verdict));
         }
-        cx.output(Output::Admitted { ticket, results, kept });
+        cx.output(Output::Admitted { ticket, results });
         tell_of_failures(cx, self.pool.take_evicted());
-    }
-
-    fn admit(&mut self, cx: &Context, transfer: Verified<SignedTransfer>) -> Result<(), Refusal> {
-        self.pool.admit(transfer, cx.now)
     }
 }
 

@@ -68,10 +68,9 @@ fn a_node_that_is_not_behind_answers_at_once() {
 }
 
 #[test]
-fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up_or_a_slot_has_passed() {
+fn a_node_that_is_behind_answers_once_when_it_has_caught_up_or_a_slot_has_passed() {
     let (mut mempool, mut bench) = mempool();
     submit(&mut mempool, &mut bench, Phase::CatchingUp, 1);
-    assert_eq!(pack(&mut mempool, &mut bench), 1);
     bench.at(0, 3_900);
     submit(&mut mempool, &mut bench, Phase::CatchingUp, 2);
     mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
@@ -82,18 +81,28 @@ fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up
     assert_eq!(answers(&mut bench), [(1, Err(Refusal::CatchingUp))]);
     (0..2).for_each(|_| mempool.answer_held(&mut bench.cx, Phase::Running));
     assert_eq!(answers(&mut bench), [(2, Ok(()))]);
+    assert_eq!(pack(&mut mempool, &mut bench), 1);
 }
 
 #[test]
-fn b173_a_refusal_names_the_transfers_that_stay_in_the_pool() {
+fn b173_what_a_node_refuses_for_being_behind_does_not_stay_in_its_pool() {
     let (mut mempool, mut bench) = mempool();
-    let (payable, too_dear) = (transfer(&bench, 0), transfer(&bench, u64::MAX / 2));
-    let both = [payable, too_dear].map(|it| it.verify(&bench.cx.chain).unwrap());
-    mempool.submit(&mut bench.cx, Phase::CatchingUp, 1, both.into());
+    submit(&mut mempool, &mut bench, Phase::CatchingUp, 1);
     bench.at(1, 0);
     mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
-    let outputs = bench.effects().outputs;
-    assert!(matches!(&outputs[..], [Output::Admitted { kept, .. }] if *kept == [payable.transfer.id()]));
+    assert_eq!(answers(&mut bench), [(1, Err(Refusal::CatchingUp))]);
+    assert!(mempool.pool().is_empty());
+}
+
+#[test]
+fn b2008_a_node_that_is_behind_neither_sends_nor_judges_a_transfer_by_its_old_state() {
+    let (mut mempool, mut bench) = mempool();
+    submit(&mut mempool, &mut bench, Phase::CatchingUp, 1);
+    assert_eq!(pack(&mut mempool, &mut bench), 0);
+    let ((_, rival), now) = (Ledger::new().grow(1, &[Ledger::payment(1)]), bench.cx.now);
+    mempool.settle(&mut bench.cx, Slot(0), now, rival.executed());
+    mempool.answer_held(&mut bench.cx, Phase::Running);
+    assert_eq!(answers(&mut bench), [(1, Err(Refusal::NonceUsed))]);
 }
 
 #[test]

@@ -49,7 +49,7 @@ const UNPAID: Rejection = Rejection::NotFound(
 /// Sending the same signed transfer again is always safe: it is paid once, and if it is already final the
 /// answer is its receipt. An order that was paid on the same terms gets that payment's receipt. One that was paid on
 /// others gets `nonce_used`, with the transfer in `paid`. The wait is 30 s unless `wait_ms` says otherwise. A node that is
-/// behind passes the transfer on, and answers once it has caught up, or with `catching_up` after a slot.
+/// behind holds the transfer until it has caught up, or gives it back with `catching_up` after a slot.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait, Choice), request_body = SignedTransfer,
     responses(
         (status = OK, body = TransferStatus, description = "Finalized, with the receipt."),
@@ -267,7 +267,6 @@ async fn by_id(
     }
     let answer = match timeout(wait, mailbox.recv()).await {
         Ok(Some(letter)) => letter.answer,
-        _ if api.desk.is_unconfirmed(&id) => api.check_serving().map(|()| Answer::Pending)?,
         _ if held || api.desk.holds(&id) => Answer::Pending,
         _ => match unknown {
             Some(unknown) => return Err(unknown),

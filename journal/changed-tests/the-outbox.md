@@ -1,0 +1,9 @@
+# Tests that changed with the outbox
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `an_order_by_a_key_that_has_been_replaced_is_given_back` | It expects the refusal from the block that replaces the key, and not up to four blocks later | The same refusal comes sooner, and only once |
+| `b1420_…` | None. But its first signing has now left the pool before the second comes | A new test has the account's signature replace one that is still held |
+| `nothing_leaves_without_a_word_…` | Its body is shared with a test in strict lanes | It has the same seeds, draws and assertions |
+| `a_node_that_is_behind_forwards_at_once_…` | It no longer expects the transfer to go before the node has caught up, and expects it to go afterwards | Sending by an old state was [B2008](../B2008-judged-by-an-old-state.md). Its answers and their times are as before |
+| The two of B173 | A refused transfer must not be in the pool. One that was accepted before stays `pending` when its repeat is refused | The promise was that no look-up says 404 of a transfer that the node holds. Those are the only two cases left |
