@@ -29,7 +29,10 @@ pub struct Bounds {
     pub is_relayed: bool,
     /// A lane's quota.
     pub lane_bytes_s: usize,
-    /// What a lane may have unpaid while the lanes are not crowded, and what all may together.
+    /// What that comes to in the time from a batch's sealing until it is final.
+    pub lane_flight: usize,
+    /// What a lane may have unpaid while the lanes are not crowded, and what all may together. Neither follows what was
+    /// lately paid, or each gap between blocks would keep the next block short.
     pub lane_window: usize,
     pub window: usize,
     /// A batch may be cited by the blocks of so many heights above its own.
@@ -56,15 +59,16 @@ impl Bounds {
         } else {
             usize::MAX
         };
-        let lane_bytes_s =
-            (SHARES * bytes_s / lanes).min(earned).min(UPLINK_BYTES_S / copies).max(LEAST_LANE_BYTES_S);
+        let share = SHARES * bytes_s / lanes;
+        let lane_bytes_s = share.min(earned).min(UPLINK_BYTES_S / copies).max(LEAST_LANE_BYTES_S);
         let in_flight =
             |bytes_s: usize| bytes_s * (FLIGHT + chain.beat_duration()).as_millis() as usize / 1_000;
         Self {
             lanes,
             is_relayed,
             lane_bytes_s,
-            lane_window: in_flight(lane_bytes_s),
+            lane_flight: in_flight(lane_bytes_s),
+            lane_window: in_flight(share.max(LEAST_LANE_BYTES_S)),
             window: in_flight(bytes_s.max(LEAST_LANE_BYTES_S)),
             lifetime: LEAST_LIFETIME + chain.beats_per_slot() / 2,
             // Among many, each batch costs everyone two datagrams and a signature check, however little it holds.

@@ -53,6 +53,18 @@ impl Draft {
     /// Executes what it can of these batches and writes that to `body`, until the next would make it longer than
     /// `limit`.
     pub fn take(&mut self, batches: &[&Batch], body: &mut Vec<u8>, limit: usize) -> Vec<Taken> {
+        self.take_citing(batches, body, limit, |_| true)
+    }
+
+    /// The same for a leader, which can cite only so many. `may_cite` is asked about a batch's place before an entry of it is
+    /// tried, until one has run. It must give each batch the same answer every time.
+    pub fn take_citing(
+        &mut self,
+        batches: &[&Batch],
+        body: &mut Vec<u8>,
+        limit: usize,
+        mut may_cite: impl FnMut(usize) -> bool,
+    ) -> Vec<Taken> {
         let untouched = |batch: &&Batch| Taken { is_used: false, left: batch.entries().len() };
         let (mut taken, mut ahead) = (Vec::from_iter(batches.iter().map(untouched)), Ahead::default());
         let limit = limit.min(MAX_BODY_BYTES);
@@ -84,14 +96,16 @@ impl Draft {
                     _ => next = Some((entry, place)),
                 }
                 while let Some((entry, place)) = next {
-                    let to = entry.numbers()[1].or_else(|| self.number_of(&entry.signed().transfer.to));
-                    match self.append((sender, to), entry.signed(), || entry.id(), body, limit) {
-                        Ok(()) => {
-                            (taken[place], nonce) =
-                                (Taken { is_used: true, left: taken[place].left - 1 }, nonce + 1)
+                    if taken[place].is_used || may_cite(place) {
+                        let to = entry.numbers()[1].or_else(|| self.number_of(&entry.signed().transfer.to));
+                        match self.append((sender, to), entry.signed(), || entry.id(), body, limit) {
+                            Ok(()) => {
+                                (taken[place], nonce) =
+                                    (Taken { is_used: true, left: taken[place].left - 1 }, nonce + 1)
+                            }
+                            Err(InvalidBlock::TooLong) => return taken,
+                            Err(_) => {}
                         }
-                        Err(InvalidBlock::TooLong) => return taken,
-                        Err(_) => {}
                     }
                     next = is_plain.then(|| ahead.pop(sender, nonce)).flatten();
                 }

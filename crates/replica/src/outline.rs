@@ -2,15 +2,15 @@
 //!
 //! Nobody signs an outline. What it leads to must match the signed header, so a false one only wastes work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_lanes::BatchId;
-use tessel_protocol::{Beat, Checkpoint, Hash, Header, Operation, Round, bounded_list};
+use tessel_protocol::{Beat, Checkpoint, Hash, Header, Operation, Round, ValidatorId, bounded_list};
 
 /// Batches are cited by pages of so many numbers, with a bit for each.
 const PAGE_BATCHES: u32 = 256;
-pub(crate) const MOST_PAGES: usize = 64;
+const MOST_PAGES: usize = 64;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
@@ -44,8 +44,31 @@ struct Page {
 }
 
 /// The first batch of the page that this one is on.
-pub(crate) fn page_of(id: BatchId) -> BatchId {
+fn page_of(id: BatchId) -> BatchId {
     BatchId { number: id.number - id.number % PAGE_BATCHES, ..id }
+}
+
+/// The room in one outline, of which every lane has an equal part.
+pub(crate) struct Pages {
+    of_lanes: BTreeMap<ValidatorId, BTreeSet<BatchId>>,
+    left: usize,
+    most_per_lane: usize,
+}
+
+impl Pages {
+    /// Some is kept for the packers whose turns overlap.
+    pub fn among(lanes: usize) -> Self {
+        Self { of_lanes: BTreeMap::new(), left: MOST_PAGES, most_per_lane: (MOST_PAGES / lanes).max(4) - 1 }
+    }
+
+    /// Takes room for this batch, if its page has none yet. Says whether it can be cited.
+    pub fn admit(&mut self, id: BatchId) -> bool {
+        let pages = self.of_lanes.entry(id.packer).or_default();
+        if self.left > 0 && pages.len() < self.most_per_lane && pages.insert(page_of(id)) {
+            self.left -= 1;
+        }
+        pages.contains(&page_of(id))
+    }
 }
 
 impl Outline {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessel_lanes::{BatchId, Bounds, Held, Report};
 use tessel_protocol::{Chain, Checkpoint, Header, Height, ValidatorId};
 
-use crate::outline::{Citations, MOST_PAGES, page_of};
+use crate::outline::Citations;
 
 #[derive(Default)]
 pub struct Shelf {
@@ -64,7 +64,7 @@ impl Shelf {
         emptied
     }
 
-    /// Those that a block of this height may cite after these `ancestors`, as far as an outline has room. Every lane has an equal part of that.
+    /// Those that a block of this height may cite after these `ancestors`.
     pub fn offer(
         &self,
         chain: &Chain,
@@ -72,21 +72,12 @@ impl Shelf {
         ancestors: impl Iterator<Item = Checkpoint>,
     ) -> Vec<Held> {
         let bounds = Bounds::of(chain);
-        let mut pages = BTreeMap::<_, BTreeSet<_>>::new();
-        let mut count = 0;
-        let mut has_room = |held: &Held| {
-            let of_lane = pages.entry(held.id.packer).or_default();
-            let may_add = count < MOST_PAGES && of_lane.len() < (MOST_PAGES / bounds.lanes).max(4) - 1;
-            count += usize::from(may_add && of_lane.insert(page_of(held.id)));
-            of_lane.contains(&page_of(held.id))
-        };
         let emptied = ancestors.take(bounds.lifetime as usize).filter_map(|block| self.emptied.get(&block));
         let emptied = BTreeSet::from_iter(emptied.flat_map(|ids| ids.iter()));
         let is_live = |held: &&Held| {
             (held.height..=held.height + bounds.lifetime).contains(&height) && !emptied.contains(&held.id)
         };
-        let live = self.batches.values().filter(is_live);
-        sorted(live.cloned().collect()).into_iter().filter(|held| has_room(held)).collect()
+        sorted(self.batches.values().filter(is_live).cloned().collect())
     }
 
     pub fn lacks(&self, cited: &Citations) -> impl Iterator<Item = BatchId> {

@@ -121,7 +121,7 @@ impl Gathering {
         let is_first = place.as_ref().is_none_or(|place| place.root.is_none());
         let pace = Pace {
             per_second: cx.bounds.lane_bytes_s + cx.bounds.lane_bytes_s / QUOTA_SLACK_PART,
-            burst: WINDOWS * cx.bounds.lane_window,
+            burst: WINDOWS * cx.bounds.lane_flight,
         };
         let is_in_bounds = || {
             cx.packers.near.contains(&id.packer)
@@ -129,7 +129,7 @@ impl Gathering {
                     && label.height < cx.view.head + MOST_AHEAD)
                 && lane.closed_until <= cx.now
                 && lane.quota.left(pace, cx.now) > 0
-                && lane.unpaid < pace.burst
+                && lane.unpaid < WINDOWS * cx.bounds.lane_window
         };
         if is_first && !is_cited && !is_in_bounds() {
             return true;

@@ -229,3 +229,23 @@ fn an_order_needs_its_payment_and_no_other_transfer_from_an_escrow_goes_unsigned
         assert!(start().apply(chain, body(operations, payments)).is_none(), "{payments:?}");
     }
 }
+
+/// Each batch is on a page of its own, and all but the last few hold a nonce far ahead.
+#[test]
+fn b2034_batches_that_cannot_run_take_no_room_in_an_outline() {
+    let ledger = Ledger::new();
+    let (chain, from) = (ledger.chain.id(), Wallet::dev(0).address());
+    let batch = |(page, nonce): (u32, u64)| {
+        let transfer =
+            Transfer { chain, from, to: from, amount: 1, fee: 1, nonce, last_valid_slot: Slot(9), tag: None };
+        let [held] = held(&ledger.chain, ledger.state(0), Wallet::dev(0).sign(transfer));
+        Held { id: BatchId { number: 256 * page, ..held.id }, ..held }
+    };
+    let batches = Vec::from_iter((0u32..).zip((1_000..1_100).chain(0..100)).map(batch));
+    let start =
+        || Execution::start(&ledger.chain, None, ledger.state(0), Default::default(), Beat(8)).unwrap();
+    let (Cut { bytes, .. }, outline) = start().cut_from(Round(1), &batches, Preamble::default(), 100_000);
+    // A lane among four has room for 15 pages.
+    assert!(outline.batches.ids().eq(batches[100..115].iter().map(|it| it.id)));
+    assert_eq!(start().assemble(&outline, &batches[100..115]).unwrap().body.bytes(), &bytes);
+}
