@@ -26,6 +26,7 @@ pub(crate) struct Context {
     /// As they were last reported.
     pub is_crowded: bool,
     pub is_slow: bool,
+    pub has_no_lane: bool,
     pub report: Report,
     pub outputs: Vec<Output>,
     /// What this validator says to itself, as the packer of its own clients' transfers.

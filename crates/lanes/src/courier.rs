@@ -213,7 +213,7 @@ impl Courier {
             });
             let is_spent = |(_, entry): &(_, Entry)| entry.is_spent(&cx.view.state, cx.view.closed);
             match flight.packer {
-                Some(_) if flight.unseen.iter().all(is_spent) => self.end(cx, flight),
+                _ if flight.tries > 0 && flight.unseen.iter().all(is_spent) => self.end(cx, flight),
                 // This node could not tell.
                 Some((_, Word::Packed)) if cx.view.is_behind => self.end(cx, flight),
                 Some((_, Word::Packed)) if gathering.is_lagging(cx) => {

@@ -103,4 +103,6 @@ pub struct Report {
     pub is_lagging: bool,
     /// This validator has lately held things up far more than others do.
     pub is_slow: bool,
+    /// Blocks become final, and no lane takes this node's parcels.
+    pub has_no_lane: bool,
 }

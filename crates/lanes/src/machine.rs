@@ -97,6 +97,7 @@ impl Seated {
             full: None,
             is_crowded: false,
             is_slow: false,
+            has_no_lane: false,
             life: secrets.random(),
             report: Report::default(),
             outputs: Vec::new(),
@@ -184,6 +185,7 @@ impl Seated {
         if before.height != cx.view.height {
             self.survey.lag.on_final(cx, self.gathering.overdue_ms(cx));
             self.survey.compare_lags(cx);
+            self.survey.on_final(cx);
             self.gathering.on_final(cx);
             self.courier.on_final(cx);
             self.packer.iter_mut().for_each(|packer| packer.on_final(cx));
@@ -265,8 +267,9 @@ impl Seated {
     }
 
     fn report(&mut self) {
-        let is_slow = self.survey.lag.is_slow();
-        let has_turned = std::mem::replace(&mut self.cx.is_slow, is_slow) != is_slow;
+        let (is_slow, has_no_lane) = (self.survey.lag.is_slow(), self.survey.has_no_lane);
+        let has_turned = (self.cx.is_slow, self.cx.has_no_lane) != (is_slow, has_no_lane);
+        (self.cx.is_slow, self.cx.has_no_lane) = (is_slow, has_no_lane);
         let Report { held, gone, packed, early, convicted, .. } = &self.cx.report;
         let has_news =
             has_turned || held.len() + gone.len() + packed.len() + early.len() + convicted.len() > 0;
@@ -276,8 +279,13 @@ impl Seated {
             let is_crowded = is_crowded || is_held_up;
             let has_changed = std::mem::replace(&mut self.cx.is_crowded, is_crowded) != is_crowded;
             if has_news || has_changed {
-                let report =
-                    Report { is_crowded, is_lagging, is_slow, ..std::mem::take(&mut self.cx.report) };
+                let report = Report {
+                    is_crowded,
+                    is_lagging,
+                    is_slow,
+                    has_no_lane,
+                    ..std::mem::take(&mut self.cx.report)
+                };
                 self.cx.outputs.push(Output::Report(report));
             }
         }

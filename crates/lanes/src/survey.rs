@@ -6,7 +6,7 @@ use rand::RngExt;
 use tessel_network::transport::Mtu;
 use tessel_protocol::{Time, ValidatorId};
 
-use crate::context::Context;
+use crate::context::{Context, USUAL_BLOCKS};
 use crate::lag::Lag;
 use crate::message::{Hello, Message, Welcome};
 
@@ -138,6 +138,10 @@ pub(crate) struct Survey {
     greeted: Option<Time>,
     rounds: u32,
     pub lag: Lag,
+    /// Since when no lane has taken parcels, and how many blocks have become final meanwhile.
+    shut: Option<(Time, u32)>,
+    /// The chain goes on, and no lane takes this node's parcels.
+    pub has_no_lane: bool,
 }
 
 impl Survey {
@@ -147,6 +151,15 @@ impl Survey {
         let mut lags = Vec::from_iter(others.map(|(_, link)| link.lag_ms));
         lags.sort_unstable();
         self.lag.compare(lags.get(lags.len() / 2).copied(), cx.now);
+    }
+
+    /// Lanes open within a period of a start, and close in a stall. Neither counts as having none.
+    pub fn on_final(&mut self, cx: &Context) {
+        let is_open = |packer| self.links.get(packer).is_some_and(|link| link.cost_ms(cx.now).is_some());
+        let is_shut = !cx.view.is_behind && !cx.packers.present.iter().any(is_open);
+        let (since, blocks) = self.shut.unwrap_or((cx.now, 0));
+        self.shut = is_shut.then_some((since, blocks.saturating_add(1)));
+        self.has_no_lane = is_shut && blocks >= USUAL_BLOCKS && since + cx.bounds.period <= cx.now;
     }
 
     /// A lane that then seems free has most likely filled since its last word.

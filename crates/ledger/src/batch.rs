@@ -16,7 +16,7 @@
 //! The signature is checked under the key that the entry names. Only execution decides whether that key may spend.
 
 use tessel_protocol::{AccountNumber, Address, Chain, ChainId, Hash, Serial, SignedTransfer, Slot};
-use tessel_protocol::{Transfer, TransferId, WalletSignature};
+use tessel_protocol::{Transfer, TransferId, Verified, WalletSignature};
 
 use crate::checked::Claim;
 use crate::compact::{MIN_BYTES, read_bytes, read_number, write_number};
@@ -227,7 +227,7 @@ fn read_account(input: &mut &[u8], is_spelled: bool) -> Option<(Option<AccountNu
     }
 }
 
-/// Entries whose signatures this node has checked. Only [`Self::check_all`] makes one that is not empty.
+/// Entries whose signatures this node has checked. Only [`Self::check_all`] and [`Self::of`] make one that is not empty.
 #[derive(Debug, Default)]
 pub struct Batch(Vec<Entry>);
 
@@ -242,6 +242,13 @@ impl Batch {
         let (are_all_signed, is_alone) = (are_signed(&rows), rows.len() == 1);
         let is_good = |row: &Vec<_>| are_all_signed || (!is_alone && are_signed(std::slice::from_ref(row)));
         rows.into_iter().map(|row| is_good(&row).then_some(Self(row))).collect()
+    }
+
+    /// Each with its id.
+    pub(crate) fn of<'a>(all: impl Iterator<Item = (&'a Verified<SignedTransfer>, TransferId)>) -> Self {
+        Self(
+            all.map(|(signed, id)| Entry { signed: **signed, id, from: None, to: None, key: None }).collect(),
+        )
     }
 
     pub fn entries(&self) -> &[Entry] {

@@ -35,6 +35,8 @@ const MOST_SEALED_BYTES: usize = 3 * MOST_BATCH_BYTES;
 const MOST_READ_BYTES: usize = 4 * MOST_SEALED_BYTES;
 /// While its own checks lag, as everyone's then may, a lane carries this part of its quota.
 const LAGGING_PART: usize = 16;
+/// A batch that reaches this part of the validators meets a leader among them within a few slots.
+const LEADERS_PART: usize = 16;
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Packer {
@@ -86,9 +88,10 @@ impl Packer {
         self.sealing.is_none()
     }
 
-    /// Its batches would be of no use if they had expired, or reached too few.
+    /// Its batches would be of no use if they had expired, or reached too few. Where leaders push every body, no voter needs them.
     fn takes_parcels(&self, cx: &Context) -> bool {
-        !cx.view.is_behind && 2 * self.groups.served() > cx.view.chain.size()
+        let part = if cx.view.chain.rules().pushes_bodies() { LEADERS_PART } else { 2 };
+        !cx.view.is_behind && part * self.groups.served() > cx.view.chain.size()
     }
 
     fn backlog_ms(&self, cx: &Context) -> u16 {

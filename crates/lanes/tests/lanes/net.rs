@@ -45,8 +45,13 @@ impl Net {
     }
 
     pub fn under(rules: Rules, validators: u16) -> Self {
-        let parameters =
-            Parameters { rules, blocks_per_slot: 20, slot_bytes: 8_000_000, ..fixture::PARAMETERS };
+        Self::with(
+            Parameters { rules, blocks_per_slot: 20, slot_bytes: 8_000_000, ..fixture::PARAMETERS },
+            validators,
+        )
+    }
+
+    pub fn with(parameters: Parameters, validators: u16) -> Self {
         let chain = Arc::new(Chain::new(fixture::genesis_with(validators, parameters)).unwrap());
         let account = |wallet| Account { address: Wallet::dev(wallet).address(), balance: 10_000, nonce: 0 };
         let state = State::new((0..WALLETS).map(account).collect(), 0).unwrap();

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use tessel_lanes::{Message, Mtu, packers};
-use tessel_protocol::{Slot, ValidatorId, Wallet, fixture};
+use tessel_protocol::{Parameters, Rules, Slot, ValidatorId, Wallet, fixture};
 
-use crate::net::Net;
+use crate::net::{Letter, Net};
 
 #[test]
 fn everyone_holds_each_transfer_once_however_often_it_is_offered() {
@@ -17,6 +17,37 @@ fn everyone_holds_each_transfer_once_however_often_it_is_offered() {
             net.run(400, |_| true);
         }
         net.expect_all_to_hold(&transfers);
+    }
+}
+
+/// Nothing has been paid, so the lane has its least quota. These are two seconds of that.
+#[test]
+fn b2034_a_lane_goes_on_packing_through_a_gap_between_blocks() {
+    let (rules, slot_bytes) = (Rules::USUAL, 32_000_000);
+    let mut net = Net::with(Parameters { rules, blocks_per_slot: 20, slot_bytes, ..fixture::PARAMETERS }, 25);
+    let transfers = net.transfers(0..7_000);
+    for some in transfers.chunks(700) {
+        net.offer(net.packer(), some);
+        net.run(300, |_| true);
+    }
+    net.run(500, |_| true);
+    net.expect_all_to_hold(&transfers);
+}
+
+/// The others run a release without lanes, and so never greet it.
+#[test]
+fn b2066_a_lane_opens_for_a_few_validators_only_while_leaders_push_every_body() {
+    for (rules, is_open) in [(Rules::V7, true), (Rules::V8, false)] {
+        let mut net = Net::under(rules, 28);
+        let few = Vec::from_iter(
+            net.chain.validators().filter(|&it| it != net.packer()).take(2).chain([net.packer()]),
+        );
+        let passes = |letter: &mut Letter| few.contains(&letter.from) && few.contains(&letter.to);
+        net.run(12_000, passes);
+        let transfers = net.transfers(0..10);
+        net.carry(few[0], &transfers);
+        net.run(1_000, passes);
+        assert!(few.iter().all(|&it| net.holdings(it).len() == if is_open { 10 } else { 0 }), "{rules:?}");
     }
 }
 

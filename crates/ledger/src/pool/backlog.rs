@@ -54,6 +54,8 @@ pub(super) struct Backlog {
     /// When a client last sent a transfer.
     now: Time,
     ration: Option<Ration>,
+    /// Whether the node has a way to get a transfer into a block in time.
+    is_open: bool,
 }
 
 impl Backlog {
@@ -65,6 +67,7 @@ impl Backlog {
             slots: VecDeque::new(),
             now: Time(0),
             ration: None,
+            is_open: true,
         }
     }
 
@@ -99,6 +102,11 @@ impl Backlog {
 }
 
 impl Pool {
+    /// A pool that is not open takes only replacements, and what its accepted transfers wait for.
+    pub fn set_open(&mut self, is_open: bool) {
+        self.backlog.is_open = is_open;
+    }
+
     /// Sets the ration until the next final block.
     pub(super) fn measure_backlog(&mut self) {
         let now = self.progress_ms;
@@ -166,7 +174,7 @@ impl Pool {
         };
         let after =
             |nonce| if is_numbered(transfer.nonce) { 0 } else { transfer.nonce.saturating_sub(nonce) };
-        if self.is_behind_long_run(sender, transfer) && !is_owed() {
+        if (!self.backlog.is_open || self.is_behind_long_run(sender, transfer)) && !is_owed() {
             return Err(Refusal::Busy);
         }
         let is_earned = self.backlog.ration.is_some() && self.is_earned(sender, after(final_nonce), transfer);

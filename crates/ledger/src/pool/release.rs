@@ -17,7 +17,7 @@ use tessel_protocol::{AccountNumber, Chain, SignedTransfer, Time, TransferId, Va
 use super::outbox::{FLIGHT_MS, Limits, Outbox, Stage};
 use super::rank::{Means, Rank, SENDERS_PART, Sender};
 use super::{Entries, Entry, Key, Pool, is_numbered};
-use crate::Refusal;
+use crate::{Batch, Refusal, compact};
 
 /// How many may be on their way at any fee. It is also no more than the chain pays in [`PACE_MS`], since lanes that
 /// are further apart than that pack a wallet's nonces out of order.
@@ -210,6 +210,12 @@ impl Pool {
     fn reach(&self) -> u64 {
         let ms = FLIGHT_MS + self.chain.beat_duration().as_millis() as u64;
         SENDERS_PART as u64 * 1_000 * ms / self.spacing_us.max(1)
+    }
+
+    /// The best that can run, for a block of this size that this node leads. They stay as they are.
+    pub fn best(&self, most_bytes: usize) -> Batch {
+        let entries = self.room.runnable.iter().filter_map(|(_, key)| self.entries.get(key));
+        Batch::of(entries.take(most_bytes / compact::MIN_BYTES).map(|entry| (&entry.signed, entry.id)))
     }
 
     /// Up to so many transfers for an upstream, whose own pool paces them.

@@ -241,3 +241,18 @@ fn the_same_blocks_are_made_where_the_least_fee_gets_in_and_where_it_does_not() 
     };
     assert_eq!([gets_in(slow, 2_000), gets_in(quick, 2_000_000)], [false, true]);
 }
+
+#[test]
+fn b2066_a_node_with_no_way_to_a_block_takes_only_what_it_owes_and_still_knows_what_is_paid() {
+    let (mut node, _) = node();
+    offer(&mut node, 1, 0, 1).unwrap();
+    node.step();
+    offer(&mut node, 1, 2, 1).unwrap();
+    node.pool.set_open(false);
+    let answers = [(2, 0, 99), (1, 3, 1), (1, 0, 1), (1, 1, 1), (1, 2, 1), (1, 2, 2)]
+        .map(|(wallet, nonce, fee)| offer(&mut node, wallet, nonce, fee));
+    assert_eq!(
+        answers,
+        [Err(Refusal::Busy), Err(Refusal::Busy), Err(Refusal::NonceUsed), Ok(()), Ok(()), Ok(())]
+    );
+}

@@ -10,15 +10,19 @@ mod assembling;
 use rand::RngExt;
 use tessel_consensus::Consensus;
 use tessel_lanes::{Input, Lanes, Report, View};
-use tessel_protocol::{Height, Time, ValidatorId};
+use tessel_protocol::{Height, Round, Time, ValidatorId};
 
 pub use self::assembling::Assembling;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Output, Recipients};
+use crate::mempool::Carrier;
 use crate::message::Message;
 use crate::notice::Notice;
 use crate::work::Task;
+
+/// A node with no lane takes transfers only if it leads within so many slots, even at the pace of an idle chain.
+const AWAITED_SLOTS: u32 = 12;
 
 pub struct LaneLink {
     /// `None` if the host runs it.
@@ -26,6 +30,7 @@ pub struct LaneLink {
     is_apart: bool,
     told: Option<Told>,
     is_slow: bool,
+    has_no_lane: bool,
 }
 
 /// All of a view that can change.
@@ -41,7 +46,7 @@ struct Told {
 
 impl LaneLink {
     pub fn new(is_apart: bool) -> Self {
-        Self { machine: None, is_apart, told: None, is_slow: false }
+        Self { machine: None, is_apart, told: None, is_slow: false, has_no_lane: false }
     }
 
     pub fn is_on(&self) -> bool {
@@ -57,8 +62,22 @@ impl LaneLink {
         self.is_slow
     }
 
+    /// What takes this node's transfers to a block. A follower has no `rules`.
+    pub fn carrier(&self, cx: &Context, round: Round, rules: Option<&Consensus>) -> Carrier {
+        match self.told.zip(rules) {
+            None => Carrier::Upstreams,
+            Some(_) if !self.has_no_lane => Carrier::Lanes,
+            Some((told, rules)) => {
+                let rounds = AWAITED_SLOTS * cx.chain.beats_per_slot() / cx.chain.long_beat();
+                Carrier::OwnBlocks {
+                    is_near: (1..=rounds).any(|ahead| rules.leader(round + ahead) == told.me),
+                }
+            }
+        }
+    }
+
     pub fn on_report(&mut self, report: &Report) {
-        self.is_slow = report.is_slow;
+        (self.is_slow, self.has_no_lane) = (report.is_slow, report.has_no_lane);
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -104,7 +123,7 @@ impl LaneLink {
                 late_ms,
             });
             if self.told.map(|it| it.me) != told.map(|it| it.me) {
-                (cx.shelf, self.is_slow) = Default::default();
+                (cx.shelf, self.is_slow, self.has_no_lane) = Default::default();
             }
             self.told = told.or(self.told);
             self.tell(cx, Input::View(view));

@@ -12,7 +12,9 @@ const PEER: ValidatorId = ValidatorId(1);
 impl Starter {
     /// The messages that an action leads to.
     fn sent_for(&mut self, action: Action) -> Vec<(Recipients, Message)> {
-        self.validator.act(&mut self.bench.cx, &self.bench.blocks, |_| Default::default(), action).unwrap();
+        self.validator
+            .act(&mut self.bench.cx, &self.bench.blocks, |_| Default::default(), |_| None, action)
+            .unwrap();
         self.bench.effects().sent().into_iter().map(|(to, message)| (to.clone(), message.clone())).collect()
     }
 }
