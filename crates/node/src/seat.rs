@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_client::OwnVotes;
+use tessel_client::{OwnVotes, READY_WITHIN_SLOTS, SignerState};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Doubt, Phase};
 use tokio::time::{Instant, sleep};
@@ -12,6 +12,8 @@ use crate::handle::Handle;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const START_SLOTS: u32 = 5;
+/// After a takeover, peers may send to the seat's other node for a contest of 6 s, and a few of the slowest round trips.
+const MOVING: Duration = Duration::from_secs(20);
 const REMIND_EVERY: Duration = Duration::from_secs(60);
 const NO_UPSTREAM: &str =
     "no upstream has answered it yet, and none does while it is itself starting or catching up";
@@ -36,6 +38,35 @@ pub enum Trouble {
          aside, so that it starts from that"
     )]
     BeforeItsSeat,
+}
+
+/// Why a seat behind a remote signer is not doing its part, though this node follows the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Absence {
+    #[error(
+        "its seat's signer does not answer it; check that `tessel signer serve` runs, and has admitted this node"
+    )]
+    NoSigner,
+    #[error("it is taking its seat over")]
+    TakingOver,
+    #[error("it is a standby, and its signer is not yet sure of its signing record")]
+    Unsure,
+    #[error(
+        "it is a standby, and has not lately seen its seat vote; if this lasts, run `tessel status` at the active node"
+    )]
+    NotVoting,
+}
+
+pub fn absence(node: &Handle) -> Option<Absence> {
+    let status = node.status();
+    let line = node.signer().filter(|it| it.seat(&status.chain).is_some())?;
+    let lately = READY_WITHIN_SLOTS * status.chain.slot_duration();
+    match line.status().state {
+        SignerState::Unreachable => Some(Absence::NoSigner),
+        SignerState::Active => status.validator.is_none().then_some(Absence::TakingOver),
+        SignerState::Standby if !line.is_sure() => Some(Absence::Unsure),
+        SignerState::Standby => (line.has_voted_within(lately) == Some(false)).then_some(Absence::NotVoting),
+    }
 }
 
 /// Whom a node that is starting waits for, and what to do if that lasts.
@@ -84,18 +115,33 @@ pub fn trouble(node: &Handle) -> Option<Trouble> {
     if status.doubt == Some(Doubt::Unseated) {
         return Some(if is_before_its_seat(node) { Trouble::BeforeItsSeat } else { Trouble::Unseated });
     }
-    let me = status.validator?;
+    let me = status.validator.or_else(|| node.signer()?.seat(&status.chain))?;
+    let has_settled = status.validator.is_some() && node.signer().is_none_or(|it| it.active_for() >= MOVING);
     let is_unheard = status.phase == Phase::Starting || attendance.own_votes == Some(OwnVotes::Unheard);
-    let displaced = attendance.peers_send_to.clone().filter(|_| is_unheard).map(Trouble::Displaced);
+    let displaced =
+        attendance.peers_send_to.clone().filter(|_| is_unheard && has_settled).map(Trouble::Displaced);
     displaced.or_else(|| convicted(node).contains(&me).then_some(Trouble::Convicted))
 }
 
-/// Logs a trouble when it begins, and again while it lasts. So it does with a start that nobody answers.
+/// Logs a trouble when it begins, and again while it lasts. So it does with a start that nobody answers, and at a standby
+/// whose seat does not vote.
 pub async fn watch(node: Handle) {
     let mut said: Option<(Trouble, Instant)> = None;
     let mut advice_due = Instant::now() + START_SLOTS * node.chain().slot_duration();
+    let mut absence_due = advice_due;
     loop {
         sleep(CHECK_EVERY).await;
+        let patience = START_SLOTS * node.chain().slot_duration();
+        // The line itself says when the signer does not answer, and a stall is not this seat's to explain.
+        let is_finalizing = node.since_final().is_some_and(|it| it < patience);
+        match absence(&node).filter(|&it| it != Absence::NoSigner && is_finalizing) {
+            None => absence_due = Instant::now() + patience,
+            Some(absence) if Instant::now() >= absence_due => {
+                tracing::warn!("{absence}");
+                absence_due = Instant::now() + REMIND_EVERY;
+            }
+            Some(_) => {}
+        }
         if node.status().phase == Phase::Starting && Instant::now() >= advice_due {
             tracing::warn!("{}", unheard(&node));
             advice_due = Instant::now() + REMIND_EVERY;

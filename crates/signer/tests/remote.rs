@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tessel_protocol::fixture::{self, Credulous, checkpoint, finalize, justify};
-use tessel_protocol::{Chain, Handover, Hash, Marks, Parameters, Round, Statement, ValidatorId, Vote};
+use tessel_protocol::{
+    Chain, Handover, Hash, Marks, Offence, Parameters, Round, Statement, ValidatorId, Vote,
+};
 use tessel_signer::remote::{
-    Call, Ending, Errand, Notice, Order, Proof, Pulse, Reply, Served, Service, Session,
+    Briefing, Call, Ending, Errand, Fork, Notice, Order, Proof, Pulse, Reply, Report, Served, Service,
+    Session,
 };
 use tessel_signer::{Answer, Assurance, MemoryMedium, Request, Signer};
 
@@ -151,6 +154,151 @@ fn two_nodes_that_are_both_unheard_get_ever_longer_turns() {
         pulses.unwrap()
     };
     assert_eq!([0, 0, 0, 100, 0].map(&mut turn), [80, 160, 320, 104, 160]);
+}
+
+fn report(kept: u32, round: u32) -> Report {
+    Report {
+        pulse: Pulse { round: Round(round), ..Pulse::default() },
+        kept: Round(kept),
+        ..Report::default()
+    }
+}
+
+fn unable(report: Report) -> Report {
+    Report { is_unable: true, ..report }
+}
+
+impl Rig {
+    /// Node 0 is active, and has had a keep vote of this round signed.
+    fn that_keeps(round: u32) -> Self {
+        let mut rig = Self::founded();
+        rig.ask(Some(round), Request::SignKeep(Round(round))).unwrap();
+        rig
+    }
+
+    fn brief(&mut self, node: u64, report: &Report) -> Briefing {
+        let Ok(Reply::Briefing(it)) = self.service.handle(node, Call::Report(report.clone().into())) else {
+            panic!()
+        };
+        *it
+    }
+
+    /// After how many of its pulses the other node has the session, while the two go on saying the same.
+    fn turn(&mut self, active: u64, calls: &[Call; 2]) -> Option<u32> {
+        let mut session =
+            |node: u64| self.service.handle(node, calls[node as usize].clone()).unwrap().notice()?.session;
+        (1..3_000).find(|_| {
+            assert!(session(active).is_some());
+            session(1 - active).is_some()
+        })
+    }
+}
+
+fn reports(both: [Report; 2]) -> [Call; 2] {
+    both.map(|it| Call::Report(it.into()))
+}
+
+#[test]
+fn b2042_the_node_with_the_kept_block_takes_over_and_stays_though_skips_have_taken_the_other_ahead() {
+    let (mut rig, both) = (Rig::that_keeps(10), reports([report(10, 11), report(9, 30)]));
+    rig.seize(1);
+    assert_eq!([1, 0].map(|active| rig.turn(active, &both)), [Some(80), None]);
+}
+
+#[test]
+fn b2042_nodes_that_each_have_a_part_of_the_promise_take_turns_until_one_has_all() {
+    let (mut rig, both) = (Rig::that_keeps(10), reports([report(10, 11), report(9, 30)]));
+    rig.ask(Some(29), Request::NoteSkip(Round(37))).unwrap();
+    assert_eq!(
+        [0, 1, 0, 1, 0, 1].map(|active| rig.turn(active, &both).unwrap()),
+        [80, 160, 320, 640, 640, 640]
+    );
+    assert_eq!(rig.turn(0, &reports([report(10, 30), report(9, 30)])), None);
+}
+
+#[test]
+fn b2042_a_standby_that_has_more_than_was_promised_or_no_more_of_it_waits() {
+    let turn = |both| Rig::that_keeps(10).turn(0, &reports(both));
+    assert_eq!(turn([report(10, 11), report(13, 14)]), None);
+    assert_eq!(turn([report(8, 11), report(8, 11)]), None);
+    assert_eq!(turn([report(8, 11), report(9, 11)]), Some(80));
+}
+
+#[test]
+fn b2042_nodes_that_do_not_say_what_they_keep_take_turns_until_one_has_voted_to_keep_it() {
+    let (mut rig, both) = (Rig::that_keeps(10), [11, 11].map(|round| Call::Pulse(report(0, round).pulse)));
+    rig.seize(1);
+    assert_eq!(rig.turn(1, &both), Some(80));
+    rig.ask(None, Request::SignKeep(Round(10))).unwrap();
+    assert_eq!(rig.turn(0, &both), None);
+}
+
+#[test]
+fn b2044_a_node_that_the_signer_has_left_behind_gets_the_closing_certificate_or_gives_way() {
+    let (mut rig, behind) = (Rig::founded(), report(7, 12));
+    let handover = closing(&rig.chain, 7);
+    rig.order(None, Order::Follow(handover.clone().into())).unwrap();
+    rig.seize(1);
+    assert_eq!(rig.brief(1, &behind).closing, Some(handover.finality.certificate));
+    let level = Report { pulse: Pulse { epoch: 1, ..report(7, 8).pulse }, ..report(7, 8) };
+    let both = reports([level, behind]);
+    assert_eq!([1, 0].map(|active| rig.turn(active, &both)), [Some(80), None]);
+}
+
+#[test]
+fn b2045_a_node_that_is_stuck_or_executes_nothing_gives_way_but_only_to_one_that_can_vote() {
+    let turn = |both| Rig::that_keeps(10).turn(0, &reports(both));
+    assert_eq!(turn([unable(report(10, 11)), report(10, 11)]), Some(80));
+    assert_eq!(turn([report(10, 99), report(98, 99)]), Some(80));
+    assert_eq!(turn([unable(report(10, 11)), unable(report(10, 11))]), None);
+    assert_eq!(turn([report(10, 11), unable(report(98, 99))]), None);
+
+    let mut rig = Rig::that_keeps(10);
+    assert_eq!(rig.brief(1, &unable(report(10, 11))).notice.standbys, 0);
+    rig.service.on_gone(0);
+    assert_eq!(rig.brief(1, &unable(report(10, 11))).notice.session, None);
+    assert!(rig.brief(2, &report(10, 11)).notice.session.is_some());
+}
+
+#[test]
+fn b2045_a_node_that_lags_keeps_the_seat_while_it_keeps_new_blocks() {
+    let mut rig = Rig::that_keeps(10);
+    for round in 11..20 {
+        for _ in 0..40 {
+            rig.brief(0, &report(round - 1, round + 9));
+            assert_eq!(rig.brief(1, &report(round + 8, round + 9)).notice.session, None);
+        }
+        rig.ask(Some(round), Request::SignKeep(Round(round))).unwrap();
+    }
+}
+
+#[test]
+fn b2051_a_node_that_is_unheard_never_has_a_long_turn() {
+    let (mut rig, unheard) =
+        (Rig::that_keeps(1), Call::Pulse(Pulse { is_unheard: true, ..Pulse::default() }));
+    let both = [unheard.clone(), unheard];
+    assert_eq!(
+        [0, 1, 0, 1, 0, 1].map(|active| rig.turn(active, &both).unwrap()),
+        [80, 160, 320, 320, 320, 320]
+    );
+}
+
+#[test]
+fn b2140_a_fork_is_passed_on_after_its_node_has_gone_and_a_lone_offence_is_not() {
+    let mut rig = Rig::that_keeps(10);
+    let halted = |rig: &Rig, signers: &[u16]| {
+        let [first, second] =
+            [0, 1].map(|branch| fixture::certificate(&rig.chain, finalize(10, branch), signers.to_vec()));
+        Report {
+            fork: Some(Fork { epoch: 0, offence: Offence::votes(first, second) }),
+            ..unable(report(10, 11))
+        }
+    };
+    let (lone, fork) = (halted(&rig, &[1]), halted(&rig, &[1, 2, 3]));
+    assert_eq!(rig.brief(0, &lone).fork, None);
+    assert_eq!(rig.turn(0, &[Call::Report(fork.clone().into()), Call::Pulse(report(10, 11).pulse)]), None);
+    rig.service.on_gone(0);
+    assert_eq!(rig.brief(2, &report(10, 11)).fork, fork.fork);
 }
 
 #[test]

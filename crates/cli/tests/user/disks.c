@@ -28,9 +28,10 @@ int fsync(int fd) {
   return syscall(SYS_fsync, fd);
 }
 
-// Each sync of data takes SYNC_MS longer.
+// Each sync of data takes SYNC_MS longer, and none returns while there is a file that HUNG names.
 int fdatasync(int fd) {
   const char *ms = getenv("SYNC_MS");
+  while (getenv("HUNG") && !access(getenv("HUNG"), F_OK)) usleep(10000);
   if (ms) usleep(1000 * atoi(ms));
   return syscall(SYS_fdatasync, fd);
 }

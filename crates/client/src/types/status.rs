@@ -17,7 +17,7 @@ pub const CURRENT_WITHIN_SLOTS: u32 = 2 * READY_WITHIN_SLOTS;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SignerStatus {
     pub state: SignerState,
-    /// How many nodes of the seat are connected to the signer and not active, this one included.
+    /// How many nodes of the seat are connected to the signer and could take over, this one included.
     pub standbys: u16,
 }
 
@@ -51,7 +51,7 @@ pub enum Phase {
     Starting,
     /// It is behind, and answers nothing that could be stale.
     CatchingUp,
-    /// It follows the chain, but does not vote yet.
+    /// It follows the chain, but its seat does not vote yet.
     Waiting,
     Running,
     /// It holds proof of a fork, and will neither sign nor issue receipts.

@@ -11,12 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Chain, Signature, SigningKey, ValidatorId, encode};
 
 use super::note::Note;
-use super::{Directory, Peer};
+use super::{Directory, Peer, TICK};
 
 /// Each takes two checks of signatures. Validators that flood get no more, and the others go first.
 pub(super) const TAKEOVERS_PER_TICK: u32 = 4;
 /// So many ticks with no answer from the panel show that this node is cut off.
 const UNHEARD_TICKS: u32 = 7;
+/// But the first answer is awaited for the longest round trip that the rules allow for. Later ones follow each other closely.
+const FIRST_ANSWER_SLOTS: u32 = 2;
 /// No peer is sounded more often than once in so many ticks, since notes are rationed.
 const LEAST_CYCLE: usize = 4;
 /// So that one lost note does not double the time. By then the furthest peer has answered the first.
@@ -116,7 +118,9 @@ impl Directory {
 
     /// Whether this node has taken over, and its peers do not answer.
     pub fn is_unheard(&self) -> bool {
-        self.duty.as_ref().is_some_and(|it| it.silent_ticks >= Some(UNHEARD_TICKS)) && self.chain.size() > 1
+        let first = (FIRST_ANSWER_SLOTS * self.chain.slot_duration()).div_duration_f32(TICK) as u32;
+        let patience = |duty: &Duty| if duty.is_sounded { UNHEARD_TICKS } else { first.max(UNHEARD_TICKS) };
+        self.duty.as_ref().is_some_and(|it| it.silent_ticks >= Some(patience(it))) && self.chain.size() > 1
     }
 
     /// It goes ahead of each greeting, until the peer says that it sends here.

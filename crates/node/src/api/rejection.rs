@@ -10,6 +10,7 @@ use tessel_protocol::{Height, SeatError, Transfer};
 use tessel_store::StoreError;
 
 use super::quota::Resource;
+use crate::seat::Absence;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -69,6 +70,8 @@ pub enum Rejection {
          after a start, so wait before you restart another"
     )]
     Rejoining,
+    #[error("this node answers clients, but wait before you restart another validator: {0}")]
+    Absent(Absence),
     #[error("{0}; ask again once another block is final")]
     Undecided(&'static str),
     #[error("{0}")]
@@ -101,6 +104,7 @@ impl Rejection {
             | Self::Evicted(_)
             | Self::WriteOverdue(_)
             | Self::Rejoining
+            | Self::Absent(_)
             | Self::Behind
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
             Self::Refused(Refusal::HistoryUnavailable) | Self::Lacking { .. } | Self::NoStatements => {
@@ -136,7 +140,7 @@ impl Rejection {
             Self::Busy(_) | Self::ShareUsed(_) | Self::Evicted(_) => ("busy", true),
             Self::NotFinalizing => ("not_finalizing", true),
             Self::Behind => (tessel_client::BEHIND, true),
-            Self::Rejoining => ("rejoining", true),
+            Self::Rejoining | Self::Absent(_) => ("rejoining", true),
             Self::WriteOverdue(_) => ("write_overdue", true),
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),

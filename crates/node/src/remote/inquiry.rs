@@ -156,7 +156,7 @@ impl Inquiry {
     ) -> Result<()> {
         socket.set_nonblocking(false)?;
         let admitted = self.nodes.iter().map(|it| it.fingerprint).collect();
-        let (mut link, key) = Connection::accept_for(PROTOCOL, socket, &self.key, admitted)?;
+        let (mut link, key) = Connection::accept_for(&[PROTOCOL], socket, &self.key, admitted)?;
         let name = &self.nodes.iter().find(|it| it.fingerprint == key).context("it is not admitted")?.name;
         let mut locked = answers.lock();
         ensure!(!locked.contains_key(name), "it has been asked");
@@ -204,7 +204,7 @@ async fn answer(line: &Arc<SignerLine>, config: &Config, node: &Handle) -> Resul
     let (address, key) = line.destination();
     let vote_key = key.vote_key;
     let (mut link, question) = aside(move || {
-        let mut link = key.dial_for(PROTOCOL, &address)?;
+        let mut link = key.dial_for(&[PROTOCOL], &address)?;
         link.receive().map(|question: Question| (link, question))
     })
     .await?;

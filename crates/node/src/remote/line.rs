@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use tessel_client::{SignerState, SignerStatus};
 use tessel_network::directory::Takeover;
 use tessel_network::transport::{Datagram, Wire};
-use tessel_protocol::Handover;
-use tessel_signer::remote::{Call, Errand, Line, Notice, PULSE_GAP, Proof, Pulse, Reply, Served, Session};
+use tessel_protocol::{Chain, Handover, ValidatorId};
+use tessel_signer::remote::{Call, Errand, Line, Notice, PULSE_GAP, Proof, Reply, Served, Session};
 
+use super::reporting::Reporter;
 use super::{Connection, NodeKey, Response};
 use crate::checkup::Timing;
 use crate::handle::Handle;
@@ -54,6 +55,10 @@ struct State {
     is_overdue: bool,
     /// The last session that the node has quit.
     quit: Option<Session>,
+    /// When it was last given one.
+    granted_at: Instant,
+    /// The signer's count of votes on the present connection, and when that was last seen to rise.
+    votes: Option<(u64, Option<Instant>)>,
 }
 
 pub struct SignerLine {
@@ -78,8 +83,16 @@ impl Drop for Attending {
 impl SignerLine {
     pub(crate) fn new(address: &str, key: NodeKey) -> Arc<Self> {
         let (answered, usual) = (Instant::now(), Duration::ZERO);
-        let state =
-            State { notice: None, followed: None, answered, usual, is_overdue: false, quit: None }.into();
+        let state = Mutex::new(State {
+            notice: None,
+            followed: None,
+            answered,
+            usual,
+            is_overdue: false,
+            quit: None,
+            granted_at: answered,
+            votes: None,
+        });
         let ((tasks, queue), herald) = (mpsc::channel(), OnceLock::new());
         Arc::new(Self { address: address.into(), key, state, herald, tasks, queue: Some(queue).into() })
     }
@@ -94,6 +107,7 @@ impl SignerLine {
         let queue = self.queue.lock().take().context("the line is in use")?;
         let mut caller = Caller {
             line: Arc::clone(self),
+            reporter: Reporter::new(node.clone()),
             node,
             syncs,
             connection: None,
@@ -132,6 +146,25 @@ impl SignerLine {
             None => (SignerState::Unreachable, 0),
         };
         SignerStatus { state, standbys }
+    }
+
+    /// Whether the signer says that its record covers all that the key has signed.
+    pub(crate) fn is_sure(&self) -> bool {
+        self.notice().is_some_and(|it| it.challenge.is_none())
+    }
+
+    /// The key's number, whichever node acts for it.
+    pub(crate) fn seat(&self, chain: &Chain) -> Option<ValidatorId> {
+        chain.members().number_of(&self.key.vote_key)
+    }
+
+    /// Whether the signer has been seen to sign a vote so lately, for any node. One of release 0.4.0 does not say.
+    pub(crate) fn has_voted_within(&self, time: Duration) -> Option<bool> {
+        self.state.lock().votes.map(|(_, at)| at.is_some_and(|at| at.elapsed() <= time))
+    }
+
+    pub(crate) fn active_for(&self) -> Duration {
+        self.state.lock().granted_at.elapsed()
     }
 
     fn granted(&self) -> Option<Session> {
@@ -174,6 +207,7 @@ impl Line for SignerLine {
 struct Caller {
     line: Arc<SignerLine>,
     node: Handle,
+    reporter: Reporter,
     syncs: Arc<Timing>,
     connection: Option<Connection>,
     /// Until peers have been told.
@@ -228,7 +262,8 @@ impl Caller {
         let Some(granted) = self.line.granted() else { return };
         let herald = self.line.herald();
         herald.iter().for_each(|herald| self.takeover.take().into_iter().for_each(|it| herald.announce(it)));
-        if self.line.session().is_none() && herald.is_none_or(|it| it.is_followed()) {
+        let may_begin = self.line.session().is_none() && !self.reporter.is_about_to_halt();
+        if may_begin && herald.is_none_or(|it| it.is_followed()) {
             self.line.state.lock().followed = Some(granted);
         }
     }
@@ -250,16 +285,19 @@ impl Caller {
         if self.line.granted() != self.line.notice().and_then(|it| it.session) {
             self.hang_up();
         }
-        if self.connection.is_none() {
-            self.connection = Some(self.line.key.dial(&self.line.address)?);
-        }
-        let (status, was_active) = (self.node.status(), self.was_active);
-        let (epoch, is_unheard) =
-            (status.chain.epoch().number, was_active && self.line.herald().is_some_and(|it| it.is_unheard()));
-        let mut reply =
-            self.call(&Call::Pulse(Pulse { epoch, round: status.round, is_unheard, was_active }))?;
-        let mut shown = None;
-        while let Reply::Notice(Notice { session: None, epoch: closed, .. }) = reply
+        let mut link = self.connection.take().map_or_else(|| self.line.key.dial(&self.line.address), Ok)?;
+        let (takes_reports, was_active) = (link.takes_reports()?, self.was_active);
+        self.connection = Some(link);
+        let is_unheard = was_active && self.line.herald().is_some_and(|it| it.is_unheard());
+        let report = self.reporter.report(is_unheard, was_active);
+        let epoch = report.pulse.epoch;
+        let call = if takes_reports {
+            Call::Report(report.into())
+        } else {
+            Call::Pulse(self.reporter.shorten(&report))
+        };
+        let (mut reply, mut shown) = (self.call(&call)?, None);
+        while let Some(Notice { session: None, epoch: closed, .. }) = reply.notice()
             && closed < epoch
             && shown.replace(closed) != Some(closed)
             && let Some(handover) = self.node.store().handover(closed)
@@ -276,16 +314,24 @@ impl Caller {
         let link = self.connection.as_mut().context("the connection has closed")?;
         let response = link.send(call).and_then(|()| link.receive());
         let Response { reply, takeover } = response.inspect_err(|_| self.hang_up())?;
-        let mut state = self.line.state.lock();
-        (state.answered, self.takeover) = (Instant::now(), takeover.or(self.takeover));
-        if let Reply::Notice(notice) = reply {
-            state.notice = Some(notice);
+        if let Reply::Briefing(briefing) = &reply {
+            self.reporter.on_briefing(briefing);
+        }
+        let (mut state, now) = (self.line.state.lock(), Instant::now());
+        (state.answered, self.takeover) = (now, takeover.or(self.takeover));
+        state.notice = reply.notice().or(state.notice);
+        takeover.iter().for_each(|_| state.granted_at = now);
+        if let Reply::Briefing(briefing) = &reply {
+            let rose_at =
+                state.votes.and_then(|(votes, at)| if briefing.votes > votes { Some(now) } else { at });
+            state.votes = Some((briefing.votes, rose_at));
         }
         Ok(reply)
     }
 
     fn hang_up(&mut self) {
-        (self.connection, self.line.state.lock().notice) = (None, None);
+        let mut state = self.line.state.lock();
+        (self.connection, state.notice, state.votes) = (None, None, None);
     }
 }
 

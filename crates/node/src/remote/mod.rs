@@ -2,12 +2,14 @@
 //!
 //! A signer's home is an ordinary validator's, with the key and the record. It [admits](admit) each node, which gets a
 //! [`NodeKey`] in place of the vote key. `server` and `line` are the two ends of the link, and `tls` is what carries it.
+//! `reporting` is what a node tells the signer of itself, and learns from it of the seat.
 //! `proving` shows the signer that a block is newer than its start. By an `inquiry`, its operator's commands ask the nodes.
 
 mod inquiry;
 mod line;
 mod node_key;
 mod proving;
+mod reporting;
 mod server;
 mod tls;
 

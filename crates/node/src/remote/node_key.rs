@@ -60,8 +60,8 @@ impl NodeKey {
         Connection::dial(signer, &LinkKey::from_seed(&self.link_seed)?, self.signer)
     }
 
-    pub(super) fn dial_for(&self, protocol: &[u8], signer: &str) -> Result<Connection> {
-        Connection::dial_for(protocol, signer, &LinkKey::from_seed(&self.link_seed)?, self.signer)
+    pub(super) fn dial_for(&self, protocols: &[&[u8]], signer: &str) -> Result<Connection> {
+        Connection::dial_for(protocols, signer, &LinkKey::from_seed(&self.link_seed)?, self.signer)
     }
 }
 

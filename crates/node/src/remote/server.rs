@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tessel_network::directory::Takeover;
 use tessel_protocol::{Chain, bls};
 use tessel_signer::SignerError;
-use tessel_signer::remote::{Notice, Reply, Service};
+use tessel_signer::remote::{Reply, Service};
 
 use super::node_key::{Admission, folder, signers_key};
 use super::tls::{Connection, LinkKey};
@@ -149,13 +149,14 @@ impl Server {
                 tracing::info!("it has been shown the live chain, and is sure of its signing record");
             }
             match &reply {
-                Reply::Notice(Notice { session: now @ Some(_), .. })
-                    if std::mem::replace(&mut session, *now) != *now =>
+                _ if let Some(now) = reply.notice().and_then(|it| it.session)
+                    && session.replace(now) != Some(now) =>
                 {
                     // The clock orders them across restarts. If it has gone back, peers only move later.
                     *number = crate::now().0.max(*number + 1);
                     takeover = Takeover::sign(&self.chain, &self.vote_key, *number, node.address);
-                    tracing::info!(node = node.name, "this node is now the active one");
+                    let cause = service.cause().map(tracing::field::display);
+                    tracing::info!(node = node.name, cause, "this node is now the active one");
                 }
                 Reply::Served(served) if let Err(why) = &served.answer => {
                     tracing::debug!(node = node.name, "refused: {why}")

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::DerefMut;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,13 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName};
+use rustls::{ConnectionCommon, SideData};
 use rustls::{Error, ServerConfig, ServerConnection, SignatureScheme, StreamOwned, version::TLS13};
 use tessel_protocol::{Hash, encode};
 
-/// A release that changes a call or a reply changes this, and the handshake then fails.
-const PROTOCOL: &[u8] = b"tessel-signer/1";
+/// A release that changes a call or a reply adds one in front. A signer and its nodes upgrade one at a time, so the
+/// handshake picks the first that both have. The second is release 0.4.0's, which has no reports.
+const PROTOCOLS: [&[u8]; 2] = [b"tessel-signer/2", b"tessel-signer/1"];
 /// The longest call is a handover that seats 1,200, or that has a long run of trailing headers.
 const MAX_FRAME_BYTES: u32 = 16 << 20;
 /// For a connection, and for each read and write. A signer that takes longer has lost its node the session.
@@ -51,24 +54,39 @@ fn fingerprint(public: &[u8]) -> Hash {
     Hash::of("tessel/link-key", &public)
 }
 
-trait Stream: Read + Write + Send {}
+trait Stream: Read + Write + Send {
+    /// Ends the handshake, if that is under way.
+    fn protocol(&mut self) -> io::Result<Option<&[u8]>>;
+}
 
-impl<T: Read + Write + Send> Stream for T {}
+impl<C, S> Stream for StreamOwned<C, TcpStream>
+where
+    C: DerefMut<Target = ConnectionCommon<S>> + Send,
+    S: SideData + 'static,
+{
+    fn protocol(&mut self) -> io::Result<Option<&[u8]>> {
+        while self.conn.is_handshaking() {
+            self.conn.complete_io(&mut self.sock)?;
+        }
+        Ok(self.conn.alpn_protocol())
+    }
+}
 
 pub struct Connection(Box<dyn Stream>);
 
 impl Connection {
     pub(super) fn dial(address: &str, own: &LinkKey, signer: Hash) -> Result<Self> {
-        Self::dial_for(PROTOCOL, address, own, signer)
+        Self::dial_for(&PROTOCOLS, address, own, signer)
     }
 
-    pub(super) fn dial_for(protocol: &[u8], address: &str, own: &LinkKey, signer: Hash) -> Result<Self> {
+    pub(super) fn dial_for(protocols: &[&[u8]], address: &str, own: &LinkKey, signer: Hash) -> Result<Self> {
         let mut config = ClientConfig::builder_with_provider(provider().into())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Pinned(vec![signer])))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(Arc::clone(&own.0))));
-        (config.alpn_protocols, config.resumption) = (vec![protocol.into()], Resumption::disabled());
+        (config.alpn_protocols, config.resumption) =
+            (protocols.iter().map(|it| it.to_vec()).collect(), Resumption::disabled());
         let mut socket = Err(io::Error::other("the name has no address"));
         for address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
@@ -79,11 +97,11 @@ impl Connection {
 
     /// Returns once the other end has proved that it has one of these keys, and says which.
     pub(super) fn accept(socket: TcpStream, own: &LinkKey, nodes: Vec<Hash>) -> Result<(Self, Hash)> {
-        Self::accept_for(PROTOCOL, socket, own, nodes)
+        Self::accept_for(&PROTOCOLS, socket, own, nodes)
     }
 
     pub(super) fn accept_for(
-        protocol: &[u8],
+        protocols: &[&[u8]],
         socket: TcpStream,
         own: &LinkKey,
         nodes: Vec<Hash>,
@@ -92,7 +110,8 @@ impl Connection {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(Arc::new(Pinned(nodes)))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&own.0))));
-        (config.alpn_protocols, config.send_tls13_tickets) = (vec![protocol.into()], 0);
+        (config.alpn_protocols, config.send_tls13_tickets) =
+            (protocols.iter().map(|it| it.to_vec()).collect(), 0);
         config.session_storage = Arc::new(NoServerSessionStorage {});
         let (mut tls, mut socket) = (ServerConnection::new(config.into())?, tuned(socket)?);
         while tls.is_handshaking() {
@@ -101,6 +120,10 @@ impl Connection {
         let node =
             fingerprint(tls.peer_certificates().and_then(<[_]>::first).context("it has shown no key")?);
         Ok((Self(Box::new(StreamOwned::new(tls, socket))), node))
+    }
+
+    pub(super) fn takes_reports(&mut self) -> Result<bool> {
+        Ok(self.0.protocol()? == Some(PROTOCOLS[0]))
     }
 
     pub fn send(&mut self, message: &impl BorshSerialize) -> Result<()> {

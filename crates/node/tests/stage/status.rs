@@ -25,6 +25,7 @@ pub fn at_genesis(chain: &Arc<Chain>) -> Status {
         changes: Arc::default(),
         final_beat: chain.beat_of(None),
         justified: chain.origin(),
+        kept: Round(0),
         finalized: chain.origin(),
         height: Height(0),
         anchored: Height(0),

@@ -13,13 +13,13 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{
-    Certificate, EpochId, FinalityProof, Handover, Hash, Round, SkipCertificate, Verified,
+    Certificate, EpochId, FinalityProof, Handover, Hash, Offence, Round, SkipCertificate, Verified,
 };
 
 pub(crate) use self::client::Client;
 pub use self::client::Line;
 pub use self::freshness::IsStamped;
-pub use self::roster::PULSE_GAP;
+pub use self::roster::{Cause, PULSE_GAP};
 pub use self::service::Service;
 use crate::{Answer, RecordView, Request};
 
@@ -28,12 +28,32 @@ pub type Session = NonZeroU64;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    /// Each node sends one after every [`PULSE_GAP`], and learns whether it has the session.
+    /// In place of a report, if either end is of release 0.4.0.
     Pulse(Pulse),
     /// A signer starts at the genesis. It is shown the handovers before it gives a session, so that no vote waits for them.
     Follow(Box<Handover>),
     Prove(Box<Proof>),
     Errand(Box<Errand>),
+    /// Each node sends one after every [`PULSE_GAP`], and learns whether it has the session.
+    Report(Box<Report>),
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub pulse: Pulse,
+    /// The round of the highest justified block that it has executed and synced (S7).
+    pub kept: Round,
+    /// Whether it could not vote if it had the session: it has halted, or its disk or its core is stuck.
+    pub is_unable: bool,
+    /// The one that it has halted on.
+    pub fork: Option<Fork>,
+}
+
+/// The signer passes it from one node to the others, and each verifies it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fork {
+    pub epoch: u32,
+    pub offence: Offence,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,16 +108,39 @@ pub enum Ending {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// To all but an errand of the present session.
+    /// To all but a report, and an errand of the present session.
     Notice(Notice),
     Served(Box<Served>),
+    Briefing(Box<Briefing>),
+}
+
+impl Reply {
+    pub fn notice(&self) -> Option<Notice> {
+        match self {
+            Self::Notice(notice) => Some(*notice),
+            Self::Briefing(briefing) => Some(briefing.notice),
+            Self::Served(_) => None,
+        }
+    }
+}
+
+/// The reply to a report. It has what the seat knows by another node.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Briefing {
+    pub notice: Notice,
+    /// How many different votes the signer has signed in this run. By this a standby sees that the seat votes.
+    pub votes: u64,
+    /// For an active node whose epoch the signer has left: the certificate that closed it. The signer can no longer help to
+    /// make another, and the node that made this one may be dead.
+    pub closing: Option<Certificate>,
+    pub fork: Option<Fork>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     /// The caller's.
     pub session: Option<Session>,
-    /// How many nodes wait for it.
+    /// How many nodes wait for it, and could vote.
     pub standbys: u16,
     /// The signer's.
     pub epoch: u32,

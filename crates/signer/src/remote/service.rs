@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tessel_protocol::{Certificate, Handover, Hash, Marks, Round};
 
-use super::roster::{Caller, Roster};
-use super::{Call, Ending, Errand, IsStamped, Notice, Order, Reply, Served};
+use super::roster::{Caller, Cause, Roster, Stock, Word};
+use super::{Briefing, Call, Ending, Errand, Fork, IsStamped, Notice, Order, Reply, Report, Served};
 use crate::{Answer, Assurance, Loss, Request, Signer, SignerError};
 
 const NO_WORD: &str = "no node's word begins a signing record, or makes it sure";
@@ -20,6 +20,10 @@ pub struct Service {
     pub(super) challenge: Hash,
     pub(super) is_stamped: IsStamped,
     draw: fn() -> Hash,
+    /// See [`Briefing`].
+    votes: u64,
+    closing: Option<Certificate>,
+    fork: Option<Fork>,
 }
 
 impl Service {
@@ -29,11 +33,25 @@ impl Service {
     /// Nobody must be able to foresee what `draw` gives, and it must never give the same twice.
     pub fn new(signer: Signer, draw: fn() -> Hash, is_stamped: IsStamped) -> Self {
         let run = draw().0.first_chunk().copied().map_or(0, u64::from_le_bytes);
-        Self { signer, roster: Roster::new(run), challenge: draw(), is_stamped, draw }
+        Self {
+            signer,
+            roster: Roster::new(run),
+            challenge: draw(),
+            is_stamped,
+            draw,
+            votes: 0,
+            closing: None,
+            fork: None,
+        }
     }
 
     pub fn signer(&self) -> &Signer {
         &self.signer
+    }
+
+    /// Why the active node has the session.
+    pub fn cause(&self) -> Option<Cause> {
+        self.roster.cause()
     }
 
     /// `caller` numbers the connection. An error is fatal, and a refusal is a reply.
@@ -45,23 +63,52 @@ impl Service {
                 let (epoch, view) = (self.signer.chain.epoch().id(), self.signer.view());
                 return Ok(Reply::Served(Served { answer, epoch, view }.into()));
             }
-            Call::Pulse(pulse)
-                if !self.roster.is_free() || pulse.epoch <= self.signer.chain.epoch().number =>
-            {
-                self.roster.on_pulse(caller, pulse);
+            Call::Report(report) => return Ok(Reply::Briefing(self.on_report(caller, *report).into())),
+            // Such a node cannot be told of a fork.
+            Call::Pulse(pulse) => {
+                self.on_word(caller, Word { pulse, kept: None, is_unable: self.standing_fork().is_some() });
                 Ok(())
             }
             Call::Follow(handover) if self.roster.is_free() => self.follow(&handover),
             Call::Prove(proof) => self.on_proof(*proof),
-            Call::Errand(_) | Call::Pulse(_) | Call::Follow(_) => Ok(()),
+            Call::Errand(_) | Call::Follow(_) => Ok(()),
         };
         _ = unless_fatal(done)?;
-        Ok(Reply::Notice(Notice {
+        Ok(Reply::Notice(self.notice(caller)))
+    }
+
+    fn on_word(&mut self, caller: Caller, word: Word) {
+        if !self.roster.is_free() || word.pulse.epoch <= self.signer.chain.epoch().number {
+            self.roster.on_pulse(caller, word, Stock::promised_by(&self.signer));
+        }
+    }
+
+    fn on_report(&mut self, caller: Caller, Report { pulse, kept, is_unable, fork }: Report) -> Briefing {
+        self.on_word(caller, Word { pulse, kept: Some(kept), is_unable });
+        let (notice, chain) = (self.notice(caller), &self.signer.chain);
+        self.fork = fork.filter(|it| it.offence.halts(it.epoch, chain)).or(self.fork.take());
+        let is_left_behind = notice.session.is_some() && notice.epoch.checked_sub(1) == Some(pulse.epoch);
+        Briefing {
+            notice,
+            votes: self.votes,
+            closing: self.closing.as_ref().filter(|_| is_left_behind).cloned(),
+            fork: self.standing_fork().cloned(),
+        }
+    }
+
+    /// A node that is far behind cannot tell that a fork is spent, and nor can a signer that has yet to be shown the handovers.
+    fn standing_fork(&self) -> Option<&Fork> {
+        let chain = Some(&self.signer.chain).filter(|it| it.epoch().number >= self.signer.record_epoch())?;
+        self.fork.as_ref().filter(|it| it.offence.halts(it.epoch, chain))
+    }
+
+    fn notice(&mut self, caller: Caller) -> Notice {
+        Notice {
             session: self.roster.hear(caller),
             standbys: self.roster.standbys(),
             epoch: self.signer.chain.epoch().number,
             challenge: self.open_challenge(),
-        }))
+        }
     }
 
     /// That connection has closed.
@@ -96,6 +143,7 @@ impl Service {
 
     fn follow(&mut self, handover: &Handover) -> Result<(), SignerError> {
         let chain = self.signer.chain.after(handover).map_err(|error| refusal(&error.to_string()))?;
+        self.closing = Some(handover.finality.certificate.clone());
         self.signer.enter(chain.into(), false)
     }
 
@@ -142,7 +190,18 @@ impl Service {
             | Request::SignEntry(_) => {}
             Request::SignApproval(_) | Request::SignPresence | Request::SignReadiness => {}
         }
-        self.signer.serve(request)
+        let before = self.signer.marks();
+        self.signer.serve(request).inspect(|_| self.note_signed(request, self.signer.marks() != before))
+    }
+
+    fn note_signed(&mut self, request: Request, is_new: bool) {
+        let kept = match request {
+            Request::SignKeep(round) => round,
+            Request::SignVote(vote) => vote.source().round,
+            _ => return,
+        };
+        self.votes += u64::from(is_new && matches!(request, Request::SignVote(_)));
+        self.roster.on_kept((self.signer.chain.epoch().number, kept));
     }
 
     /// Otherwise one request could silence the seat for the rest of the epoch.

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,9 +19,12 @@ pub struct Cuts {
     pub from_peers: AtomicBool,
     /// Each errand takes `SLOW_MS` longer.
     pub is_slow: AtomicBool,
+    /// Each datagram takes `FAR` longer.
+    pub is_far: AtomicBool,
 }
 
 pub const SLOW_MS: u32 = 40;
+const FAR: Duration = Duration::from_millis(600);
 
 impl Cuts {
     pub fn mend(&self) {
@@ -102,10 +105,19 @@ fn statement(order: &Order) -> Option<Statement> {
 pub fn relay(to: SocketAddr, cuts: &Arc<Cuts>, cut: fn(&Cuts) -> &AtomicBool) -> SocketAddr {
     let (socket, cuts) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::clone(cuts));
     let address = socket.local_addr().unwrap();
+    let ((hold, held), late) = (mpsc::channel::<(Instant, Vec<u8>)>(), socket.try_clone().unwrap());
+    thread::spawn(move || {
+        for (due, datagram) in held {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            _ = late.send_to(&datagram, to);
+        }
+    });
     thread::spawn(move || {
         let mut datagram = [0; 2_048];
         while let Ok(length) = socket.recv(&mut datagram) {
-            if !cut(&cuts).load(SeqCst) {
+            if cuts.is_far.load(SeqCst) {
+                _ = hold.send((Instant::now() + FAR, datagram[..length].into()));
+            } else if !cut(&cuts).load(SeqCst) {
                 _ = socket.send_to(&datagram[..length], to);
             }
         }

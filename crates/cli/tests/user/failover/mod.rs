@@ -2,6 +2,7 @@
 
 mod cables;
 mod drill;
+mod seat;
 
 use std::fs::Permissions;
 use std::net::{SocketAddr, TcpStream};

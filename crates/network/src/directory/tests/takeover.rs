@@ -93,6 +93,22 @@ fn a_node_that_has_taken_over_notices_a_cut_within_a_second() {
 }
 
 #[test]
+fn b2141_a_node_that_has_taken_over_waits_for_the_first_answer_on_slow_links() {
+    let mut network = Network::of_four();
+    network.delay = 19 * TICK;
+    network.take_over(100, 0, 5);
+    for _ in 0..200 {
+        network.sound_for(1);
+        assert!(!network.nodes[&100].is_unheard());
+    }
+    network.nodes.retain(|&port, _| port == 100);
+    network.sound_for(20);
+    network.take_over(100, 0, 6);
+    network.sound_for(2 * network.chain.slot_ms() as u32 / 100);
+    assert!(network.nodes[&100].is_unheard());
+}
+
+#[test]
 fn b1751_what_a_node_did_not_send_between_two_sessions_is_no_loss() {
     let mut network = Network::of_four();
     let ticks = |seconds| Duration::from_secs(seconds).div_duration_f64(TICK) as u32;
