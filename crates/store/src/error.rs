@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fmt::Display, io};
 
-use tessel_protocol::ChainId;
+use tessel_protocol::{ChainId, Rules};
 
 use crate::fs::is_bad_read;
 
@@ -40,6 +40,11 @@ pub enum StoreError {
     Version(u32),
     #[error("{0} was written by a later release of this program: use that release")]
     Newer(PathBuf),
+    #[error(
+        "the store's chain has gone on to later rules, so nothing was changed: install a release of Tessel that has \
+         version {0} of the rules, as `tessel --version` shows, and start the node again with the same data"
+    )]
+    Outdated(Rules),
     #[error(
         "{0} leads to a folder that is not there: mount its disk. If that is mounted, it may cover a folder that was \
          made while it was not: unmount it, and move that folder onto the disk. Only if the folder is lost for good, \

@@ -20,11 +20,16 @@ use crate::{Heights, StoreError};
 
 /// It has the layout of version 4, and keeps out the releases that wrote that: they would prune what the store must keep.
 const VERSION: u32 = 5;
+/// The same layout again, which [keeps out](crate::releases) the releases that know only version 5.
+const MARKED: u32 = 6;
 /// Versions 1 to 3 were kept in a database, and are read by the migration.
 const LAYOUT: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
+    /// Whether its version is [`MARKED`].
+    #[borsh(skip)]
+    pub is_marked: bool,
     /// It seeds the checksums of the log's heads, and no peer knows it.
     pub salt: u64,
     pub era_blocks: u32,
@@ -57,6 +62,7 @@ impl Manifest {
     pub fn at_genesis(chain: ChainId, salt: u64, era_blocks: u32) -> Self {
         let tip = Tip { height: Height(0), block: Checkpoint { round: Round(0), hash: Hash(chain.0) } };
         Self {
+            is_marked: false,
             salt,
             era_blocks,
             segment: 1,
@@ -79,9 +85,10 @@ impl Manifest {
         let path = folder.path.join(MANIFEST);
         let is_empty = |name| folder.inner(name).numbers().map(|numbers| numbers.is_empty());
         let damaged = |how| StoreError::damaged(format!("{} is {how}", path.display()));
-        let copies = match read_copies(&*folder.fs, &path, VERSION, chain) {
-            Err(StoreError::Version(LAYOUT)) => read_copies(&*folder.fs, &path, LAYOUT, chain),
-            copies => copies,
+        let read = |version| read_copies::<Self>(&*folder.fs, &path, version, chain);
+        let (copies, is_marked) = match read(VERSION) {
+            Err(StoreError::Version(found @ (LAYOUT | MARKED))) => (read(found), found == MARKED),
+            copies => (copies, false),
         };
         match copies?.map(|mut copies| copies.pop()) {
             None if is_empty(LOG)? && is_empty(PACKS)? => Ok(None),
@@ -91,7 +98,7 @@ impl Manifest {
                 let reader = folder.open(path.clone())?;
                 reader.read(0, reader.file.size()? as usize).and(Err(damaged("broken")))
             }
-            Some(manifest) => Ok(manifest),
+            Some(Some(manifest)) => Ok(Some(Self { is_marked, ..manifest })),
         }
     }
 
@@ -115,8 +122,8 @@ impl Manifest {
     }
 
     pub fn write(&self, folder: &Folder, chain: ChainId) -> io::Result<()> {
-        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), half(VERSION, chain, self).repeat(2).into())
-            .map(drop)
+        let content = half(if self.is_marked { MARKED } else { VERSION }, chain, self);
+        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), content.repeat(2).into()).map(drop)
     }
 
     pub fn era_of(&self, height: Height) -> u64 {

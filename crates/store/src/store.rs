@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use crate::record::Tips;
 use crate::snapshot::Snapshots;
 use crate::statements::Statements;
 use crate::write::Writer;
-use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration};
+use crate::{Batch, ERA_BLOCKS, Stagger, StoreError, heal, migration, releases};
 
 /// All nodes end a segment with an era, and that fold may check thousands of certificates.
 const LONGEST_FOLD_PAUSE: Duration = Duration::from_secs(16);
@@ -121,6 +121,8 @@ pub(crate) struct Shared {
     pub writer: Mutex<Writer>,
     /// Whoever folds, or removes an era, holds this.
     pub folding: Mutex<()>,
+    /// Whether the manifest on the disk is [marked](crate::releases).
+    pub is_marked: AtomicBool,
     /// How many snapshots, and how many footholds, wait to be saved.
     pub unsaved: [AtomicUsize; 2],
     /// The handovers that the file `evidence` held at the start, or that came with later evidence.
@@ -234,6 +236,9 @@ impl Store {
             recent.take(&frame);
             next += 1;
         });
+        if !options.is_read_only {
+            releases::check_rules(&recent.manifest)?;
+        }
         match read {
             Err(StoreError::Damaged(cause)) if options.heals => heal::set_aside(&folder, &log, next, &cause)?,
             read => read?,
@@ -268,6 +273,7 @@ impl Store {
             folder,
             options,
             log,
+            is_marked: recent.manifest.is_marked.into(),
             recent: RwLock::new(recent),
             writer: Mutex::new(Writer::before(next)),
             overdue,
@@ -281,13 +287,16 @@ impl Store {
             look_ups: 0.into(),
             _lock: lock,
         };
-        Ok(Self {
+        let store = Self {
             workers: Some(workers.into()),
             shared: shared.into(),
             chain,
             confirmed_height: Height(0),
             epoch: None,
-        })
+        };
+        // Release 0.4.0 made no mark.
+        store.handovers(0).filter(|_| !options.is_read_only).try_for_each(|it| store.mark_for(&it))?;
+        Ok(store)
     }
 
     /// The highest block that the node may have reported before this start. If the applied tip is

@@ -66,6 +66,7 @@ impl Store {
                 Step::Foothold(height, state) => foothold = Some((*height, state.clone())),
                 Step::Evidence(new) => evidence.push(new.clone()),
                 Step::HandoversOfEvidence(all) => *self.shared.guarded_handovers.lock() = all.clone(),
+                Step::Handover(handover) => self.mark_for(handover)?,
                 Step::Registry(block, registry) => self.save_registry(block, registry)?,
                 _ => {}
             }
