@@ -9,7 +9,7 @@ use tessel_protocol::{Account, Hash, Settings, bounded_list, encode};
 
 use crate::chunk::{MAX_PATH_HASHES, read_index, write_index};
 use crate::compact::{read_number, write_number};
-use crate::{Chunk, State};
+use crate::{Chunk, Page, State};
 
 /// Two numbers of ten bytes for each account.
 const MAX_NUMBERS_BYTES: usize = 20 * Chunk::ACCOUNTS as usize;
@@ -52,6 +52,19 @@ impl From<Chunk> for Balances {
 }
 
 impl Balances {
+    /// A chunk with more settings than this never fits.
+    pub const MOST_SETTINGS: u64 = MOST_BYTES_WITH_SETTINGS as u64 / Chunk::SETTINGS_BYTES;
+
+    /// Whether those of the chunk of these pages fit one message, however long its path is.
+    pub fn would_fit<'a>(pages: impl Iterator<Item = &'a Page>) -> bool {
+        let mut chunk = Chunk { path: vec![Hash::ZERO; MAX_PATH_HASHES], ..Chunk::default() };
+        for page in pages {
+            chunk.accounts.extend(&page.accounts);
+            chunk.settings.extend(&page.settings);
+        }
+        chunk.settings.len() as u64 <= Self::MOST_SETTINGS && !Self::from(chunk).numbers.is_empty()
+    }
+
     /// For how many chunks this state has every address.
     pub fn count_known_to(earlier: &State) -> u32 {
         earlier.summary().accounts / Chunk::ACCOUNTS

@@ -29,7 +29,7 @@ const WITH_SETTINGS: u32 = 1 << 31;
 pub struct Subtree<const LEVEL: u32> {
     pub index: u32,
     pub accounts: Vec<Account>,
-    /// Those that its accounts have, each with its place among them, ascending. Their pieces travel apart, in runs.
+    /// Those that its accounts have, each with its place among them, ascending. Their pieces travel apart, in bundles.
     pub settings: Vec<(u32, Settings)>,
     pub path: Vec<Hash>,
 }
@@ -72,6 +72,8 @@ pub(crate) fn read_index(reader: &mut impl io::Read) -> io::Result<(u32, Vec<(u3
 
 impl<const LEVEL: u32> Subtree<LEVEL> {
     pub const ACCOUNTS: u32 = 1 << LEVEL;
+    /// What an account's settings add to it, if they name no spending key.
+    pub const SETTINGS_BYTES: u64 = 71;
 
     pub fn count(summary: &StateSummary) -> u32 {
         summary.accounts.div_ceil(Self::ACCOUNTS)
@@ -187,11 +189,14 @@ impl State {
 }
 
 impl Records {
-    /// Those of a state's verified pages, given the pieces of all its accounts in order.
-    pub fn of_pages(pages: &[Page], mut pieces: &[Piece]) -> Option<Self> {
+    /// Those of a state's verified pages, given some of them, and the pieces of all its other accounts in order.
+    pub fn of_pages(pages: &[Page], known: &Self, mut pieces: &[Piece]) -> Option<Self> {
         let record = |(number, settings): (AccountNumber, &Settings)| {
             Some((number, Record::of(settings, pieces.split_off(..settings.pieces.try_into().ok()?)?)?))
         };
-        pages.iter().flat_map(Page::numbered_settings).map(record).collect()
+        let others = pages.iter().flat_map(Page::numbered_settings).filter(|it| known.get(it.0).is_none());
+        let mut all = known.clone();
+        others.map(record).try_for_each(|made| made.map(|made| all.extend([made])))?;
+        Some(all)
     }
 }

@@ -45,7 +45,7 @@ pub use pool::{Pool, Released, Ticket};
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::{RANGE_ACCOUNTS, Ranges, Sums, take_back};
-pub use settings::{Piece, Record, Records, Run, Used};
+pub use settings::{Bundle, Piece, Record, Records, Run, Used};
 pub use state::{PREFETCHED_TRANSFERS, State, StateError};
 pub use taking::Taken;
 pub use threads::Threads;

@@ -443,8 +443,8 @@ fn assert_is_served(state: &State) {
     }
     let balances: Balances = borsh::from_slice(&encode(&Balances::from(chunks[0].clone()))).unwrap();
     assert_eq!(balances.with_addresses_of(state).as_ref(), Some(&chunks[0]));
-    let records = Records::of_pages(&pages, &pieces).unwrap();
-    assert!(pieces.is_empty() || Records::of_pages(&pages, &pieces[1..]).is_none());
+    let records = Records::of_pages(&pages, &Records::default(), &pieces).unwrap();
+    assert!(pieces.is_empty() || Records::of_pages(&pages, &Records::default(), &pieces[1..]).is_none());
     assert_eq!(State::from_chunks(&summary, pages, records).unwrap().summary(), summary);
 }
 

@@ -155,3 +155,41 @@ fn a_damaged_row_of_records_costs_time_and_no_order() {
         assert_eq!(CHAIN.0.load(&open(&disk)).unwrap().summary(), state_at(Height(22)).summary());
     }
 }
+
+#[test]
+fn b2060_a_snapshot_is_kept_for_as_long_as_its_orders_take_to_fetch() {
+    let kept = |accounts: u32, records, pieces| {
+        tessel_store::snapshots_kept(accounts / Chunk::ACCOUNTS, records, pieces)
+    };
+    assert_eq!(kept(400_000, 400_000, 400_000), 2);
+    assert_eq!(
+        [kept(20_000_000, 0, 0), kept(20_000_000, 20_000_000, 20_000_000), kept(9, 9, 60_000_000)],
+        [2, 3, 3]
+    );
+}
+
+#[test]
+fn b2060_an_account_with_many_pieces_is_served_without_being_read_again() {
+    let (world, disk) = (&CHAIN.0, Arc::<MemoryFs>::default());
+    let (mut draft, mut body) = (Draft::new(&world.genesis, &world.chain, Slot(2)), Vec::new());
+    let change = transfers_of(world, &world.genesis, PAYERS[0], 1)[0];
+    let orders = (0..2_000).map(|it| Transfer { nonce: Serial::Order(it << 20).nonce().unwrap(), ..change });
+    for transfer in [change].into_iter().chain(orders) {
+        let signed = Verified::from_own_disk(SignedTransfer::new(transfer, WalletSignature([1; 64])));
+        assert!(draft.add(&signed, &mut body, usize::MAX));
+    }
+    let (block, store) = (world.sealed(None, 2, body.into(), draft), open(&disk));
+    world.commit(&store, &block, 9).unwrap();
+    store.save_snapshot(Height(1), block.state.clone()).unwrap();
+    let is_served_from_memory = |store: &Store| {
+        disk.set_hook(|_, _| Err(std::io::Error::other("it goes to the disk")));
+        let used = store.snapshot_orders(Height(1), PAYERS[0]);
+        disk.set_hook(|_, _| Ok(()));
+        used.is_ok_and(|used| used.unwrap().count_pieces() == 2_000)
+    };
+    assert!(is_served_from_memory(&store));
+    drop(store);
+    let store = open(&disk);
+    world.load(&store).unwrap();
+    assert!(is_served_from_memory(&store));
+}

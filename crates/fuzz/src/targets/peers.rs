@@ -91,6 +91,7 @@ fn piece(piece: Piece) {
         Piece::Terms(terms) => _ = terms.hash(),
         // The target `settings` has a state to check it against.
         Piece::Run { .. } => {}
+        Piece::Bundle { account, bundle, .. } => _ = bundle.read(account),
         Piece::Best(_) | Piece::Audited { .. } | Piece::Pruned(_) | Piece::Record(_) | Piece::Registry(_) => {
         }
     }

@@ -1,8 +1,10 @@
 //! Accounts' settings, and the numbers of their orders.
 //!
 //! Few accounts have any, so they are kept in a sparse [`Records`] table beside the tree, whose leaves cover them.
-//! `rules` says what they allow, `used` holds the numbers, `runs` proves a part of those to a peer, and `undo` goes back.
+//! `rules` says what they allow, `used` holds the numbers, `runs` proves a part of those to a peer, a `bundle` carries
+//! many, and `undo` goes back.
 
+mod bundle;
 mod records;
 mod rules;
 mod runs;
@@ -14,6 +16,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Policy, Settings};
 
+pub use self::bundle::Bundle;
 pub use self::records::Records;
 pub(crate) use self::rules::{check_sender, check_tag};
 pub use self::runs::Run;
@@ -41,8 +44,13 @@ impl Record {
 
     /// `None` unless these are the very pieces that the settings name.
     pub fn of(settings: &Settings, pieces: &[Piece]) -> Option<Self> {
+        Self { used: Used::of(pieces)?, ..Self::default() }.under(settings)
+    }
+
+    /// The record of these settings, if they name the same numbers as this one.
+    pub fn under(&self, settings: &Settings) -> Option<Self> {
         let Settings { policy, changes, orders, fees, .. } = *settings;
-        Some(Self { policy, changes, orders, fees, used: Used::of(pieces)? })
+        Some(Self { policy, changes, orders, fees, used: self.used.clone() })
             .filter(|record| changes > 0 && record.settings() == *settings)
     }
 }

@@ -15,7 +15,15 @@ const SEGMENT_ROWS: u32 = 64;
 
 /// A clone costs a pointer.
 #[derive(Clone, Default)]
-pub struct Records(Arc<Vec<Option<Arc<Segment>>>>);
+pub struct Records(Arc<Table>);
+
+#[derive(Clone, Default)]
+struct Table {
+    segments: Vec<Option<Arc<Segment>>>,
+    /// How many accounts have a record, and how many pieces those have.
+    accounts: u64,
+    pieces: u64,
+}
 
 type Segment = [Row; SEGMENT_ROWS as usize];
 
@@ -41,10 +49,18 @@ impl Row {
 }
 
 impl Records {
+    pub fn count(&self) -> u64 {
+        self.0.accounts
+    }
+
+    pub fn count_pieces(&self) -> u64 {
+        self.0.pieces
+    }
+
     #[inline]
     fn row(&self, number: AccountNumber) -> Option<&Row> {
         let (segment, row, _) = place_of(number);
-        Some(&self.0.get(segment)?.as_ref()?[row])
+        Some(&self.0.segments.get(segment)?.as_ref()?[row])
     }
 
     #[inline]
@@ -90,7 +106,7 @@ impl Records {
     pub fn within(&self, numbers: Range<AccountNumber>) -> impl Iterator<Item = (AccountNumber, &Record)> {
         let rows = numbers.start / ROW_ACCOUNTS..numbers.end.div_ceil(ROW_ACCOUNTS);
         let firsts = rows
-            .take_while(|row| ((row / SEGMENT_ROWS) as usize) < self.0.len())
+            .take_while(|row| ((row / SEGMENT_ROWS) as usize) < self.0.segments.len())
             .map(|row| row * ROW_ACCOUNTS);
         let in_row =
             move |first: u32| first.max(numbers.start)..first.saturating_add(ROW_ACCOUNTS).min(numbers.end);
@@ -111,7 +127,8 @@ impl Records {
 
     /// Changes this version's own copy of an account's record, which is made if there is none.
     pub(crate) fn edit(&mut self, number: AccountNumber, change: impl FnOnce(&mut Record)) {
-        let ((segment, row, bit), segments) = (place_of(number), Arc::make_mut(&mut self.0));
+        let (segment, row, bit) = place_of(number);
+        let Table { segments, accounts, pieces } = Arc::make_mut(&mut self.0);
         segments.resize(segments.len().max(segment + 1), None);
         let segment =
             segments[segment].get_or_insert_with(|| Arc::new(std::array::from_fn(|_| Row::default())));
@@ -122,7 +139,10 @@ impl Records {
             records.insert(place, Arc::default());
         }
         let record = Arc::make_mut(&mut records[place]);
+        let (had_any, had_pieces) = (record.changes > 0, record.used.count_pieces());
         change(record);
+        *accounts = *accounts + u64::from(record.changes > 0) - u64::from(had_any);
+        *pieces = *pieces + record.used.count_pieces() - had_pieces;
         row.tagged = if record.policy.tags_from.is_some() { row.tagged | bit } else { row.tagged & !bit };
     }
 }

@@ -9,7 +9,7 @@ use super::used::{Node, fork_hash};
 use super::{Piece, Used};
 
 /// With the longest proof, a run then fits one message.
-const RUN_PIECES: usize = 16;
+pub(super) const RUN_PIECES: usize = 16;
 /// At each end of a run, one for each bit of a page's number.
 const MOST_FORKS: usize = 2 * 55;
 
@@ -18,6 +18,11 @@ const MOST_FORKS: usize = 2 * 55;
 pub struct Run {
     #[borsh(deserialize_with = "bounded_list::<RUN_PIECES, _>")]
     pub pieces: Vec<Piece>,
+    pub(super) proof: Proof,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Proof {
     /// For each fork that is partly in the run, from the top and the left, how many pieces its left half has.
     #[borsh(deserialize_with = "bounded_list::<MOST_FORKS, _>")]
     lefts: Vec<u64>,
@@ -41,21 +46,28 @@ fn overlap(subtree: &Range<u64>, run: &Range<u64>) -> Overlap {
     }
 }
 
-/// The places of a run's pieces, among so many.
-fn places(index: u32, pieces: u64) -> Option<Range<u64>> {
-    let first = Some(u64::from(index) * RUN_PIECES as u64).filter(|&first| first < pieces)?;
-    Some(first..pieces.min(first + RUN_PIECES as u64))
+/// The places of the pieces of `count` runs, among so many.
+pub(super) fn places(index: u32, count: u32, pieces: u64) -> Option<Range<u64>> {
+    let first = Some(u64::from(index) * RUN_PIECES as u64).filter(|&first| first < pieces && count > 0)?;
+    Some(first..pieces.min(first + u64::from(count) * RUN_PIECES as u64))
 }
 
 impl Used {
     pub fn run(&self, index: u32) -> Option<Run> {
+        self.runs(index, 1)
+    }
+
+    /// So many of them under one proof.
+    pub(super) fn runs(&self, index: u32, count: u32) -> Option<Run> {
         let mut run = Run::default();
-        run.gather(self.top()?, 0, &places(index, self.count_pieces())?);
+        run.gather(self.top()?, 0, &places(index, count, self.count_pieces())?);
         Some(run)
     }
 }
 
 impl Run {
+    pub const PIECES: usize = RUN_PIECES;
+
     /// No memory holds 2^32 of them.
     pub fn count(settings: &Settings) -> u32 {
         settings.pieces.div_ceil(RUN_PIECES as u64).try_into().unwrap_or(u32::MAX)
@@ -63,9 +75,9 @@ impl Run {
 
     fn gather(&mut self, node: &Node, first: u64, places: &Range<u64>) {
         match (overlap(&(first..first + node.count_pieces()), places), node.halves()) {
-            (Overlap::None, _) => self.hashes.push(node.hash()),
+            (Overlap::None, _) => self.proof.hashes.push(node.hash()),
             (Overlap::Part, Some([left, right])) => {
-                self.lefts.push(left.count_pieces());
+                self.proof.lefts.push(left.count_pieces());
                 self.gather(left, first, places);
                 self.gather(right, first + left.count_pieces(), places);
             }
@@ -75,8 +87,14 @@ impl Run {
 
     /// Whether it is the run of this index, of the account that has these settings.
     pub fn verify(&self, index: u32, settings: &Settings) -> bool {
-        let Some(places) = places(index, settings.pieces) else { return false };
-        let mut rest = Rest { places, pieces: &self.pieces, lefts: &self.lefts, hashes: &self.hashes };
+        places(index, 1, settings.pieces)
+            .is_some_and(|places| self.proof.proves(places, &self.pieces, settings))
+    }
+}
+
+impl Proof {
+    pub fn proves(&self, places: Range<u64>, pieces: &[Piece], settings: &Settings) -> bool {
+        let mut rest = Rest { places, pieces, lefts: &self.lefts, hashes: &self.hashes };
         rest.hash(0..settings.pieces) == Some(settings.used)
             && rest.pieces.len() + rest.lefts.len() + rest.hashes.len() == 0
     }

@@ -10,10 +10,15 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::Hash;
 
+use crate::compact::{read_number, write_number};
+
 const PAGE_LEVEL: u8 = 8;
 /// Every order's number is below 2 to this power.
 const TOP_LEVEL: u8 = 63;
 const FULL: [u8; 32] = [u8::MAX; 32];
+/// In a piece's spelling, a smaller byte counts the numbers that follow it, this one is followed by the bits, and a larger
+/// one gives the level of a piece that is full.
+const BITS_FOLLOW: u8 = 32;
 
 /// A clone costs a pointer, and shares all that neither changes.
 #[derive(Debug, Clone, Default)]
@@ -82,6 +87,43 @@ impl Span {
 impl Piece {
     fn span(&self) -> Span {
         Span { first: self.first, level: self.level }
+    }
+
+    /// The most that so many pieces are spelled in, if they hold so many numbers.
+    pub(super) fn most_spelled_bytes(pieces: u64, numbers: u64) -> u64 {
+        pieces.saturating_mul(9).saturating_add(numbers.min(pieces.saturating_mul(32)))
+    }
+
+    /// Appends it in few bytes, given the page at which the last one began. Returns its own.
+    pub(super) fn spell(&self, after: u64, out: &mut Vec<u8>) -> u64 {
+        let page = self.first >> PAGE_LEVEL;
+        write_number(page - after, out);
+        match self.bits.iter().map(|byte| byte.count_ones()).sum::<u32>() {
+            _ if self.bits == FULL => out.push(BITS_FOLLOW + self.level),
+            count if count < BITS_FOLLOW.into() => {
+                out.push(count as u8);
+                for (place, &byte) in (0u8..).zip(&self.bits).filter(|(_, byte)| **byte != 0) {
+                    out.extend((0..8).filter(|bit| byte >> bit & 1 == 1).map(|bit| 8 * place + bit));
+                }
+            }
+            _ => out.extend([BITS_FOLLOW].into_iter().chain(self.bits)),
+        }
+        page
+    }
+
+    /// The reverse. It may be ill formed.
+    pub(super) fn read(after: &mut u64, input: &mut &[u8]) -> Option<Self> {
+        *after = after.checked_add(read_number(input)?)?;
+        let mut piece = Self { first: after.checked_mul(1 << PAGE_LEVEL)?, level: PAGE_LEVEL, bits: [0; 32] };
+        match *input.split_off_first()? {
+            BITS_FOLLOW => piece.bits.copy_from_slice(input.split_off(..32)?),
+            count @ ..BITS_FOLLOW => {
+                let places = input.split_off(..count.into())?.iter().map(|&number| place_of(number.into()));
+                places.for_each(|(byte, bit)| piece.bits[byte] |= bit);
+            }
+            full => (piece.level, piece.bits) = (full - BITS_FOLLOW, FULL),
+        }
+        Some(piece)
     }
 
     fn is_well_formed(&self) -> bool {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_client::Upstream;
 use tessel_protocol::{Chain, Evidence, SignedTransfer, ValidatorId, encode};
-use tessel_replica::{Input, MAX_ANSWER_BYTES, Message, Question, Recipients, Request};
+use tessel_replica::{Input, MAX_ANSWER_BYTES, MAX_CALLS, Message, Question, Recipients, Request, Source};
 use tokio::runtime::Handle;
 
 use self::ways::Ways;
@@ -18,19 +18,18 @@ use super::CoreInbox;
 use super::inbox::Senders;
 use crate::config::FollowerConfig;
 
-/// Calls under way to one upstream, of each of the four kinds. Beyond that a message is lost, as a
-/// datagram might be, and the replica sends it again. It bounds its calls with transfers itself.
-const MAX_CALLS: usize = 16;
-
 /// The encoded messages whose calls are under way. The replica repeats a request without waiting for its
 /// answer, which on a stream is of no use.
 type UnderWay = Arc<Mutex<BTreeSet<Vec<u8>>>>;
 
+/// Up to [`MAX_CALLS`] of each kind. The replica bounds its calls with transfers itself.
 struct Calls {
     client: Upstream,
     pieces: UnderWay,
     /// Apart from other pieces, or a large state would keep out the headers for minutes.
     states: UnderWay,
+    /// Apart from the rest of a state, since they are very many.
+    runs: UnderWay,
     asks: UnderWay,
     offences: UnderWay,
 }
@@ -51,8 +50,8 @@ impl Upstreams {
         runtime: Handle,
     ) -> Result<Self> {
         let upstream = |url: &String| {
-            let (client, (pieces, states, asks, offences)) = (Upstream::new(url)?, Default::default());
-            Ok(Calls { client, pieces, states, asks, offences })
+            let (client, (pieces, states, runs, asks, offences)) = (Upstream::new(url)?, Default::default());
+            Ok(Calls { client, pieces, states, runs, asks, offences })
         };
         Ok(Self {
             upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
@@ -104,6 +103,7 @@ impl Upstreams {
     fn call(&self, to: ValidatorId, message: &Arc<Message>) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = Arc::clone(match message.bare() {
+            Message::Ask(Request::Pieces { source: Source::Runs { .. }, .. }) => &upstream.runs,
             Message::Ask(Request::Pieces { source, .. }) if source.state().is_some() => &upstream.states,
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
             Message::Ask(_) => &upstream.asks,

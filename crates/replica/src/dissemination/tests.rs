@@ -14,6 +14,7 @@ use crate::work::Outcome;
 mod chasing;
 mod handing;
 mod mending;
+mod parts;
 
 const SILENCE_MS: u64 = SILENCE_INTERVAL.as_millis();
 

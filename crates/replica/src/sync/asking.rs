@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom, index};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use tessel_ledger::Page;
 use tessel_protocol::{Checkpoint, Height, Interval, Signers, Time, ValidatorId};
 
 use super::download::BALANCES_BYTES;
@@ -23,7 +24,7 @@ use super::serving::WAITING_REQUESTS;
 use super::window::Window;
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::{MAX_PIECES, Piece, Request, Source};
+use crate::message::{MAX_CALLS, MAX_PIECES, Piece, Request, Source};
 
 /// From the last request for something until it is asked for again, at least: the longest round trip on Earth.
 const RETRY_INTERVAL: Interval = Interval::from_millis(400);
@@ -93,6 +94,9 @@ type Key = (Source, u32);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Flow {
     State(Height),
+    /// Release 0.4.0 is silent about these alone.
+    Bundles(Height),
+    Runs(Height),
     Bodies,
 }
 
@@ -101,6 +105,8 @@ impl Flow {
     fn of(source: Source) -> Option<Self> {
         match source {
             Source::Shards { .. } => Some(Self::Bodies),
+            Source::Bundles { height, .. } => Some(Self::Bundles(height)),
+            Source::Runs { height, .. } => Some(Self::Runs(height)),
             _ => source.state().map(Self::State),
         }
     }
@@ -113,6 +119,8 @@ enum Bound {
     /// On slow links, promise 5 leaves no round trips in which windows could grow.
     IfSilent(Flow),
     Always(Flow),
+    /// A follower's link would drop more calls, and each would then wait for its next try.
+    Calls(Flow),
 }
 
 #[derive(Default)]
@@ -204,7 +212,12 @@ impl Asking {
         for want in due {
             let earlier =
                 self.tried.get(&want.key()).map_or(0, |it| it.times - usize::from(!it.unsent.is_empty()));
-            let bound = match Flow::of(want.source).filter(|_| self.asks_validators) {
+            let bound = match Flow::of(want.source) {
+                Some(flow @ (Flow::Bundles(_) | Flow::Runs(_))) if full.contains(&flow) => continue,
+                Some(flow @ (Flow::Bundles(_) | Flow::Runs(_))) if !self.asks_validators => {
+                    Bound::Calls(flow)
+                }
+                _ if !self.asks_validators => Bound::Not,
                 // Votes may be waiting for it, and it repeats nothing.
                 Some(_) if are_few && earlier == 0 => Bound::Not,
                 Some(flow) if full.contains(&flow) => continue,
@@ -221,8 +234,9 @@ impl Asking {
                     full.extend(Flow::of(want.source).filter(|_| want.avoided.is_empty()));
                     break;
                 };
-                // Whole chunks come only on streams, whose round trips are long because they are full, and which lose nothing.
-                let is_streamed = matches!(want.source, Source::Chunks { .. });
+                // A follower's chunks and bundles come on streams, whose round trips are long because they are full, and which lose nothing.
+                let is_streamed = matches!(want.source, Source::Chunks { .. } | Source::Bundles { .. })
+                    && !self.asks_validators;
                 self.pace.spend(want.bytes, if is_streamed { u64::MAX } else { fastest });
                 if let Some(flow) = Flow::of(want.source) {
                     self.windows.entry((peer, flow)).or_insert_with(|| Window::new(now)).on_sent(now);
@@ -293,6 +307,7 @@ impl Asking {
             Bound::Not => true,
             Bound::IfSilent(flow) => window(flow).is_none_or(|it| !it.is_silent() || it.has_room()),
             Bound::Always(flow) => window(flow).is_none_or(Window::has_room),
+            Bound::Calls(flow) => window(flow).is_none_or(|it| it.count_unanswered() < MAX_CALLS),
         }
     }
 
@@ -408,10 +423,15 @@ impl Asking {
         let asked = all.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
         // A peer has all of a body's shards or a state's pieces, or none. So only there is a piece that does not come a loss.
-        asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. } | Piece::Balances { .. });
+        asked.is_watched &= matches!(
+            piece,
+            Piece::Shard(_) | Piece::Page { .. } | Piece::Balances { .. } | Piece::Bundle { .. }
+        );
         let bytes = match piece {
             Piece::Block(block) if block.body.is_none() => bare_block_bytes(cx),
             Piece::Balances { .. } => BALANCES_BYTES,
+            Piece::Page { page, .. } => Piece::BYTES + page.settings.len() as u64 * Page::SETTINGS_BYTES,
+            Piece::Bundle { bundle, .. } => Piece::BYTES.max(bundle.spelled.len() as u64),
             _ => Piece::BYTES,
         };
         self.pace.on_piece(cx.now, bytes);

@@ -1,17 +1,18 @@
 //! Fetching one snapshot, page by page. Where this node has the addresses already, a chunk's balances do for its pages.
 //! The numbers of accounts' orders come beside them, once a page has shown what to check those against.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessel_ledger::{Balances, Chunk, Page, Run, State};
-use tessel_protocol::{AccountNumber, Checkpoint, Hash, Header, Time, ValidatorId};
+use tessel_ledger::{Balances, Bundle, Chunk, Page, Records, Run, State};
+use tessel_protocol::{AccountNumber, Checkpoint, Hash, Header, Rules, Time, ValidatorId};
+use tessel_store::snapshots_kept;
 
 use super::asking::Want;
-use super::runs::Runs;
+use super::orders::Orders;
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::{MAX_BALANCES, MAX_PIECES, Piece, Source};
+use crate::message::{GROUP_ACCOUNTS, MAX_BALANCES, MAX_PIECES, Piece, Source};
 use crate::work::Task;
 
 /// A download has stalled when a stage takes longer than this. Nobody may have the snapshot but colluders, who give a
@@ -25,6 +26,7 @@ const MOST_STAGE_PAGES: usize = 8_192;
 /// What a page of a large state takes on average, since most are short.
 const SHORT_PAGE_BYTES: u64 = 1_050;
 const CHUNK_BYTES: u64 = 13_000;
+const GROUP_PAGES: usize = (GROUP_ACCOUNTS / Page::ACCOUNTS) as usize;
 /// Every page is needed, so the last ones are asked of up to this many peers at once.
 const MOST_COPIES: usize = 4;
 /// No more pages than this are wanted at once, which is 2 million accounts. A header's count of them is only the word
@@ -53,14 +55,18 @@ pub(super) struct Download {
     /// By index, as far as they are wanted yet. Empty once they have gone to a worker.
     pages: Vec<Option<Page>>,
     lacking: usize,
-    runs: Runs,
-    /// Chunks whose balances would not fit a message, by a peer's word. If that is false it costs only bytes.
-    paged: BTreeSet<u32>,
+    orders: Orders,
+    /// How many accounts of the pages so far have settings.
+    settings: u64,
+    /// Chunks whose balances would not fit a message, by this peer's word. That is checked once the pages have come.
+    paged: BTreeMap<u32, ValidatorId>,
     /// No page before this one is lacking.
     first_lacking: usize,
     /// By chunk, the roots that short pages are checked against.
     roots: BTreeMap<u32, Hash>,
-    takes_whole_chunks: bool,
+    is_follower: bool,
+    /// Whether its rules allow settings, with which a state of few accounts can be large.
+    may_have_settings: bool,
     stage: Stage,
     saved: Saved,
     /// The pages that are not on the disk.
@@ -78,7 +84,7 @@ enum Saved {
 
 struct Stage {
     began_at: Time,
-    /// It ends when no more pages and runs than this are lacking.
+    /// It ends when no more than this is lacking.
     goal: usize,
     is_late: bool,
 }
@@ -94,7 +100,8 @@ impl Download {
     pub fn begin(cx: &mut Context, header: Arc<Header>, is_shortcut: bool, was_overdue: bool) -> Self {
         let (block, lacking) = (header.checkpoint(), Page::count(&header.state) as usize);
         let mut download = Self {
-            takes_whole_chunks: Self::takes_whole_chunks(cx, &header),
+            is_follower: cx.peers.me().is_none(),
+            may_have_settings: cx.chain.of(&header).rules() >= Rules::V9,
             header,
             block,
             is_shortcut,
@@ -103,8 +110,9 @@ impl Download {
             state: None,
             pages: Vec::new(),
             lacking,
-            runs: Runs::default(),
-            paged: BTreeSet::new(),
+            orders: Orders::default(),
+            settings: 0,
+            paged: BTreeMap::new(),
             first_lacking: 0,
             roots: BTreeMap::new(),
             stage: Stage::next(cx, lacking, lacking),
@@ -115,13 +123,41 @@ impl Download {
         download
     }
 
-    fn takes_whole_chunks(cx: &Context, header: &Header) -> bool {
-        cx.peers.me().is_none() && Chunk::are_many(&header.state)
+    /// It need not fetch the numbers of an account's orders if they are the same in one of these. Call it before any page comes.
+    pub fn reusing(mut self, earlier: Vec<Records>) -> Self {
+        self.orders.earlier = earlier;
+        self
     }
 
-    /// Pages, and the runs that are known of so far.
+    /// Some of those that it has so far.
+    pub fn records(&self) -> Records {
+        self.orders.records().clone()
+    }
+
+    /// Pages, and as many more as the numbers of orders would fill that are known of so far.
     pub fn lacking(&self) -> usize {
-        self.lacking.saturating_add(self.runs.lacking())
+        self.lacking.saturating_add(self.orders.lacking())
+    }
+
+    /// The same of all.
+    fn size(&self) -> usize {
+        self.count().saturating_add(self.orders.count())
+    }
+
+    /// Going by the pages so far.
+    fn settings_in(&self, pages: u32) -> u64 {
+        self.settings * u64::from(pages) / (self.count() - self.lacking).max(Chunk::PAGES as usize) as u64
+    }
+
+    /// How many snapshots its peers keep, or fewer if it has yet to learn how large this one is.
+    pub fn kept_by_peers(&self) -> u32 {
+        let (chunks, records) = (Chunk::count(&self.header.state), self.settings_in(self.count() as u32));
+        snapshots_kept(chunks, records, self.orders.count_pieces())
+    }
+
+    /// Whether what comes may show more that is lacking.
+    pub fn comes_in_steps(&self) -> bool {
+        (self.settings > 0 || !self.paged.is_empty()) && !self.is_whole()
     }
 
     pub fn is_whole(&self) -> bool {
@@ -129,7 +165,7 @@ impl Download {
     }
 
     pub fn percent_done(&self) -> u8 {
-        (100 - (100 * self.lacking).div_ceil(self.count().max(1))) as u8
+        100 - (100 * self.lacking() as u128).div_ceil(self.size().max(1) as u128).min(100) as u8
     }
 
     pub fn is_half_done(&self) -> bool {
@@ -143,7 +179,8 @@ impl Download {
 
     pub fn review(&mut self, cx: &Context) {
         // It may have taken a seat, or left one.
-        self.takes_whole_chunks = Self::takes_whole_chunks(cx, &self.header);
+        self.is_follower = cx.peers.me().is_none();
+        self.orders.review(cx);
         // Peers keep a fleeting state for four slots, so one that comes any slower cannot be finished.
         let slot = cx.chain.slot_duration();
         let patience = if self.is_fleeting { slot / 2 } else { PATIENCE_SLOTS * slot };
@@ -154,7 +191,7 @@ impl Download {
     /// No try asks for more than the whole snapshot, copies included.
     pub fn wants(&self, earlier: &State) -> Vec<Want> {
         let room = if Chunk::are_many(&self.header.state) { MOST_ASKED_PAGES } else { usize::MAX };
-        self.wants_of(earlier, room, (self.count() / self.lacking.max(1)).min(MOST_COPIES))
+        self.wants_of(earlier, room, (self.size() / self.lacking().max(1)).clamp(1, MOST_COPIES))
     }
 
     /// While another way is taken, it asks only for enough to end a stage.
@@ -164,8 +201,13 @@ impl Download {
 
     /// For the first pages that are lacking, until there is no more `room`.
     fn wants_of(&self, earlier: &State, mut room: usize, copies: usize) -> Vec<Want> {
-        let (height, mut by_chunk, mut paged) = (self.header.height, Vec::new(), Vec::new());
-        let known_count = Balances::count_known_to(earlier);
+        let (height, are_many) = (self.header.height, Chunk::are_many(&self.header.state));
+        let orders =
+            self.orders.wants(height, room, if self.is_follower { MAX_PIECES } else { MAX_BALANCES }, copies);
+        let (mut balances, mut whole, mut paged) = (Vec::new(), Vec::new(), Vec::new());
+        let has_use_for_balances =
+            !(self.is_follower && are_many) && self.settings_in(Chunk::PAGES) <= Balances::MOST_SETTINGS;
+        let known_count = if has_use_for_balances { Balances::count_known_to(earlier) } else { 0 };
         let done = if self.awaits_saved() { usize::MAX } else { self.first_lacking / Chunk::PAGES as usize };
         for (chunk, pages) in self.pages.chunks(Chunk::PAGES as usize).enumerate().skip(done) {
             let chunk = chunk as u32;
@@ -174,28 +216,35 @@ impl Download {
             room = room.saturating_sub(indices.len());
             if indices.is_empty() {
                 continue;
-            } else if (chunk < known_count && !self.paged.contains(&chunk)) || self.takes_whole_chunks {
-                by_chunk.push(chunk);
+            } else if chunk < known_count && !self.paged.contains_key(&chunk) {
+                balances.push(chunk);
+            } else if self.is_follower && (are_many || self.may_have_settings) {
+                whole.push(chunk);
             } else {
-                let each = if Chunk::are_many(&self.header.state) { SHORT_PAGE_BYTES } else { Piece::BYTES };
-                let bytes = indices.len() as u64 * each;
+                let each = if are_many { SHORT_PAGE_BYTES } else { Piece::BYTES };
+                let bytes = indices.len() as u64 * each
+                    + self.settings_in(indices.len() as u32) * Page::SETTINGS_BYTES;
                 paged.push(Want { bytes, ..Want::all(Source::Pages { height }, chunk, indices, copies) });
             }
             if room == 0 {
                 break;
             }
         }
-        let (source, width, each) = match self.takes_whole_chunks {
-            true => (Source::Chunks { height }, MAX_PIECES, CHUNK_BYTES),
-            false => (Source::Balances { height }, MAX_BALANCES, BALANCES_BYTES),
+        let by_chunk = |source, chunks: Vec<u32>, width: usize, each: u64| {
+            let stripe = |chunk: u32| chunk / width as u32;
+            let want = |chunks: &[u32]| Want {
+                bytes: chunks.len() as u64 * each,
+                ..Want::all(source, stripe(chunks[0]), chunks.to_vec(), copies)
+            };
+            Vec::from_iter(chunks.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want))
         };
-        let stripe = |chunk: u32| chunk / width as u32;
-        let want = |chunks: &[u32]| Want {
-            bytes: chunks.len() as u64 * each,
-            ..Want::all(source, stripe(chunks[0]), chunks.to_vec(), copies)
-        };
-        let by_chunk = by_chunk.chunk_by(|&one, &next| stripe(one) == stripe(next)).map(want);
-        by_chunk.chain(paged).chain(self.runs.wants(height, room)).collect()
+        let chunk_bytes = CHUNK_BYTES + self.settings_in(Chunk::PAGES) * Page::SETTINGS_BYTES;
+        let balances = by_chunk(Source::Balances { height }, balances, MAX_BALANCES, BALANCES_BYTES);
+        let whole = by_chunk(Source::Chunks { height }, whole, MAX_PIECES, chunk_bytes);
+        // Runs come last, since there is no end of them.
+        let (runs, bundles): (Vec<_>, _) =
+            orders.into_iter().partition(|it| matches!(it.source, Source::Runs { .. }));
+        [bundles, balances, whole, paged, runs].into_iter().flatten().collect()
     }
 
     pub fn on_balances(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, balances: &Balances) {
@@ -203,7 +252,7 @@ impl Download {
             return;
         }
         if balances.numbers.is_empty() {
-            self.paged.insert(balances.index);
+            self.paged.entry(balances.index).or_insert(from);
             return;
         }
         match balances.with_addresses_of(blocks.root_state()).filter(|it| it.verify(&self.header.state)) {
@@ -261,11 +310,33 @@ impl Download {
         index: u32,
         run: &Run,
     ) {
-        match self.runs.add(account, index, run) {
-            Some(true) => self.note_progress(cx),
-            Some(false) => cx.distrust(from),
-            None => {}
+        self.take_orders(cx, from, |orders, _| orders.add_run(account, index, run));
+    }
+
+    pub fn on_bundle(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        account: AccountNumber,
+        run: u32,
+        bundle: &Bundle,
+    ) {
+        self.take_orders(cx, from, |orders, cx| orders.add_bundle(cx, account, run, bundle));
+    }
+
+    fn take_orders(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        add: impl FnOnce(&mut Orders, &Context) -> bool,
+    ) {
+        if self.orders.lacking() == 0 {
+            return;
         }
+        if !add(&mut self.orders, cx) {
+            cx.distrust(from);
+        }
+        self.note_progress(cx);
     }
 
     fn add_unsaved(&mut self, cx: &mut Context, page: Page) {
@@ -281,10 +352,35 @@ impl Download {
 
     fn add(&mut self, cx: &mut Context, page: Page) {
         let index = page.index as usize;
-        self.stage.goal = self.stage.goal.saturating_add(self.runs.expect(&page));
+        self.settings += page.settings.len() as u64;
         (self.pages[index], self.lacking) = (Some(page), self.lacking - 1);
         self.first_lacking += self.pages[self.first_lacking..].iter().take_while(|it| it.is_some()).count();
+        let chunk = index as u32 / Chunk::PAGES;
+        if let Some(pages) = Self::all_around(&self.pages, self.count(), index, Chunk::PAGES as usize)
+            && let Some(peer) = self.paged.remove(&chunk)
+            && Balances::would_fit(pages)
+        {
+            cx.distrust(peer);
+            self.paged.retain(|_, it| *it != peer);
+        }
+        if let Some(pages) = Self::all_around(&self.pages, self.count(), index, GROUP_PAGES) {
+            let before = self.orders.lacking();
+            self.orders.expect(cx, pages);
+            self.stage.goal = self.stage.goal.saturating_add(self.orders.lacking() - before);
+        }
         self.note_progress(cx);
+    }
+
+    /// The aligned stretch of so many pages that has this one, if none of them is lacking.
+    fn all_around(
+        pages: &[Option<Page>],
+        count: usize,
+        index: usize,
+        width: usize,
+    ) -> Option<impl Iterator<Item = &Page>> {
+        let first = index - index % width;
+        let stretch = pages.get(first..count.min(first + width))?;
+        stretch.iter().rev().all(Option::is_some).then(|| stretch.iter().flatten())
     }
 
     fn note_progress(&mut self, cx: &mut Context) {
@@ -295,7 +391,7 @@ impl Download {
     }
 
     fn next_stage(&self, cx: &Context) -> Stage {
-        Stage::next(cx, self.count().saturating_add(self.runs.count()), self.lacking())
+        Stage::next(cx, self.size(), self.lacking())
     }
 
     /// Only the first call counts. If the disk has pages, none is asked for until they are here.
@@ -341,11 +437,8 @@ impl Download {
         self.pages.resize(self.count() - self.lacking.saturating_sub(MOST_WANTED_PAGES), None);
         if self.is_whole() {
             let pages = std::mem::take(&mut self.pages).into_iter().flatten().collect();
-            cx.work(Task::Restore {
-                header: Arc::clone(&self.header),
-                pages,
-                pieces: self.runs.take_pieces(),
-            });
+            let (records, pieces) = self.orders.take();
+            cx.work(Task::Restore { header: Arc::clone(&self.header), pages, records, pieces });
         }
     }
 }

@@ -30,7 +30,8 @@ impl CatchUp {
         if let Some(&height) = self.saving.heights.last().filter(|&&it| it > blocks.root().height())
             && let Some(header) = blocks.store().final_header(height)?
         {
-            self.downloads.insert(height, Download::begin(cx, header.into(), true, false));
+            let earlier = vec![blocks.root_state().records().clone()];
+            self.downloads.insert(height, Download::begin(cx, header.into(), true, false).reusing(earlier));
         }
         Ok(())
     }

@@ -48,6 +48,10 @@ impl Window {
         self.unanswered.len() < self.size
     }
 
+    pub fn count_unanswered(&self) -> usize {
+        self.unanswered.len()
+    }
+
     pub fn is_silent(&self) -> bool {
         self.is_silent
     }

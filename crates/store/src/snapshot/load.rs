@@ -145,7 +145,9 @@ impl Store {
     fn load(&self, chain: &Chain, saved: &Saved, header: &Header, end: Height) -> Result<State, StoreError> {
         const BATCH_CHUNKS: u32 = BATCH_ACCOUNTS as u32 / Chunk::ACCOUNTS;
         let stack = self.shared.snapshots.stack(&saved.layers)?;
-        let replay = Replay::after(&header.state, stack.all_records(Chunk::count(&header.state))?);
+        let records = stack.all_records(Chunk::count(&header.state))?;
+        self.shared.snapshots.hold(saved, &records);
+        let replay = Replay::after(&header.state, records);
         let (replay, last) = self.add_up(chain, replay, self.applied_between(header.height, end))?;
         let read = |batch| {
             let mut accounts = Vec::with_capacity(BATCH_ACCOUNTS.min(replay.accounts()));

@@ -9,13 +9,13 @@
 mod layer;
 mod load;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_ledger::{Chunk, State, Used};
+use tessel_ledger::{Chunk, Records, State, Used};
 use tessel_protocol::{AccountNumber, Hash, Height, merkle};
 
 use self::layer::{ChunkRecords, Layer, LayerRef, Stack};
@@ -26,18 +26,26 @@ use crate::{Store, StoreError};
 /// Of each kind. A peer can finish fetching one snapshot while the next appears, and the newest foothold may be
 /// of a later block than a start has use for.
 pub(crate) const KEPT: usize = 2;
-/// The chunks that a peer can fetch between two snapshots, which is 256 s or more, at 70 Mbit/s.
-const CHUNKS_PER_INTERVAL: u32 = 1 << 17;
+/// What a peer can fetch between two snapshots, which is 256 s or more, at 70 Mbit/s.
+const BYTES_PER_INTERVAL: u64 = CHUNK_BYTES << 17;
+const CHUNK_BYTES: u64 = 17_000;
+/// A piece of the numbers of an account's orders takes as long to fetch and hash.
+const PIECE_BYTES: u64 = 41;
 /// A layer is merged with those above it once they are this many times its size.
 const MERGE_RATIO: u64 = 2;
 /// Each is one more read for a chunk.
 const MOST_LAYERS: usize = 12;
-/// One account may have millions of pieces, and a peer asks for them a few at a time.
-const CACHED_RECORDS: usize = 8;
+/// A peer asks for a chunk's settings, and soon afterwards for its orders.
+const CACHED_RECORDS: usize = 32;
+/// A chunk's records are read and hashed whole. With more pieces than this, that would cost more than an answer is charged.
+const MOST_READ_PIECES: u64 = 1_024;
 
-/// How many snapshots of so many chunks every node keeps, so that a peer can finish the newest. They share most layers.
-pub fn snapshots_kept(chunks: u32) -> u32 {
-    KEPT as u32 + chunks / CHUNKS_PER_INTERVAL
+/// How many snapshots of so many chunks, records and pieces every node keeps, so that a peer can finish the newest. They
+/// share most layers.
+pub fn snapshots_kept(chunks: u32, records: u64, pieces: u64) -> u32 {
+    let bytes =
+        u64::from(chunks) * CHUNK_BYTES + records * Chunk::SETTINGS_BYTES + pieces.min(1 << 32) * PIECE_BYTES;
+    KEPT as u32 + (bytes / BYTES_PER_INTERVAL) as u32
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -91,11 +99,14 @@ impl Shelf {
         &layers[..outgrown.unwrap_or(crowded).min(crowded)]
     }
 
-    fn add(&mut self, purpose: Purpose, saved: Saved) {
+    fn add(&mut self, purpose: Purpose, saved: Saved, records: &Records) {
         let (list, kept) = match purpose {
             Purpose::Snapshot => {
                 self.footholds.retain(|foothold| foothold.height > saved.height);
-                (&mut self.snapshots, snapshots_kept(saved.chunks) as usize)
+                (
+                    &mut self.snapshots,
+                    snapshots_kept(saved.chunks, records.count(), records.count_pieces()) as usize,
+                )
             }
             Purpose::Foothold => (&mut self.footholds, KEPT),
         };
@@ -117,6 +128,9 @@ pub(crate) struct Snapshots {
     trees: Mutex<VecDeque<Arc<merkle::Tree>>>,
     /// The records of the chunks that were last served, by their hashes.
     records: Mutex<VecDeque<(Hash, Arc<ChunkRecords>)>>,
+    /// Those with many pieces, by their snapshot's root and their chunk, for as long as that is kept. They share all but
+    /// their latest changes with the node's own state.
+    large: Mutex<BTreeMap<(Hash, u32), Arc<ChunkRecords>>>,
 }
 
 impl Snapshots {
@@ -128,6 +142,7 @@ impl Snapshots {
             layers: Mutex::default(),
             trees: Mutex::default(),
             records: Mutex::default(),
+            large: Mutex::default(),
         }
     }
 
@@ -143,22 +158,37 @@ impl Snapshots {
         names.iter().map(open).collect::<Result<_, _>>().map(Stack)
     }
 
-    fn chunk(&self, saved: &Saved, index: u32) -> Result<Chunk, StoreError> {
+    fn chunk(&self, saved: &Saved, index: u32, kept: usize) -> Result<Chunk, StoreError> {
         let stack = self.stack(&saved.layers)?;
         let mut trees = self.trees.lock();
         if !trees.iter().any(|tree| tree.root() == saved.root) {
             trees.push_front(Arc::new(merkle::Tree::new(stack.roots(saved.chunks as usize))));
-            trees.truncate(snapshots_kept(saved.chunks) as usize + 1);
+            trees.truncate(kept + 1);
         }
         let tree = trees.iter().find(|tree| tree.root() == saved.root);
         let path = tree.ok_or_else(|| damaged("snapshot", saved.height, "has another root"))?.path(index);
         drop(trees);
-        let records = self.records(&stack, index)?;
+        let records = self.records(saved, index)?;
         let settings = records.iter().map(|(number, it)| (number % Chunk::ACCOUNTS, it.settings())).collect();
         Ok(Chunk { index, accounts: stack.accounts(index)?, settings, path })
     }
 
-    fn records(&self, stack: &Stack, chunk: u32) -> Result<Arc<ChunkRecords>, StoreError> {
+    /// Spares reading the large records of a snapshot that is being saved or loaded.
+    fn hold(&self, saved: &Saved, records: &Records) {
+        for chunk in 0..saved.chunks {
+            let own = || records.within(chunk * Chunk::ACCOUNTS..(chunk + 1).saturating_mul(Chunk::ACCOUNTS));
+            if are_large(own().map(|(_, record)| record)) {
+                let own = Vec::from_iter(own().map(|(number, record)| (number, record.clone())));
+                self.large.lock().insert((saved.root, chunk), own.into());
+            }
+        }
+    }
+
+    fn records(&self, saved: &Saved, chunk: u32) -> Result<Arc<ChunkRecords>, StoreError> {
+        if let Some(records) = self.large.lock().get(&(saved.root, chunk)) {
+            return Ok(Arc::clone(records));
+        }
+        let stack = self.stack(&saved.layers)?;
         let hash = stack.records_hash(chunk);
         if hash == Hash::ZERO {
             return Ok(Arc::default());
@@ -166,6 +196,10 @@ impl Snapshots {
         let cached =
             self.records.lock().iter().find(|(named, _)| *named == hash).map(|(_, it)| Arc::clone(it));
         let records = cached.map_or_else(|| stack.records(chunk).map(Arc::new), Ok)?;
+        if are_large(records.iter().map(|(_, record)| record)) {
+            self.large.lock().insert((saved.root, chunk), Arc::clone(&records));
+            return Ok(records);
+        }
         let mut cache = self.records.lock();
         cache.retain(|(named, _)| *named != hash);
         cache.push_front((hash, Arc::clone(&records)));
@@ -210,7 +244,11 @@ impl Store {
         };
         let top = base.cover(&snapshots.folder, shelf.next_layer, state)?;
         let (layers, summary) = (base.0.iter().map(|layer| layer.name).chain(top).collect(), state.summary());
-        shelf.add(purpose, Saved { height, chunks: Chunk::count(&summary), root: summary.root, layers });
+        let saved = Saved { height, chunks: Chunk::count(&summary), root: summary.root, layers };
+        if purpose == Purpose::Snapshot {
+            snapshots.hold(&saved, state.records());
+        }
+        shelf.add(purpose, saved, state.records());
         Ok(Some(Record::Shelf(shelf)))
     }
 
@@ -225,9 +263,10 @@ impl Store {
 
     /// The caller has the turn.
     pub(crate) fn remove_spent_layers(&self) -> Result<(), StoreError> {
-        let (shelf, Snapshots { folder, layers, .. }) = (self.shelf(), &self.shared.snapshots);
+        let (shelf, Snapshots { folder, layers, large, .. }) = (self.shelf(), &self.shared.snapshots);
         self.shared.outgoing.is_due.store(true, Relaxed);
         layers.lock().retain(|layer| shelf.has_layer(layer.name.number));
+        large.lock().retain(|(root, _), _| shelf.snapshots.iter().any(|it| it.root == *root));
         for name in folder.fs.list(&folder.path)? {
             if !name.parse().is_ok_and(|number| shelf.has_layer(number)) {
                 folder.fs.remove(&folder.path.join(name))?;
@@ -243,7 +282,18 @@ impl Store {
 
     /// A chunk of a snapshot that is whole. One that is damaged reads as missing.
     pub fn snapshot_chunk(&self, height: Height, index: u32) -> Result<Option<Chunk>, StoreError> {
-        self.read_snapshot(height, index, |snapshots, saved| snapshots.chunk(saved, index))
+        self.read_snapshot(height, index, |snapshots, saved| {
+            snapshots.chunk(saved, index, self.shelf().snapshots.len())
+        })
+    }
+
+    /// Likewise the records of that chunk's accounts, ascending.
+    pub fn snapshot_records(
+        &self,
+        height: Height,
+        chunk: u32,
+    ) -> Result<Option<Arc<ChunkRecords>>, StoreError> {
+        self.read_snapshot(height, chunk, |snapshots, saved| snapshots.records(saved, chunk))
     }
 
     /// Likewise the numbers of the orders of one of its accounts, if that has settings.
@@ -252,9 +302,7 @@ impl Store {
         height: Height,
         account: AccountNumber,
     ) -> Result<Option<Used>, StoreError> {
-        let chunk = account / Chunk::ACCOUNTS;
-        let records =
-            self.read_snapshot(height, chunk, |it, saved| it.records(&it.stack(&saved.layers)?, chunk))?;
+        let records = self.snapshot_records(height, account / Chunk::ACCOUNTS)?;
         Ok(records
             .and_then(|all| all.iter().find(|(number, _)| *number == account).map(|(_, it)| it.used.clone())))
     }
@@ -278,6 +326,10 @@ impl Store {
     }
 }
 
+fn are_large<'a>(records: impl Iterator<Item = &'a tessel_ledger::Record>) -> bool {
+    records.map(|record| record.used.count_pieces()).sum::<u64>() > MOST_READ_PIECES
+}
+
 fn damaged(what: &str, height: Height, how: &str) -> StoreError {
     StoreError::Damaged(format!("the {what} at height {height} {how}"))
 }
@@ -291,7 +343,11 @@ mod tests {
         for (accounts, kept) in [(400_000, 2), (100_000_000, 4)] {
             let (mut shelf, chunks) = (Shelf::default(), accounts / Chunk::ACCOUNTS);
             for height in (1..9).map(Height) {
-                shelf.add(Purpose::Snapshot, Saved { height, chunks, root: Hash::ZERO, layers: Vec::new() });
+                shelf.add(
+                    Purpose::Snapshot,
+                    Saved { height, chunks, root: Hash::ZERO, layers: Vec::new() },
+                    &Records::default(),
+                );
             }
             assert_eq!(shelf.heights().len(), kept);
         }

@@ -54,7 +54,10 @@ impl Inventor<'_> {
         match self.dice.below(6) {
             0 => None,
             1 => Some(Carriage::Inline(body.bytes().clone())),
-            2 => Some(Carriage::Unread(())),
+            2 => Some(Carriage::Parts(tessel_replica::Parts {
+                front: Default::default(),
+                parts: vec![body.name()],
+            })),
             _ => Some(Carriage::Outline(outline)),
         }
     }

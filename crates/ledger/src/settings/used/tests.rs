@@ -6,6 +6,7 @@ use tessel_protocol::{Policy, Serial, Settings, encode};
 
 use super::*;
 use crate::Run;
+use crate::{Bundle, Record};
 
 fn set_of(numbers: impl IntoIterator<Item = u64>) -> Used {
     let mut used = Used::default();
@@ -141,4 +142,50 @@ fn the_run_with_the_longest_proof_takes_5_kb() {
     let (index, longest) = runs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
     assert!((4_000..5_100).contains(&longest.len()), "{}", longest.len());
     assert!(borsh::from_slice::<Run>(&longest).unwrap().verify(index, &settings));
+}
+
+/// All the bundles of one account, as an asker would get them. Returns their bytes.
+fn bytes_in_bundles(numbers: Vec<u64>) -> usize {
+    let (orders, used) = (numbers.len() as u64, set_of(numbers));
+    let record = Record { changes: 1, orders, used, ..Record::default() };
+    let (settings, mut all, mut bytes) = (record.settings(), Vec::new(), 0);
+    while (all.len() as u64) < settings.pieces {
+        let run = (all.len() / Run::PIECES) as u32;
+        let encoded = encode(&Bundle::of(7, run, [(7, &record)].into_iter()).unwrap());
+        assert!(encoded.len() <= 5_500);
+        let bundle: Bundle = borsh::from_slice(&encoded).unwrap();
+        let [(7, pieces)] = &bundle.read(7).unwrap()[..] else { panic!("it has other accounts") };
+        assert!(bundle.proves(run, pieces, &settings) && !bundle.proves(run + 1, pieces, &settings));
+        assert!(!bundle.proves(run, &pieces[1..], &settings));
+        all.extend_from_slice(pieces);
+        bytes += encoded.len();
+    }
+    assert!(record.used.pieces().eq(all));
+    bytes
+}
+
+#[test]
+fn b2060_a_bundle_fits_one_message_and_costs_what_it_says_whatever_the_numbers() {
+    let scattered = |count: u64| (1..=count).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1);
+    let every_other = || (0..60_000).map(|it| 2 * it);
+    let deep = (8..62).flat_map(|bit| [(1 << 62) - 1 - (1 << bit), (1 << 62) + (1 << bit)]);
+    assert_eq!(bytes_in_bundles(vec![1]), 17);
+    assert!(bytes_in_bundles((0..70_000).collect()) < 70);
+    assert!(bytes_in_bundles(scattered(20_000).collect()) < 20_000 * 10);
+    assert!(bytes_in_bundles(every_other().collect()) < 60_000 / 128 * 41);
+    bytes_in_bundles(scattered(20_000).chain(every_other()).collect());
+    bytes_in_bundles(
+        deep.flat_map(|it| (0..40).map(move |bit| it ^ (2 * bit))).chain(scattered(9)).collect(),
+    );
+}
+
+proptest! {
+    #[test]
+    fn no_spelling_of_a_bundle_panics(spelled in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..60)) {
+        let mut bundle = Bundle::default();
+        bundle.spelled = spelled;
+        for (_, pieces) in bundle.read(u32::MAX - 2).into_iter().flatten() {
+            prop_assert!(!bundle.proves(0, &pieces, &settings_of(&set_of([u64::MAX >> 1]))));
+        }
+    }
 }

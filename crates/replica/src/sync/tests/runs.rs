@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessel_ledger::{Draft, Run, State};
+use tessel_ledger::{Balances, Bundle, Draft, Run, State};
 use tessel_protocol::*;
 
 use crate::message::Source;
@@ -52,6 +52,8 @@ fn serve(bench: &mut Bench, download: &mut Download, state: &State) -> Vec<(&'st
             download.on_run(&mut bench.cx, PEER, account, index, &run_of(state, index));
             "runs"
         }
+        // As a peer of release 0.4.0 does.
+        Source::Bundles { .. } => "no bundles",
         _ => {
             download.on_page(
                 &mut bench.cx,
@@ -70,12 +72,16 @@ fn serve(bench: &mut Bench, download: &mut Download, state: &State) -> Vec<(&'st
 fn the_state_is_whole_only_with_every_run_and_a_crowded_chunk_comes_by_pages() {
     let (mut bench, mut download, later) = behind();
     assert_eq!(serve(&mut bench, &mut download, &later), [("balances", 2), ("pages", 6)]);
-    download.on_run(&mut bench.cx, PEER, PAYER, 17, &run_of(&later, 17));
     for page in later.chunk(0).unwrap().pages().iter().skip(1) {
         download.on_page(&mut bench.cx, PEER, page);
     }
+    assert_eq!(serve(&mut bench, &mut download, &later), [("pages", 1)]);
+    download.on_run(&mut bench.cx, PEER, PAYER, 17, &run_of(&later, 17));
+    assert_eq!(serve(&mut bench, &mut download, &later), [("no bundles", 1)]);
     assert!(!download.is_whole() && bench.effects().run_jobs().is_empty());
-    assert_eq!(serve(&mut bench, &mut download, &later), [("pages", 1), ("runs", 16), ("runs", 2)]);
+    bench.cx.now = bench.cx.now + 1_001;
+    download.review(&bench.cx);
+    assert_eq!(serve(&mut bench, &mut download, &later), [("no bundles", 1), ("runs", 16), ("runs", 2)]);
     let Some(Outcome::Restored { state: Some(restored), .. }) = bench.effects().run_jobs().pop() else {
         panic!("no state came of it")
     };
@@ -87,8 +93,35 @@ fn the_state_is_whole_only_with_every_run_and_a_crowded_chunk_comes_by_pages() {
 #[test]
 fn a_run_out_of_its_place_is_not_taken_and_shows_a_liar() {
     let (mut bench, mut download, later) = behind();
-    serve(&mut bench, &mut download, &later);
+    (0..2).for_each(|_| drop(serve(&mut bench, &mut download, &later)));
     let lacking = download.lacking();
     download.on_run(&mut bench.cx, PEER, PAYER, 1, &run_of(&later, 2));
     assert_eq!((download.lacking(), bench.cx.peers.trusts(PEER)), (lacking, false));
+}
+
+#[test]
+fn b2060_progress_counts_the_numbers_of_orders() {
+    let (mut bench, mut download, later) = behind();
+    (0..2).for_each(|_| drop(serve(&mut bench, &mut download, &later)));
+    assert_eq!((download.percent_done(), download.is_whole()), (92, false));
+    let bundle = Bundle::of(PAYER, 0, later.records().within(PAYER..512)).unwrap();
+    download.on_bundle(&mut bench.cx, PEER, PAYER, 0, &bundle);
+    assert_eq!((download.percent_done(), download.is_whole()), (100, true));
+}
+
+#[test]
+fn b2060_numbers_that_another_state_has_are_not_fetched_again() {
+    let (mut bench, download, later) = behind();
+    let mut download = download.reusing(vec![later.records().clone()]);
+    (0..2).for_each(|_| drop(serve(&mut bench, &mut download, &later)));
+    assert!(matches!(bench.effects().run_jobs()[..], [Outcome::Restored { state: Some(_), .. }]));
+}
+
+#[test]
+fn b2060_a_peer_that_calls_balances_too_long_when_they_are_not_is_found_out() {
+    let (mut bench, mut download, later) = behind();
+    let (liar, too_long) = (ValidatorId(2), Balances { index: 1, ..Balances::default() });
+    download.on_balances(&mut bench.cx, &bench.blocks, liar, &too_long);
+    (0..2).for_each(|_| drop(serve(&mut bench, &mut download, &later)));
+    assert_eq!([PEER, liar].map(|it| bench.cx.peers.trusts(it)), [true, false]);
 }
