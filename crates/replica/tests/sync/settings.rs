@@ -99,7 +99,7 @@ fn has_bundles(answer: &Message) -> bool {
     matches!(answer, Message::Pieces(pieces) if matches!(pieces[..], [Piece::Bundle { .. }, ..]))
 }
 
-/// At one call for each account, or for each 256 numbers, these took a minute and 5 s.
+/// At one call for each account, or for each 256 numbers, these took over a minute, and several seconds.
 #[test]
 fn b2060_a_newcomer_takes_a_few_round_trips_for_many_payers_and_for_many_numbers() {
     let many = of_payers((0..20_000).map(|wallet| [1, 2, 0, 1, 3][wallet % 5]));
