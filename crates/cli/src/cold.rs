@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde::Serialize;
 use serde_json::json;
-use tessel_client::{AccountStatus, Client};
+use tessel_client::{AccountStatus, Client, Outcome};
 use tessel_node::files::{SMALL, read_json};
 use tessel_node::{founding::read_chain, now, seed};
 use tessel_protocol::{Address, Chain, Choice, Serial, SignedTransfer, Slot, Transfer, Wallet};
@@ -271,15 +271,15 @@ impl Submit {
         let nodes = self.remote.connect_within(self.delivery.timeout).await?;
         signed.verify(nodes.chain()).context("nothing was sent")?;
         let sent = Sent::to(&nodes, &signed, self.delivery.deadline(), format).await;
-        diagnose(
-            self.delivery.report(
-                sent,
-                nodes.home().verifier(),
-                explain::undecided(&signed.transfer, None, "submit the same file again"),
-            ),
-            nodes.home(),
-        )
-        .await
+        let advice = match (signed.transfer.serial(), sent.answer.as_ref().map(|it| &it.outcome)) {
+            (Serial::Order(number), Ok(Outcome::Expired)) => {
+                format!(
+                    "build it again with --order {number}, which is safe, since the chain pays that number once"
+                )
+            }
+            _ => explain::undecided(&signed.transfer, None, "submit the same file again"),
+        };
+        diagnose(self.delivery.report(sent, nodes.home().verifier(), advice), nodes.home()).await
     }
 }
 

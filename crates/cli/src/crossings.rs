@@ -118,6 +118,6 @@ fn spellings(number: u64) -> impl Iterator<Item = String> {
         .flat_map(|padded| MARKS.map(|(before, after)| [before, &padded, after].concat()))
 }
 
-fn terms_of(&Order { to, amount, .. }: &Order) -> Terms {
+pub fn terms_of(&Order { to, amount, .. }: &Order) -> Terms {
     Terms { to: to.address, amount, tag: to.tag }
 }

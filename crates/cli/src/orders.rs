@@ -5,7 +5,9 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Subcommand, builder::RangedU64ValueParser};
 use serde_json::json;
-use tessel_client::{Cancellation, Client, Nodes, Order, Paid, PayError, Payer, is_cancellation};
+use tessel_client::{
+    Cancellation, Client, Nodes, Order, Paid, PayError, Payer, check_current, is_cancellation,
+};
 use tessel_protocol::{Receipt, Serial};
 
 use crate::explain;
@@ -117,7 +119,10 @@ impl Show {
     async fn run(self) -> Result<Printout> {
         let look_up = async |node: &Client, account, recency: Recency| {
             recency.wait_for(node, account).await?;
+            // Asked first, so that the node cannot catch up between the two.
+            let latest = node.proved_slot(account).await?;
             let Some(receipt) = node.order(account, self.number).await? else {
+                latest.map_or(Ok(()), |slot| check_current(node.chain(), slot))?;
                 bail!(
                     "the node says that this order is not paid; it still may be, until `tessel order cancel` has ended it"
                 )
@@ -140,7 +145,7 @@ pub async fn send(
 ) -> Result<Printout> {
     format.progress(&format!("Sending order {}, and waiting for finality...", order.number));
     let began = Instant::now();
-    match payer.pay(order, delivery.deadline()).await {
+    match payer.signing_apart().pay(order, delivery.deadline()).await {
         Ok(Paid { receipt, is_repeat }) => {
             delivery.paid(receipt, nodes.home().verifier(), (!is_repeat).then(|| began.elapsed()))
         }

@@ -42,6 +42,7 @@ mod resumable;
 mod runs;
 mod seats;
 mod statement;
+mod throttle;
 mod types;
 mod upstream;
 mod verifier;
@@ -52,8 +53,10 @@ pub use endpoint::{Endpoint, http_client};
 pub use error::Error;
 pub use failover::{BEHIND, Failover, Heard, Patience, Roster, is_choosy};
 pub use feed::Feed;
-pub use nodes::{Nodes, Settlement};
-pub use payer::{Cancellation, Order, Paid, PayError, Payer, default_max_fee, is_cancellation};
+pub use nodes::{Nodes, Settlement, check_current};
+pub use payer::{
+    Cancellation, ORDERS_PER_RECORD, Order, Paid, PayError, Payer, default_max_fee, is_cancellation,
+};
 pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use pipeline::{Pipeline, Ticket};
 pub use reader::{FeedReader, Verdict};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, SelectAll, Stream, StreamExt};
-use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, SignedTransfer, Slot, Time};
+use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, Serial, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::lookout::EVIDENCE_TIME;
@@ -30,6 +30,8 @@ const SECOND_OPINION: Duration = Duration::from_secs(4);
 const FIRST_WORD: Duration = Duration::from_secs(4);
 /// Besides one for each node, so many calls may fail on the way before a question does. A proxy may drop any one.
 const SPARE_CALLS: usize = 4;
+/// A chain makes blocks even when it is idle.
+const STALE: Duration = Duration::from_secs(30);
 
 /// The nodes that one wallet or exchange knows. Clones share what they learn of them.
 ///
@@ -328,6 +330,18 @@ impl Nodes {
     }
 }
 
+/// Fails if a node whose latest block is of this slot cannot speak for the present, by this machine's clock.
+pub fn check_current(chain: &Chain, latest: Slot) -> Result<(), Error> {
+    let time = chain.start_of(latest);
+    if time + (STALE.max(3 * chain.slot_duration()) + chain.slot_duration()) >= Utc::now().0 {
+        return Ok(());
+    }
+    Err(Error::Undecided(format!(
+        "the node's last block is from {}, so its answer may be out of date; ask another node, or check this machine's clock",
+        Utc(time)
+    )))
+}
+
 async fn proved(client: &Client, wallet: Address) -> Result<Proved, Error> {
     let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None, None)) };
     Ok((
@@ -366,7 +380,8 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
     let (worth, is_called_lost) = match &outcome {
         Outcome::Pending => (Worth::Pending, false),
         Outcome::Finalized { .. } => (Worth::Conclusive, false),
-        Outcome::Expired => (Worth::Refusal, true),
+        // An order has no proof of that, since a later transfer may still use its number.
+        Outcome::Expired => (Worth::Refusal, !matches!(signed.transfer.serial(), Serial::Order(_))),
         Outcome::Refused(problem) => match &*problem.code {
             // Funds may come, and so may the payee's account, but not by waiting here.
             "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),

@@ -3,8 +3,10 @@
 mod books;
 mod columns;
 mod ending;
+mod funds;
 mod numbered;
 mod orders;
+mod payees;
 mod payroll;
 mod plan;
 mod progress;
@@ -22,7 +24,6 @@ use tessel_protocol::Receipt;
 
 use crate::crossings;
 use crate::journal::{Journal, Places};
-use crate::orders::Fees;
 use crate::printout::{Format, Printout};
 use crate::remote::{Remote, diagnose};
 use crate::send::Books;
@@ -36,14 +37,14 @@ use sending::{Rest, Sender};
 /// Pay each row of a CSV file once, and verify every receipt.
 ///
 /// Under the header order,to,amount,tag each row is one of the account's numbered orders, which the chain pays once,
-/// from whichever machines. The tag is optional, and the columns may come in any order, among others. The whole file is
-/// read before anything is paid, and then no row holds up another.
+/// from whichever machines. The tag is optional, and the columns may come in any order, among others. The whole file,
+/// and the wallet's funds, are checked before anything is paid. Then a row that is refused is named, and holds up no other.
 ///
 /// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left.
 ///
 /// With a column `id` in place of `order`, or with no header, a row is id,to,amount or id,to,amount,tag, and an id is any name. It is paid
 /// once, whichever file or `tessel send --id` names it. That rests on the journal of `tessel send`. Nothing is paid if
-/// the funds are short, or if a row is equal to a payment of the wallet that the journal lacks.
+/// a row is equal to a payment of the wallet that the journal lacks.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The payments, up to a million.
@@ -64,7 +65,7 @@ pub struct Arguments {
     // sum. Give it in every script. See journal/561.
     #[arg(long, value_name = "UNITS")]
     total: Option<u128>,
-    /// Only check the file and the funds, and say what would be paid.
+    /// Only check the file, its payees and the funds, and say what would be paid. Exits 1 if any row would not be.
     // It gains a look at the total before any money moves. Off, since the command is there to pay. Give it first for
     // each new file. See journal/151.
     #[arg(long, conflicts_with = "receipts")]
@@ -102,7 +103,6 @@ impl Arguments {
                         .await
                         .with_context(|| format!("{UNSENT}: {}", at(row)))?;
                 }
-                let payer = Fees { fee: None, max_fee: self.max_fee }.apply(payer.payer(&nodes));
                 return Ok(self.pay_numbered(rows, payer, &nodes, format).await?.on(chain));
             }
         };
@@ -118,7 +118,7 @@ impl Arguments {
         let (orders, journal) = prepare.await.context(UNSENT)?;
         let payroll =
             Payroll::load(&orders, &journal, crate::send::present_slot(chain, None)).context(UNSENT)?;
-        let planner = Planner::new(self.max_fee);
+        let planner = Planner::new(self.max_fee, payer.spending_key().is_some());
         let (earlier, began, only_checks) = (payroll.paid(), Instant::now(), self.check);
         if !only_checks {
             journal.bar_earlier_builds(orders.iter().map(|it| (&*it.name, it.id))).context(UNSENT)?;
@@ -174,13 +174,35 @@ fn report_check(payroll: &Payroll, Rest { cost, balance }: Rest) -> Printout {
             describe(payroll),
             held_back(payroll)
         ),
-        json!({ "orders": Vec::from_iter(orders), "paid": payroll.paid(), "cost": cost.to_string() }),
+        json!({ "orders": Vec::from_iter(orders), "paid": payroll.paid(), "cost": cost.to_string(), "unpaid": refused(payroll) }),
     )
-    .exit_with(payroll.doubtful().next().is_some().into())
+    .exit_with((payroll.doubtful().next().is_some() || !payroll.refused.is_empty()).into())
+}
+
+/// Each row that was set aside, and what its user can do.
+fn refusals<'a>(payroll: &'a Payroll) -> impl Iterator<Item = (&'a Order, String)> {
+    payroll.unpaid().filter_map(|(row, tries)| {
+        let advice = match tries.iter().map(|it| it.signed.transfer.last_valid_slot).max() {
+            Some(slot) => format!(
+                ". A transfer that was signed for it may still be paid, up to slot {slot}. Once this command no longer \
+                 says so, mend the row and give it a new id"
+            ),
+            None => String::new(),
+        };
+        Some((&payroll.orders[row], format!("{}{advice}", payroll.refused.get(&row)?)))
+    })
+}
+
+fn refused(payroll: &Payroll) -> Value {
+    refusals(payroll)
+        .map(|(order, why)| json!({ "id": order.name, "status": "refused", "error": why }))
+        .collect()
 }
 
 fn held_back(payroll: &Payroll) -> String {
-    String::from_iter(payroll.doubtful().map(|(order, rival)| {
+    let refusals =
+        refusals(payroll).map(|(order, why)| format!("\nLine {}, id {}: {why}.", order.line, order.name));
+    name_some(refusals) + &String::from_iter(payroll.doubtful().map(|(order, rival)| {
         format!(
             "\nLine {} was held back: transfer {}, which is not in this journal, has PAID that payee that amount with \
              its nonce. If that was this payment, delete the row. If not, pay it with `tessel send --id --again`.",
@@ -190,11 +212,21 @@ fn held_back(payroll: &Payroll) -> String {
     }))
 }
 
+/// The first few lines about rows that are not paid. The JSON has all.
+fn name_some(mut lines: impl Iterator<Item = String>) -> String {
+    const MOST_NAMED: usize = 10;
+    let named = String::from_iter(lines.by_ref().take(MOST_NAMED));
+    match lines.count() {
+        0 => named,
+        more => format!("{named}\nWith --json, {more} more are named."),
+    }
+}
+
 fn report(payroll: &Payroll, earlier: usize, took: Duration) -> Printout {
     let doubtful = payroll.doubtful().map(|(order, rival)| json!({ "id": order.name, "rival": rival.id() }));
     let tally =
         Tally { rows: payroll.orders.len(), amount: total(payroll.orders), paid: payroll.paid(), earlier };
-    tally.report(took, &held_back(payroll), ("held_back", doubtful.collect()))
+    tally.report(took, &held_back(payroll), [("held_back", doubtful.collect()), ("unpaid", refused(payroll))])
 }
 
 /// How a run has ended, for a file of either kind.
@@ -206,15 +238,22 @@ struct Tally {
 }
 
 impl Tally {
-    /// The text and the named list are about the rows that are not paid.
-    fn report(self, took: Duration, text: &str, (name, list): (&str, Value)) -> Printout {
+    /// The text and the named lists are about the rows that are not paid.
+    fn report(
+        self,
+        took: Duration,
+        text: &str,
+        lists: impl IntoIterator<Item = (&'static str, Value)>,
+    ) -> Printout {
         let (Self { rows, amount, paid, earlier }, seconds) = (self, took.as_secs_f64());
         let text = format!(
             "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.{text}",
             paid - earlier
         );
         let (amount, wait_ms) = (amount.to_string(), took.as_millis() as u64);
-        let json = json!({ "rows": rows, "paid": paid, "earlier": earlier, "amount": amount, name: list, "wait_ms": wait_ms });
+        let mut json =
+            json!({ "rows": rows, "paid": paid, "earlier": earlier, "amount": amount, "wait_ms": wait_ms });
+        lists.into_iter().for_each(|(name, list)| json[name] = list);
         Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows).into())
     }
 }

@@ -5,19 +5,20 @@ use std::io::{BufWriter, Write};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use serde_json::json;
-use tessel_client::{Error, Nodes, Order, Paid, PayError, Payer};
+use tessel_client::{Error, Nodes, Order, Paid, PayError};
 use tessel_protocol::Receipt;
 
+use super::funds::{Funds, Verdict};
+use super::payees::TAG_MISSING;
 use super::progress::Progress;
-use super::{Arguments, Tally, begin_receipts};
-use crate::orders::status_of;
+use super::{Arguments, Tally, begin_receipts, name_some};
+use crate::orders::{Fees, status_of};
 use crate::printout::{Format, Printout};
-
-/// So many of the rows that are not paid are named in the text. The JSON has all.
-const MOST_NAMED: usize = 10;
+use crate::remote::diagnose;
+use crate::wallet::Signer;
 
 /// Each order, with its line.
 pub type Rows = Vec<(usize, Order)>;
@@ -26,16 +27,19 @@ impl Arguments {
     pub(super) async fn pay_numbered(
         &self,
         rows: Rows,
-        payer: Payer,
+        signer: Signer,
         nodes: &Nodes,
         format: Format,
     ) -> Result<Printout> {
         let (began, patience) = (Instant::now(), Duration::from_secs(self.timeout.into()));
         let total: u128 = rows.iter().map(|(_, order)| u128::from(order.amount)).sum();
         let about = format!("Rows in the file: {}, for {total} units.", rows.len());
+        let funds = Funds { rows: &rows, signer: &signer, nodes, patience };
         if self.check {
-            return check(&rows, &about, total, &payer, nodes, began + patience).await;
+            return check(funds, &about, total).await;
         }
+        diagnose(funds.check_roughly().await, nodes.home()).await.context("nothing was sent")?;
+        let payer = Fees { fee: None, max_fee: self.max_fee }.apply(signer.payer(nodes));
         format.progress(&format!("{about} Paying those that are not paid yet..."));
         let draft = self.receipts.as_deref().map(begin_receipts).transpose()?;
         let mut file = draft.as_ref().map(|it| BufWriter::new(it.file()));
@@ -86,11 +90,8 @@ impl Arguments {
 
         let failed =
             rows.iter().filter_map(|(line, order)| Some((line, order.number, failures.get(&order.number)?)));
-        let mut text = String::from_iter(
-            failed
-                .clone()
-                .take(MOST_NAMED)
-                .map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}")),
+        let mut text = name_some(
+            failed.clone().map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}")),
         );
         let ended = failures
             .values()
@@ -103,30 +104,27 @@ impl Arguments {
         }
         let unpaid = failed.map(|(_, number, why)| json!({ "order": number.to_string(), "status": status_of(why), "error": why.to_string() }));
         let tally = Tally { rows: rows.len(), amount: total, paid, earlier };
-        Ok(tally.report(began.elapsed(), &text, ("unpaid", unpaid.collect())))
+        Ok(tally.report(began.elapsed(), &text, [("unpaid", unpaid.collect())]))
     }
 }
 
-/// Only sending a row shows whether it is paid, so this cannot say what the rest would cost.
-async fn check(
-    rows: &Rows,
-    about: &str,
-    total: u128,
-    payer: &Payer,
-    nodes: &Nodes,
-    deadline: Instant,
-) -> Result<Printout> {
-    let proof = nodes.ask(deadline, |node| node.account_proof(payer.account())).await?;
-    let proof = proof.context("the node says that the wallet was never paid")?;
-    ensure!(proof.settings.is_some_and(|it| it.policy.takes_orders), tessel_ledger::Refusal::NoOrders);
-    let balance = proof.account.balance;
-    let short =
-        if total > balance.into() { ", which is too little unless some are paid already" } else { "" };
-    let orders = rows.iter().map(|(_, Order { number, to, amount })| {
+async fn check(funds: Funds<'_>, about: &str, total: u128) -> Result<Printout> {
+    let Verdict { cost, balance, untagged } = diagnose(funds.check().await, funds.nodes.home()).await?;
+    let orders = funds.rows.iter().map(|(_, Order { number, to, amount })| {
         json!({ "order": number.to_string(), "to": to.address, "amount": amount.to_string(), "tag": to.tag.map(|it| it.to_string()) })
     });
-    Ok(Printout::new(
-        format!("{about} The wallet holds {balance}{short}. Nothing was sent."),
-        json!({ "orders": Vec::from_iter(orders), "amount": total.to_string(), "balance": balance.to_string() }),
-    ))
+    let named = name_some(
+        untagged.iter().map(|(line, it)| format!("\nLine {line}, order {}: {TAG_MISSING}.", it.number)),
+    );
+    let unpaid = untagged
+        .iter()
+        .map(|(_, it)| json!({ "order": it.number.to_string(), "status": "refused", "error": TAG_MISSING }));
+    let json = json!({
+        "orders": Vec::from_iter(orders), "amount": total.to_string(), "cost": cost.to_string(),
+        "balance": balance.to_string(), "unpaid": Vec::from_iter(unpaid),
+    });
+    let text = format!(
+        "{about} With today's least fees, those that are not paid yet cost up to {cost}, of the wallet's {balance}. Nothing was sent.{named}"
+    );
+    Ok(Printout::new(text, json).exit_with((!untagged.is_empty()).into()))
 }

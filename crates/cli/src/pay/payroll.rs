@@ -3,7 +3,7 @@
 //! An order has no new transfer signed while any of its tries could still be paid. That alone keeps it from being paid twice.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -24,6 +24,8 @@ pub struct Payroll<'a> {
     singles: HashSet<Hash>,
     unnoted: Vec<(Hash, Receipt)>,
     paid: usize,
+    /// The unpaid rows that the latest plan has set aside, and why.
+    pub refused: BTreeMap<usize, String>,
     /// Every nonce below this is proved to be used.
     pub next_nonce: u64,
     /// The fee that its rows have offered since a try last failed. Its own backlog raises what nodes advise, so only a
@@ -85,8 +87,18 @@ impl<'a> Payroll<'a> {
         };
         let states = orders.iter().map(state).collect();
         let (unnoted, paid) = (Vec::new(), paid.len());
-        let mut payroll =
-            Self { orders, journal, states, singles, unnoted, paid, next_nonce, bid, last_paid };
+        let mut payroll = Self {
+            orders,
+            journal,
+            states,
+            singles,
+            unnoted,
+            paid,
+            refused: BTreeMap::new(),
+            next_nonce,
+            bid,
+            last_paid,
+        };
         payroll.take_up_tries().map(|()| payroll)
     }
 
@@ -115,7 +127,12 @@ impl<'a> Payroll<'a> {
         })
     }
 
-    /// Those rows' tries, by nonce.
+    /// Those of them that are not set aside.
+    pub fn payable(&self) -> impl Iterator<Item = (usize, &[Try])> {
+        self.unpaid().filter(|(row, _)| !self.refused.contains_key(row))
+    }
+
+    /// The unpaid rows' tries, by nonce.
     pub fn tries(&self) -> Vec<(usize, SignedTransfer)> {
         let mut all = Vec::from_iter(
             self.unpaid().flat_map(|(row, tries)| tries.iter().map(move |it| (row, it.signed))),

@@ -5,10 +5,10 @@ use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tessel_client::{Client, Error, MAX_ADDRESSES, Nodes, Problem};
+use tessel_client::{Client, Error, Nodes, Problem};
 use tessel_protocol::{Account, Address, Chain, Header, Height, SignedTransfer, Slot, Transfer};
 
+use super::payees::{Payees, TAG_MISSING};
 use super::payroll::Payroll;
 use crate::fees;
 
@@ -43,11 +43,10 @@ pub struct Plan {
 
 pub struct Planner {
     max_fee: Option<u64>,
-    /// The payees that are proved to have accounts.
-    open: HashSet<Address>,
-    /// Those that were said to have none, since the last plan and at this nonce of the payer's. So a long look-up that is
-    /// cut short goes on at the next node.
-    absent: (u64, HashSet<Address>),
+    has_spending_key: bool,
+    pub payees: Payees,
+    /// The payer's, when payees were last found to have no accounts.
+    nonce: u64,
 }
 
 impl Proved {
@@ -79,20 +78,25 @@ impl Proved {
 }
 
 impl Planner {
-    pub fn new(max_fee: Option<u64>) -> Self {
-        Self { max_fee, open: HashSet::new(), absent: Default::default() }
+    pub fn new(max_fee: Option<u64>, has_spending_key: bool) -> Self {
+        Self { max_fee, has_spending_key, payees: Payees::default(), nonce: 0 }
     }
 
-    /// Fails unless the payer can afford all that is left.
+    /// Sets aside the rows that nodes would refuse, and fails unless the payer can afford all the others.
+    ///
+    /// Another row may take the nonce of such a row's try, since only one of the two can be paid.
     pub async fn plan(&mut self, node: &Client, payroll: &mut Payroll<'_>, payer: &Proved) -> Result<Plan> {
-        let fresh =
-            Vec::from_iter(payroll.unpaid().filter(|(_, tries)| tries.is_empty()).map(|(row, _)| row));
         let orders = payroll.orders;
         let terms = |row: usize| orders[row].terms;
-        if self.absent.0 != payer.account.nonce {
-            self.absent = (payer.account.nonce, HashSet::new());
+        if std::mem::replace(&mut self.nonce, payer.account.nonce) != payer.account.nonce {
+            self.payees.forget_absent();
         }
-        self.look_up(node, fresh.iter().map(|&row| terms(row).to).collect()).await?;
+        self.payees.look_up(node, payroll.unpaid().map(|(row, _)| terms(row).to)).await?;
+        let untagged =
+            payroll.unpaid().filter(|&(row, _)| self.payees.lacks_tag(payer.account.address, terms(row)));
+        payroll.refused = untagged.map(|(row, _)| (row, TAG_MISSING.into())).collect();
+        let fresh =
+            Vec::from_iter(payroll.payable().filter(|(_, tries)| tries.is_empty()).map(|(row, _)| row));
         let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
         let asked = node.endpoint().status().await?.fee_now.min(payroll.bid.unwrap_or(most)).min(most);
         if payroll.bid.is_none()
@@ -104,10 +108,10 @@ impl Planner {
             return Err(Error::Undecided(why.into()).into());
         }
         payroll.bid = Some(asked);
-        self.absent.1.clear();
+        self.payees.forget_absent();
 
         let (mut live, mut cost) = (Vec::new(), 0);
-        for (row, tries) in payroll.unpaid() {
+        for (row, tries) in payroll.payable() {
             let unused =
                 tries.iter().map(|it| it.signed).filter(|it| it.transfer.nonce >= payer.account.nonce);
             let Some(best) = unused.max_by_key(|it| (it.transfer.fee <= most, it.transfer.fee)) else {
@@ -130,18 +134,20 @@ impl Planner {
         let (mut opening, mut new) =
             (HashSet::<Address>::from_iter(live.iter().map(|(_, it)| it.transfer.to)), Vec::new());
         for row in fresh {
-            let is_open = self.open.contains(&terms(row).to);
-            let opens = !is_open && opening.insert(terms(row).to);
+            let is_open = self.payees.is_open(terms(row).to);
+            let opens = !is_open && !opening.contains(&terms(row).to);
             let fee = asked.max(if opens { least.with_opening() } else { least.least });
-            ensure!(fee <= most, "line {} needs a fee of {fee}, over --max-fee", payroll.orders[row].line);
+            if fee > most {
+                payroll.refused.insert(row, format!("it needs a fee of {fee}, over --max-fee"));
+                continue;
+            }
+            opening.extend(opens.then_some(terms(row).to));
             cost += u128::from(terms(row).amount) + u128::from(fee);
             new.extend((is_open || opens).then_some((row, fee)));
         }
-        let balance = payer.account.balance;
-        ensure!(
-            cost <= balance.into(),
-            "what is to be paid costs {cost} with its fees, and the wallet holds {balance}"
-        );
+        if cost > 0 {
+            check_funds(cost, payer.account.balance, self.has_spending_key.then(|| least.reserve()))?;
+        }
 
         let (mut live, mut new) = (live.into_iter().peekable(), new.into_iter());
         let step = |nonce| match live.next_if(|(_, signed)| signed.transfer.nonce == nonce) {
@@ -150,27 +156,14 @@ impl Planner {
         };
         Ok(Plan { steps: (payer.account.nonce..).map_while(step).collect(), cost })
     }
+}
 
-    async fn look_up(&mut self, node: &Client, payees: HashSet<Address>) -> Result<(), Error> {
-        const AT_ONCE: usize = 16;
-        let unknown =
-            Vec::from_iter(payees.difference(&self.open).filter(|it| !self.absent.1.contains(it)).copied());
-        // Each on a task, so that the proofs are read on all cores.
-        let ask = |some: &[Address]| {
-            let (node, some) = (node.clone(), some.to_vec());
-            tokio::spawn(async move {
-                let standing = node.balances(&some, None).await?;
-                Ok::<(Vec<_>, Vec<_>), Error>(some.iter().partition(|&&payee| standing.find(payee).is_some()))
-            })
-        };
-        let mut answers = stream::iter(unknown.chunks(MAX_ADDRESSES)).map(ask).buffer_unordered(AT_ONCE);
-        while let Some(answer) =
-            answers.try_next().await.map_err(|error| Error::Unreachable(error.to_string()))?
-        {
-            let (open, absent): (Vec<Address>, Vec<Address>) = answer?;
-            self.open.extend(open);
-            self.absent.1.extend(absent);
-        }
-        Ok(())
-    }
+/// A spending key must leave the `reserve`.
+pub fn check_funds(cost: u128, balance: u64, reserve: Option<u64>) -> Result<()> {
+    ensure!(
+        cost <= balance.saturating_sub(reserve.unwrap_or(0)).into(),
+        "what is to be paid costs {cost} with its fees, and the wallet holds {balance}{}; add funds, or leave rows out",
+        reserve.map(|it| format!(", of which a spending key must leave {it}")).unwrap_or_default()
+    );
+    Ok(())
 }

@@ -59,7 +59,7 @@ impl Sender<'_> {
             latest = within(give_up, Proved::latest(all, self.payer.account, last_paid + give_up)).await?;
         }
         let (mut failures, mut refusals) = (0, 0);
-        while self.payroll.unpaid().next().is_some() {
+        while self.payroll.payable().next().is_some() {
             all.check_unforked().await?;
             let (before, left) = (self.payroll.paid(), give_up.saturating_sub(last_paid.elapsed()));
             let patience =
@@ -88,7 +88,7 @@ impl Sender<'_> {
         Ok(Rest::default())
     }
 
-    /// `Ok` only if it has settled a row. An error of the client's may be over by the next pass, and no other is.
+    /// `Ok` only if it has settled a row, or set the last aside. An error of the client's may be over by the next pass, and no other is.
     /// Returns what was left to pay before it sent anything.
     async fn pass(
         &mut self,
@@ -132,7 +132,7 @@ impl Sender<'_> {
             not_yet("the node has not yet said what the rows cost; many payees may need a longer --timeout")
         })??;
         let rest = Rest { cost, balance: Some(payer.account.balance) };
-        if self.only_checks && undecided.is_none() {
+        if (self.only_checks || self.payroll.payable().next().is_none()) && undecided.is_none() {
             return Ok(rest);
         }
         if !self.only_checks && !steps.is_empty() {
@@ -250,6 +250,10 @@ impl Sender<'_> {
         all: &Nodes,
         patience: Duration,
     ) -> Result<Option<Error>> {
+        if matches!(&answer.outcome, Outcome::Refused(it) if it.code == "tag_missing") {
+            // A row is set aside only by a proof, which the next plan fetches.
+            self.planner.payees.forget(transfer.to);
+        }
         let is_decided = self.payroll.learn(row, transfer, &answer, all, patience).await?;
         self.progress.show(self.payroll.paid());
         Ok((!is_decided).then(|| match answer.outcome {

@@ -47,6 +47,8 @@ pub struct State {
     pub held: (Vec<String>, Duration),
     /// A request is lost if it makes `heads` this long.
     pub lost_request: usize,
+    /// So many of the next requests are turned away for two seconds, as by a proxy with a limit.
+    pub too_many: usize,
     /// Each request's head, as it came.
     pub heads: Vec<String>,
 }
@@ -123,6 +125,13 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         state.heads.push(head.join("\n"));
         if state.heads.len() == state.lost_request {
             return Ok(());
+        }
+        if let Some(left) = state.too_many.checked_sub(1) {
+            state.too_many = left;
+            return write!(
+                client,
+                "HTTP/1.1 429 Too Many Requests\r\nretry-after: 2\r\nconnection: close\r\n\r\n"
+            );
         }
         (
             state.node.clone(),

@@ -2,15 +2,16 @@
 
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use tessel_client::{Nodes, PayError, Payer, Verifier};
+use tessel_client::{Nodes, Order, PayError, Payer, Verifier};
 use tessel_node::{devnet::free_addresses, founding::read_chain};
-use tessel_protocol::{Choice, Wallet, mark_of_old_orders};
+use tessel_protocol::{Choice, Payee, Wallet, mark_of_old_orders};
 
 use crate::devnet;
 use crate::gateway::{Gateway, Scene, Transfers};
-use crate::shell::Shell;
+use crate::shell::{Shell, until};
 
 impl Scene {
     fn taking_orders() -> Self {
@@ -358,15 +359,129 @@ fn a_balancers_node_that_lags_neither_fails_an_order_nor_undoes_a_change() {
 fn orders_for_which_the_funds_run_out_say_so_and_are_paid_after_a_top_up() {
     let scene @ Scene { shell, .. } = &Scene::on_devnet("--wallets 4 --slot-ms 1000 --opening-fee 0");
     shell.ok(&scene.at("account set --from dev:0 --orders"));
-    shell.write("all.csv", "order,to,amount\n1,dev:1,600000000\n2,dev:1,600000000\n");
-    let ends = scene.failure("pay all.csv --from dev:0 --timeout 25");
+    let (chain, to) = (read_chain(&shell.path("net/genesis.json")).unwrap(), Wallet::dev(1).address());
+    let orders =
+        [1, 2].map(|number| Order { number, to: Payee { address: to, tag: None }, amount: 600_000_000 });
+    let ends: Vec<_> = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let nodes = Nodes::new(&[&scene.node], &Verifier::new(chain.into()).noting_forks_in(None)).unwrap();
+        Payer::new(nodes, Wallet::dev(0))
+            .pay_all(orders, Duration::from_secs(25))
+            .map(|it| it.1)
+            .collect()
+            .await
+    });
     assert!(
-        ends["paid"] == 1 && ends["unpaid"][0]["error"].to_string().contains("insufficient_funds"),
-        "{ends}"
+        matches!(&ends[..], [Ok(_), Err(PayError::Refused(it))] if it.code == "insufficient_funds"),
+        "{ends:?}"
     );
     shell.ok(&scene.at("send --from dev:2 --to dev:0 --amount 600000000"));
+    shell.write("all.csv", "order,to,amount\n1,dev:1,600000000\n2,dev:1,600000000\n");
     shell.ok(&scene.at("pay all.csv --from dev:0"));
     assert_eq!(scene.orders(), [(1, 600_000_000), (2, 600_000_000)]);
+}
+
+#[test]
+fn b2010_no_order_of_a_file_is_paid_unless_the_wallet_covers_those_that_are_left() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let pay = |rows: std::ops::Range<u64>, options: &str| {
+        shell.write(
+            "rows.csv",
+            format!("order,to,amount\n{}", String::from_iter(rows.map(|it| format!("{it},dev:1,5000000\n")))),
+        );
+        scene.at(&format!("pay rows.csv --from dev:0 {options}"))
+    };
+    // The amounts alone are just what the wallet had at first.
+    ["--check", ""]
+        .iter()
+        .for_each(|options| shell.fails(&pay(0..200, options), "and the wallet holds 999999969"));
+    assert!(scene.orders().is_empty());
+    shell.ok(&pay(0..150, ""));
+    ["--check", ""].iter().for_each(|options| shell.fails(&pay(0..200, options), "the wallet holds"));
+    ["--check", ""].iter().for_each(|options| _ = shell.ok(&pay(0..199, options)));
+    assert_eq!(shell.json(&pay(0..199, "--check"))["cost"], "0");
+    assert_eq!(scene.orders().len(), 199);
+
+    shell.ok(&scene.at("account set --from dev:2 --require-tag"));
+    shell.write("rows.csv", "order,to,amount,tag\n301,dev:2,5,7\n302,dev:2,5,\n");
+    assert_eq!(scene.failure("pay rows.csv --from dev:0 --check")["unpaid"][0]["order"], "302");
+}
+
+#[test]
+fn b2015_refused_orders_neither_slow_the_others_nor_make_each_pay_for_a_record() {
+    const ORDER_BYTES: usize = 500;
+    let scene @ Scene { shell, gateway, .. } = &Scene::on_devnet("--wallets 3");
+    shell.ok(&scene.at("account set --from dev:0 --orders"));
+    shell.ok(&scene.at("account set --from dev:2 --require-tag"));
+    gateway.state().held = (vec!["/v1/transfers".into()], Duration::from_millis(200));
+    let pay = |rows: Vec<(u64, u32)>| {
+        let rows = String::from_iter(rows.into_iter().map(|(order, to)| format!("{order},dev:{to},1\n")));
+        shell.write("rows.csv", format!("order,to,amount\n{rows}"));
+        shell.exits(1, &format!("pay rows.csv --from dev:0 --node {}/a", gateway.url))
+    };
+    assert!(pay((0..600).map(|it| (1_000 * it, 2)).collect()).contains("\n0 of 600"));
+    let length =
+        |head: &String| head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    let largest: Option<usize> = gateway.state().heads.iter().filter_map(length).max();
+    assert!(largest > Some(32 * ORDER_BYTES), "no more than 32 were ever on their way: {largest:?}");
+
+    assert!(pay((0..101).map(|it| (it, if it == 0 { 2 } else { 1 })).collect()).contains("100 of 101 rows"));
+    let lines = shell.ok(&scene.at("history dev:1 --csv"));
+    let buyers = lines.lines().skip(1).filter(|it| it.split(',').nth(6) != Some("1")).count();
+    assert!(buyers < 10, "{lines}");
+}
+
+/// Two runs sign one transfer by a chance of one in 256, so a round may be wrong.
+#[test]
+fn b2011_of_two_runs_that_both_hear_pending_only_one_says_that_it_was_first() {
+    let scene @ Scene { shell, .. } =
+        &Scene::on_devnet("--wallets 2 --slot-ms 2000 --blocks-per-slot 1 --opening-fee 0");
+    shell.ok(&scene.at("account set --from dev:0 --orders"));
+    let firsts = |order| {
+        let send =
+            || shell.json(&scene.at(&format!("send --from dev:0 --to dev:1 --amount 5 --order {order}")));
+        std::thread::scope(|scope| {
+            [scope.spawn(send), scope.spawn(send)].map(|it| it.join().unwrap()["earlier"] == false)
+        })
+    };
+    assert!((0..4).map(firsts).filter(|it| *it == [true, true]).count() <= 2);
+}
+
+#[test]
+fn b2016_an_order_that_has_expired_is_to_be_built_again() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let built =
+        shell
+            .json(&scene.at(
+                "transfer build --from dev:0 --to dev:1 --amount 5 --order 1 --valid-for 1 --out u.json",
+            ));
+    shell.ok("transfer sign u.json --key dev:0 --genesis net/genesis.json --yes --out signed.json");
+    let last = built["transfer"]["last_valid_slot"].as_u64();
+    let chain = read_chain(&shell.path("net/genesis.json")).unwrap();
+    until(|| {
+        shell.ok(&scene.at("balance dev:0 --proof proof.json"));
+        let beat = serde_json::from_value(shell.read_json("proof.json")["finality"]["header"]["beat"].take())
+            .unwrap();
+        Some(chain.slot_of(beat).0.into()) > last
+    });
+    shell.fails(&scene.at("transfer submit signed.json --timeout 30"), "build it again with --order 1");
+}
+
+#[test]
+fn b2017_a_proxy_that_says_too_many_gets_the_rest_that_it_asks_for() {
+    let Scene { shell, gateway, .. } = &Scene::taking_orders();
+    gateway.state().too_many = 2;
+    let began = Instant::now();
+    shell.ok(&format!("send --from dev:0 --to dev:1 --amount 5 --order 1 --node {}", gateway.url));
+    assert!(began.elapsed() >= Duration::from_secs(4));
+}
+
+#[test]
+fn b2102_a_refusal_that_a_proof_belies_does_not_stand() {
+    let Scene { shell, gateway, .. } = &Scene::taking_orders();
+    for (order, code) in ["no_orders", "insufficient_funds"].into_iter().enumerate() {
+        gateway.state().refusals = vec![code; 12];
+        shell.ok(&format!("send --from dev:0 --to dev:1 --amount 5 --order {order} --node {}", gateway.url));
+    }
 }
 
 #[test]

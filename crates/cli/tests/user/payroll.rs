@@ -187,6 +187,43 @@ fn one_bad_row_or_a_damaged_journal_stops_the_whole_file() {
     assert_eq!(scene.paid(), [(1, 1)].into());
 }
 
+#[test]
+fn b2014_a_row_that_nodes_would_refuse_is_named_and_holds_up_no_other() {
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(4);
+    // This row has the next nonce by the time that its payee requires tags.
+    shell.write("rows.csv", "early,dev:3,1\n");
+    scene.interrupt_batches(Transfers::Lost, "pay rows.csv");
+    (2..4).for_each(|it| _ = shell.ok(&format!("account set --from dev:{it} --require-tag --node {node}")));
+
+    let rows = "id,to,amount,tag\nearly,dev:3,1,\na,dev:1,2,\nb,dev:2,3,\nc,dev:50,4,\nd,dev:2,5,7\n";
+    shell.write("rows.csv", rows);
+    for options in ["--check", "--timeout 20"] {
+        let printed = shell.exits(1, &scene.line(&format!("pay rows.csv --max-fee 5 {options}")));
+        for words in
+            ["Line 2, id early: the payee", "Line 4, id b: the payee", "Line 5, id c: it needs a fee"]
+        {
+            assert!(printed.contains(words), "{printed}");
+        }
+    }
+    assert_eq!(scene.paid(), [(2, 1), (5, 1)].into());
+    shell.write("rows.csv", rows.replace("dev:2,3,", "dev:2,3,8"));
+    let printed = shell.exits(1, &scene.line("pay rows.csv"));
+    assert!(printed.contains("4 of 5 rows") && !printed.contains("may still be paid"), "{printed}");
+    assert_eq!(scene.paid(), [(2, 1), (3, 1), (4, 1), (5, 1)].into());
+}
+
+#[test]
+fn b2014_a_spending_key_pays_no_row_of_a_file_that_would_take_its_reserve() {
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(3);
+    shell.ok(&format!("account set --from dev:0 --spending-key dev:2 --node {node}"));
+    shell.write("rows.csv", "a,dev:1,5\nb,dev:1,999999960\n");
+    shell.fails(
+        &format!("pay rows.csv --from dev:2 --account dev:0 --timeout 20 --node {node}"),
+        "must leave 11",
+    );
+    assert_eq!(scene.paid(), [(0, 1)].into());
+}
+
 /// `KILLS=500` makes it longer. Rows are equal in threes, so that one receipt taken for two would show.
 #[test]
 fn rows_are_paid_once_through_kills_at_any_moment() {

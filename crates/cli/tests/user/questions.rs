@@ -63,6 +63,21 @@ fn b626_the_timeout_covers_asking_for_the_genesis() {
 }
 
 #[test]
+fn b2102_a_stale_node_does_not_say_that_a_paid_order_is_unpaid() {
+    let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
+    let (_follower, stale) = stale_follower(scene);
+    shell.ok(&format!("account set --from dev:0 --orders --node {node}"));
+    shell.ok(&format!("send --from dev:0 --to dev:1 --amount 5 --order 1 --node {node}"));
+    let show = format!("order show 1 --account dev:0 --node {stale}");
+    until(|| {
+        std::thread::sleep(Duration::from_secs(2));
+        !shell.exits(1, &show).contains("is not paid")
+    });
+    let cancel = shell.exits(1, &format!("order cancel 1 --from dev:0 --timeout 20 --node {stale}"));
+    assert!(!cancel.contains("no_orders"), "{cancel}");
+}
+
+#[test]
 fn b782_a_stale_node_neither_hides_a_payment_that_another_has_nor_passes_for_current() {
     let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
     let (shop, (_follower, stale)) = (shell.ok("wallet new shop.key"), stale_follower(scene));

@@ -3,19 +3,20 @@
 //! It begins with the least, and adds what a node says is missing. So no payee is looked up, and a node that lies can
 //! cost a payer no more than its most.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::pin::pin;
 use std::time::Instant;
 
-use tessel_protocol::{Address, Chain, Slot, Transfer};
-use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
+use futures_util::future::poll_immediate;
+use tessel_protocol::{Address, Chain, Policy, SignedTransfer, Slot, Transfer};
+use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
+use super::purchases::{Purchase, Purchases, Turn};
 use super::{PayError, refusal};
-use crate::{Client, Error, Nodes, Utc};
+use crate::{Client, Error, Nodes, Utc, check_current};
 
 /// The numbers of so many orders share one record.
-const PAGE: u64 = 256;
+pub const ORDERS_PER_RECORD: u64 = 256;
 
 /// Ten times the fee for paying a new account.
 pub fn default_max_fee(chain: &Chain) -> u64 {
@@ -29,35 +30,26 @@ pub enum Extra {
     Record,
 }
 
-/// What one order can pay for on behalf of others.
-#[derive(PartialEq, Eq, Hash)]
-enum Purchase {
-    Account(Address),
-    Page(Address, u64),
-}
-
 /// What a node has said lately.
 #[derive(Clone, Copy)]
 pub struct News {
     heard: Instant,
     fee_now: u64,
-    /// The slot of the latest proof of the account, and its balance then.
-    proved: Option<(Slot, u64)>,
+    /// The slot of the latest proof of the account, and its balance and policy then.
+    proved: Option<(Slot, u64, Policy)>,
 }
 
 /// What all of a payer's orders know together.
 #[derive(Default)]
 pub struct Market {
-    news: Turn<Option<News>>,
-    buyers: Mutex<HashMap<Purchase, Weak<Turn<()>>>>,
+    news: Mutex<Option<News>>,
+    purchases: Purchases,
 }
 
 pub struct Offer {
     bid: u64,
-    extras: Vec<Extra>,
-    /// Those for which it has waited for another order.
-    awaited: Vec<Extra>,
-    turns: Vec<OwnedMutexGuard<()>>,
+    /// What its fee covers, each with its turn to buy that.
+    extras: Vec<(Extra, Turn)>,
 }
 
 impl News {
@@ -67,7 +59,22 @@ impl News {
     }
 
     pub fn shows_too_little_for(&self, transfer: &Transfer) -> bool {
-        self.proved.is_some_and(|(_, balance)| Some(balance) < transfer.cost())
+        self.proved.is_some_and(|(_, balance, _)| Some(balance) < transfer.cost())
+    }
+
+    /// Whether the latest proof shows that a node which gives this refusal is behind.
+    pub fn belies(&self, code: &str, signed: &SignedTransfer) -> bool {
+        self.proved.is_some_and(|(_, _, policy)| match code {
+            "no_orders" => policy.takes_orders,
+            "not_spending_key" => policy.spending_key == signed.signer,
+            "insufficient_funds" => !self.shows_too_little_for(&signed.transfer),
+            _ => false,
+        })
+    }
+
+    /// Fails if no node has proved the account lately. What they say of it may then be long out of date.
+    pub fn check_current(&self, chain: &Chain) -> Result<(), Error> {
+        self.proved.map_or(Ok(()), |(slot, ..)| check_current(chain, slot))
     }
 }
 
@@ -93,39 +100,30 @@ impl Market {
             let (status, proof) = tokio::join!(node.endpoint().status(), node.account_proof(account));
             let status = status?;
             node.chain_in(status.epoch).await?;
-            let proved = proof
-                .ok()
-                .flatten()
-                .and_then(|it| Some((node.slot_of(&it.finality.header).ok()?, it.account.balance)));
+            let proved = proof.ok().flatten().and_then(|it| {
+                Some((
+                    node.slot_of(&it.finality.header).ok()?,
+                    it.account.balance,
+                    it.settings.map(|it| it.policy).unwrap_or_default(),
+                ))
+            });
             Ok::<_, Error>((status.fee_now, proved))
         };
         let (fee_now, proved) = nodes.ask(deadline.min(Instant::now() + slot), ask).await.unwrap_or_default();
-        let proved = news.and_then(|it| it.proved).into_iter().chain(proved).max_by_key(|(slot, _)| *slot);
+        let proved = news.and_then(|it| it.proved).into_iter().chain(proved).max_by_key(|(slot, ..)| *slot);
         *news.insert(News { heard: Instant::now(), fee_now, proved })
-    }
-
-    fn turn_to_buy(&self, purchase: Purchase) -> Arc<Turn<()>> {
-        let mut buyers = self.buyers.lock().unwrap_or_else(PoisonError::into_inner);
-        if buyers.len() == buyers.capacity() {
-            buyers.retain(|_, turn| turn.strong_count() > 0);
-            let room = buyers.len();
-            buyers.reserve(room);
-        }
-        let known = buyers.entry(purchase).or_default();
-        let turn = known.upgrade().unwrap_or_default();
-        *known = Arc::downgrade(&turn);
-        turn
     }
 }
 
 impl Offer {
     pub fn new(news: &News) -> Self {
-        Self { bid: news.fee_now, extras: Vec::new(), awaited: Vec::new(), turns: Vec::new() }
+        Self { bid: news.fee_now, extras: Vec::new() }
     }
 
     pub fn fee(&self, chain: &Chain, exactly: Option<u64>, most: Option<u64>) -> Result<u64, PayError> {
         let (fees, most) = (chain.fees(), most.unwrap_or_else(|| default_max_fee(chain)));
-        let price = |extra: &Extra| if *extra == Extra::Opening { fees.opening } else { fees.record() };
+        let price =
+            |(extra, _): &(Extra, Turn)| if *extra == Extra::Opening { fees.opening } else { fees.record() };
         let needed = self.extras.iter().map(price).fold(fees.least, u64::saturating_add);
         let fee = exactly.unwrap_or(needed.max(self.bid.min(most)));
         let over = || refusal("max_fee", format!("it needs a fee of {fee}, and the most allowed is {most}"));
@@ -139,26 +137,41 @@ impl Offer {
             "record_fee_missing" => &[Extra::Record, Extra::Opening],
             _ => &[],
         };
-        wanted.iter().copied().find(|it| !self.extras.contains(it))
+        wanted.iter().copied().find(|it| self.extras.iter().all(|(extra, _)| extra != it))
     }
 
-    /// If another order is buying the same, this one first waits for that, until `patience` at the latest.
-    pub async fn add(&mut self, extra: Extra, draft: &Transfer, market: &Market, patience: Instant) {
-        let turn = market.turn_to_buy(match extra {
+    /// After the refusal of what was `sent` then. If another order is buying the same, this waits for that, and adds nothing.
+    pub async fn add(
+        &mut self,
+        extra: Extra,
+        draft: &Transfer,
+        market: &Market,
+        sent: Instant,
+        deadline: Instant,
+    ) {
+        let purchase = match extra {
             Extra::Opening => Purchase::Account(draft.to),
-            Extra::Record => Purchase::Page(draft.from, draft.nonce / PAGE),
-        });
-        match Arc::clone(&turn).try_lock_owned() {
-            Ok(turn) => self.turns.push(turn),
-            Err(_) if self.awaited.contains(&extra) => {}
-            Err(_) => {
-                self.awaited.push(extra);
-                // Two orders that each held what the other waits for would both use up their patience.
-                self.turns.clear();
-                return drop(timeout_at(patience.into(), turn.lock()).await);
+            Extra::Record => Purchase::Page(draft.from, draft.nonce / ORDERS_PER_RECORD),
+        };
+        let mut turn = pin!(market.purchases.turn(purchase, sent));
+        let turn = match poll_immediate(&mut turn).await {
+            Some(turn) => turn,
+            None => {
+                // Whoever holds a page never waits, so no two orders wait for each other.
+                self.extras.retain(|(held, _)| *held != Extra::Record);
+                timeout_at(deadline.into(), turn).await.ok().flatten()
             }
-        }
-        self.extras.push(extra);
+        };
+        self.extras.extend(turn.map(|turn| (extra, turn)));
+    }
+
+    pub fn turns(&self) -> impl Iterator<Item = &Turn> {
+        self.extras.iter().map(|(_, turn)| turn)
+    }
+
+    /// Its number is used, so those that wait for it need buy nothing.
+    pub fn close(self, market: &Market) {
+        self.extras.into_iter().for_each(|(_, turn)| market.purchases.complete(turn));
     }
 
     /// To what would get in now, and to twice `beaten`.

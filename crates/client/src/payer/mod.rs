@@ -6,11 +6,12 @@
 mod fees;
 mod lines;
 mod old_orders;
+mod purchases;
 mod repeats;
 mod rounds;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, Stream, StreamExt};
@@ -18,13 +19,16 @@ use tessel_protocol::{Address, Choice, Payee, Receipt, Serial, Slot, Transfer, W
 use tokio::sync::Semaphore;
 
 use crate::{Error, Nodes, Problem};
-pub use fees::default_max_fee;
+pub use fees::{ORDERS_PER_RECORD, default_max_fee};
 
 /// So many orders are on their way at most, and no more than a slot holds. A backlog of its own would raise its fees.
 const MOST_AT_ONCE: usize = 20_000;
 const ORDER_BYTES: usize = 100;
 /// Each order that was paid with other terms takes a request of its own.
 const LOOK_UPS_AT_ONCE: usize = 16;
+
+/// It may move on while an order waits.
+type Deadline<'a> = &'a (dyn Fn() -> Instant + Sync);
 
 /// A payment that its account's owner has numbered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,6 +92,7 @@ pub struct Payer {
     max_fee: Option<u64>,
     fee: Option<u64>,
     has_closed_old_orders: bool,
+    signs_apart: bool,
     shared: Arc<Shared>,
 }
 
@@ -109,7 +114,7 @@ impl Payer {
         let (account, room, lines) = (key.address(), Semaphore::new(window), lines::Lines::to(&nodes));
         let ((market, repeats), look_ups) = (Default::default(), Semaphore::new(LOOK_UPS_AT_ONCE));
         let shared = Arc::new(Shared { nodes, key, window, room, lines, market, repeats, look_ups });
-        Self { account, max_fee: None, fee: None, has_closed_old_orders: false, shared }
+        Self { account, max_fee: None, fee: None, has_closed_old_orders: false, signs_apart: false, shared }
     }
 
     /// Pays from the account whose spending key this payer has.
@@ -134,14 +139,27 @@ impl Payer {
         Self { has_closed_old_orders: true, ..self }
     }
 
+    /// Signs other transfers than a second payer of the same orders would, so that the receipt shows which came first.
+    // It gains a `Paid::is_repeat` that no lagging node misleads. Off, since nodes carry workers' equal transfers only
+    // once. Give it for a single payment. See journal/B2011.
+    pub fn signing_apart(self) -> Self {
+        Self { signs_apart: true, ..self }
+    }
+
     pub fn account(&self) -> Address {
         self.account
     }
 
     /// Pays an order unless it is paid already, and returns its receipt either way. Call it for any number at once.
     pub async fn pay(&self, order: Order, deadline: Instant) -> Result<Paid, PayError> {
+        self.pay_until(order, &|| deadline).await
+    }
+
+    async fn pay_until(&self, order: Order, deadline: Deadline<'_>) -> Result<Paid, PayError> {
         let Order { number, to, amount } = order;
-        let paid = self.settle(self.draft(Serial::Order(number), to, amount)?, deadline).await?;
+        let last_valid_slot = if self.signs_apart { by_chance() } else { Slot(0) };
+        let draft = Transfer { last_valid_slot, ..self.draft(Serial::Order(number), to, amount)? };
+        let paid = self.settle(draft, deadline).await?;
         let transfer = &paid.receipt.transfer;
         if (transfer.to, transfer.tag, transfer.amount) == (to.address, to.tag, amount) {
             Ok(paid)
@@ -152,16 +170,25 @@ impl Payer {
         }
     }
 
-    /// [`Self::pay`] for each, with the results in the order in which they come. Each has `patience` once it is begun.
+    /// [`Self::pay`] for each, with the results in the order in which they come. One is given up once it has had
+    /// `patience`, and none has been paid for as long.
     pub fn pay_all<I: IntoIterator<Item = Order>>(
         &self,
         orders: I,
         patience: Duration,
     ) -> impl Stream<Item = (Order, Result<Paid, PayError>)> + use<I> {
-        let payer = self.clone();
+        let (payer, last_paid) = (self.clone(), Arc::new(Mutex::new(Instant::now())));
         let pay = move |order| {
-            let payer = payer.clone();
-            async move { (order, payer.pay(order, Instant::now() + patience).await) }
+            let (payer, last_paid) = (payer.clone(), Arc::clone(&last_paid));
+            async move {
+                let last_paid = || last_paid.lock().unwrap_or_else(PoisonError::into_inner);
+                let began = Instant::now();
+                let end = payer.pay_until(order, &|| began.max(*last_paid()) + patience).await;
+                if end.is_ok() {
+                    *last_paid() = Instant::now();
+                }
+                (order, end)
+            }
         };
         stream::iter(orders).map(pay).buffer_unordered(self.shared.window)
     }
@@ -169,7 +196,8 @@ impl Payer {
     /// Uses an order's number up, unless its payment comes first. It need never have been sent.
     pub async fn cancel(&self, number: u64, deadline: Instant) -> Result<Cancellation, PayError> {
         let to = Payee { address: self.account, tag: None };
-        let Paid { receipt, .. } = self.settle(self.draft(Serial::Order(number), to, 0)?, deadline).await?;
+        let Paid { receipt, .. } =
+            self.settle(self.draft(Serial::Order(number), to, 0)?, &|| deadline).await?;
         Ok(match is_cancellation(&receipt.transfer) {
             true => Cancellation::Cancelled(receipt),
             false => Cancellation::TooLate(receipt),
@@ -197,10 +225,9 @@ impl Payer {
         // A node that lags proves old settings. The receipt of each change that it has missed then shows the next.
         loop {
             // By chance, or the receipt of an equal change that has since been undone could pass for this one's.
-            let longer = Slot(RandomState::new().hash_one(number) as u32 % 256);
-            let draft = change(present).transfer(nodes.chain().id(), self.account, number, 0, longer);
+            let draft = change(present).transfer(nodes.chain().id(), self.account, number, 0, by_chance());
             let draft = draft.ok_or_else(|| refusal("overflow", "the account has made its last change"))?;
-            let Paid { receipt, is_repeat } = self.settle(draft, deadline).await?;
+            let Paid { receipt, is_repeat } = self.settle(draft, &|| deadline).await?;
             if !is_repeat {
                 return Ok(receipt);
             }
@@ -230,6 +257,11 @@ impl Payer {
 /// Whether an order's transfer only uses its number up.
 pub fn is_cancellation(transfer: &Transfer) -> bool {
     matches!(transfer.serial(), Serial::Order(_)) && (transfer.to, transfer.amount) == (transfer.from, 0)
+}
+
+/// What to add to a last valid slot, so that another payer is unlikely to sign the same transfer.
+fn by_chance() -> Slot {
+    Slot(RandomState::new().hash_one(()) as u32 % 256)
 }
 
 fn refusal(code: &str, message: impl ToString) -> PayError {

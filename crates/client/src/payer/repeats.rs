@@ -5,9 +5,9 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use tessel_protocol::{Address, Height, Receipt, Transfer, merkle};
+use tessel_protocol::{Address, FinalityProof, Height, Receipt, Transfer, merkle};
 use tokio::sync::{Mutex as Turn, Semaphore, SemaphorePermit};
 
 use crate::Nodes;
@@ -18,7 +18,9 @@ const UNHEARD: usize = 2_048;
 const HEAVIEST: u32 = 64;
 /// A block is fetched once it has had so many repeats.
 const HITS: u32 = 8;
-const MOST_KEPT: usize = 100_000;
+/// A whole file's, which take 300 MB.
+const MOST_KEPT: usize = 1_000_000;
+const FETCH_TIME: Duration = Duration::from_secs(8);
 
 pub struct Repeats {
     unheard: Semaphore,
@@ -31,13 +33,22 @@ pub struct Repeats {
 
 struct Found {
     weight: u32,
-    receipts: HashMap<(Address, u64), Receipt>,
+    /// The block and the index of each transfer, by its sender and nonce.
+    receipts: HashMap<(Address, u64), (Arc<Block>, u32)>,
     hits: HashMap<Height, u32>,
+    /// How many transfers those blocks have.
+    kept: usize,
+}
+
+struct Block {
+    finality: Arc<FinalityProof>,
+    transfers: Vec<Transfer>,
+    tree: merkle::Tree,
 }
 
 impl Default for Repeats {
     fn default() -> Self {
-        let found = Found { weight: HEAVIEST, receipts: HashMap::new(), hits: HashMap::new() };
+        let found = Found { weight: HEAVIEST, receipts: HashMap::new(), hits: HashMap::new(), kept: 0 };
         Self {
             unheard: Semaphore::new(UNHEARD),
             reading: Turn::default(),
@@ -54,10 +65,14 @@ impl Repeats {
         let weight = self.found().weight;
         let leave = self.unheard.acquire_many(weight).await.expect("it is never closed");
         drop(self.reading.lock().await);
-        self.found().receipts.remove(&(draft.from, draft.nonce)).map_or(Ok(leave), |it| Err(it.into()))
+        let Some((block, index)) = self.found().receipts.remove(&(draft.from, draft.nonce)) else {
+            return Ok(leave);
+        };
+        let Block { finality, transfers, tree } = &*block;
+        Err(Receipt::new(transfers[index as usize], index, tree.path(index), Arc::clone(finality)).into())
     }
 
-    /// A node has taken an order.
+    /// A node has taken an order, or refused it, which is as quick.
     pub fn note_new(&self) {
         let weight = &mut self.found().weight;
         *weight = weight.div_ceil(2);
@@ -68,8 +83,8 @@ impl Repeats {
         let header = &known.finality.header;
         let hits = {
             let mut found = self.found();
-            if found.receipts.len().max(found.hits.len()) >= MOST_KEPT {
-                (found.receipts, found.hits) = Default::default();
+            if found.kept.max(found.hits.len()) >= MOST_KEPT {
+                (found.receipts, found.hits, found.kept) = Default::default();
             }
             found.weight = HEAVIEST.min(found.weight + 1);
             *found.hits.entry(header.height).and_modify(|it| *it += 1).or_insert(1)
@@ -78,16 +93,18 @@ impl Repeats {
             return;
         }
         let _turn = self.reading.lock().await;
-        let deadline = Instant::now() + nodes.chain().slot_duration() / 2;
+        let deadline = Instant::now() + FETCH_TIME;
         let block = nodes.ask(deadline, |node| node.block(header.height)).await.ok().flatten();
         // That receipt's block has passed every check, also that of keys which have left.
         let Some(block) = block.filter(|it| it.finality.header == *header) else { return };
         let leaves = Transfer::ids(&block.transfers).into_iter().map(|id| merkle::leaf(&[&id.0]));
         let tree = merkle::Tree::new(leaves.collect());
-        let own = (0..).zip(block.transfers).filter(|(_, it)| it.from == known.transfer.from);
-        let receipts =
-            own.map(|(index, it)| Receipt::new(it, index, tree.path(index), Arc::clone(&known.finality)));
-        self.found().receipts.extend(receipts.map(|it| ((it.transfer.from, it.transfer.nonce), it)));
+        let block =
+            Arc::new(Block { finality: Arc::clone(&known.finality), transfers: block.transfers, tree });
+        let own = (0..).zip(&block.transfers).filter(|(_, it)| it.from == known.transfer.from);
+        let mut found = self.found();
+        found.kept += block.transfers.len();
+        found.receipts.extend(own.map(|(index, it)| ((it.from, it.nonce), (Arc::clone(&block), index))));
     }
 
     fn found(&self) -> MutexGuard<'_, Found> {

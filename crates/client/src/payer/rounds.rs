@@ -1,5 +1,6 @@
 //! Getting the receipt of whichever transfer takes one nonce.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -11,7 +12,8 @@ use tokio::time::{sleep, timeout_at};
 
 use super::fees::{Extra, Offer};
 use super::lines::Call;
-use super::{Paid, PayError, Payer, Shared, is_cancellation, refusal};
+use super::purchases::Turn;
+use super::{Deadline, Paid, PayError, Payer, Shared, is_cancellation, refusal};
 use crate::nodes::{Word, Worth};
 use crate::{BEHIND, Client, Error, Outcome, Problem};
 
@@ -26,31 +28,36 @@ const SHORTEST_ROUND: Duration = Duration::from_secs(4);
 const REFUSALS: u32 = 6;
 /// The refusals that nothing but a mistake of the payer's can cause.
 const MISTAKES: [&str; 4] = ["malformed", "wrong_chain", "overflow", "weak_address"];
+/// Those that a node which was cut off may give long after they were true.
+const OF_THE_PRESENT: [&str; 5] =
+    ["no_orders", "insufficient_funds", "not_spending_key", "reserve", "tag_missing"];
 
 impl Payer {
     /// The draft's fee is left to this, and its last valid slot is added to the usual one.
-    pub(super) async fn settle(&self, draft: Transfer, deadline: Instant) -> Result<Paid, PayError> {
+    pub(super) async fn settle(&self, draft: Transfer, deadline: Deadline<'_>) -> Result<Paid, PayError> {
         let Shared { nodes, key, room, lines, market, repeats, window, .. } = &*self.shared;
-        let _room = timeout_at(deadline.into(), room.acquire()).await.map_err(|_| not_final())?;
+        let _room = until(deadline, room.acquire()).await?;
         let slot = nodes.chain().slot_duration();
         let (pause, round) = (slot / 10, SHORTEST_ROUND.max(ROUND_SLOTS * slot));
-        let mut news = market.known(nodes, self.account, deadline).boxed().await;
-        let (mut offer, mut refusals, mut was_short) = (Offer::new(&news), 0, false);
-        let (mut last, was_pending) = (None::<SignedTransfer>, AtomicBool::new(false));
-        let paid = |receipt: Receipt, last: Option<SignedTransfer>| {
-            let is_own = was_pending.load(Relaxed) && last.is_some_and(|it| it.transfer == receipt.transfer);
+        let mut news = market.known(nodes, self.account, deadline()).boxed().await;
+        let (mut offer, mut refusals, mut short_since) = (Offer::new(&news), 0, None::<Instant>);
+        // Whether a node has said that the number was free.
+        let (mut last, was_new) = (None::<SignedTransfer>, AtomicBool::new(false));
+        let paid = |receipt: Receipt, last: Option<SignedTransfer>, offer: Offer| {
+            offer.close(market);
+            let is_own = was_new.load(Relaxed) && last.is_some_and(|it| it.transfer == receipt.transfer);
             Paid { receipt, is_repeat: !is_own }
         };
         loop {
-            let admitted = timeout_at(deadline.into(), repeats.admit(&draft)).await;
-            let leave = match admitted.map_err(|_| not_final())? {
-                Ok(leave) => Mutex::new(Some(leave)),
-                Err(receipt) => return Ok(paid(*receipt, last)),
-            };
-            let on_pending = || {
-                was_pending.store(true, Relaxed);
-                leave.lock().unwrap_or_else(PoisonError::into_inner).take().inspect(|_| repeats.note_new());
-            };
+            // Others may be waiting for what it buys, and a node has just answered it.
+            let is_buying = offer.turns().any(Turn::is_held);
+            let leave = Mutex::new(match is_buying {
+                true => None,
+                false => match until(deadline, repeats.admit(&draft)).await? {
+                    Ok(leave) => Some(leave),
+                    Err(receipt) => return Ok(paid(*receipt, last, offer)),
+                },
+            });
             let fee = offer.fee(&nodes.home().verifier().latest(), self.fee, self.max_fee)?;
             let signed = last.filter(|it| it.transfer.fee == fee).unwrap_or_else(|| {
                 let present = news.present(nodes.chain()).0;
@@ -60,23 +67,32 @@ impl Payer {
             last = Some(signed);
             let (is_busy, can_add) = (window - room.available_permits() > Call::FEW, self.fee.is_none());
             let adds = |code: &str| offer.lacks(code).filter(|_| can_add);
+            let hear = |code: &str| {
+                leave.lock().unwrap_or_else(PoisonError::into_inner).take().inspect(|_| repeats.note_new());
+                if code == "pending" || adds(code).is_some() {
+                    was_new.store(true, Relaxed);
+                } else if !is_passing(code) {
+                    offer.turns().for_each(Turn::fail);
+                }
+            };
             let turn = |node: &Client, is_choosy| {
                 let place = nodes.clients().iter().position(|it| std::ptr::eq(it, node));
                 self.turn(
                     lines.call(place.expect("the race is among these nodes"), &signed, is_busy, is_choosy),
                     &signed,
                     &adds,
-                    &on_pending,
+                    &hear,
                 )
             };
-            let answer = nodes.race(deadline.min(Instant::now() + round), turn).await;
+            let sent = Instant::now();
+            let answer = nodes.race(deadline().min(sent + round), turn).await;
             drop(leave);
             let (code, trouble) = match answer {
                 Ok(Outcome::Finalized { receipt }) => {
-                    if !was_pending.load(Relaxed) {
+                    if !was_new.load(Relaxed) {
                         repeats.note_old(&receipt, nodes).boxed().await;
                     }
-                    return Ok(paid(*receipt, last));
+                    return Ok(paid(*receipt, last, offer));
                 }
                 Ok(Outcome::Refused(problem)) => (problem.code.clone(), PayError::Refused(problem)),
                 Ok(Outcome::Expired) => ("expired".into(), not_final()),
@@ -90,28 +106,39 @@ impl Payer {
                 let why = "the node knows no orders or settings, which need release 0.4.0 and version 9 of the rules";
                 return Err(refusal("old_rules", why));
             }
-            if Instant::now() >= deadline || MISTAKES.contains(&&*code) {
+            if Instant::now() >= deadline() || MISTAKES.contains(&&*code) {
                 return Err(trouble);
             }
             if let Some(extra) = adds(&code) {
-                offer.add(extra, &draft, market, deadline.min(Instant::now() + round)).await;
+                offer.add(extra, &draft, market, sent, deadline()).boxed().await;
                 continue;
             }
+            offer.turns().for_each(|it| it.give_up_after(round));
             if !is_passing(&code) {
-                refusals += 1;
-                if refusals == REFUSALS {
-                    return Err(trouble);
+                // A round that has waited for a silent node has given the others time enough.
+                refusals += if sent.elapsed() >= SHORTEST_ROUND { REFUSALS / 2 } else { 1 };
+                if refusals >= REFUSALS {
+                    if !OF_THE_PRESENT.contains(&&*code) {
+                        return Err(trouble);
+                    }
+                    news = market.fresh(nodes, self.account, deadline()).boxed().await;
+                    news.check_current(nodes.chain())?;
+                    if !news.belies(&code, &signed) {
+                        return Err(trouble);
+                    }
                 }
             }
             if ["outbid", "busy", "pending", "expired", "fee_too_low"].contains(&&*code) {
-                news = market.fresh(nodes, self.account, deadline).boxed().await;
+                news = market.fresh(nodes, self.account, deadline()).boxed().await;
                 // A node keeps an order for which the funds have run out. Once is not enough, since it may just have been paid.
-                let is_short = code == "pending" && news.shows_too_little_for(&signed.transfer);
-                if is_short && was_short {
+                let is_short =
+                    ["pending", "outbid"].contains(&&*code) && news.shows_too_little_for(&signed.transfer);
+                short_since = is_short.then(|| short_since.unwrap_or_else(Instant::now));
+                if short_since.is_some_and(|it| it.elapsed() >= round) {
+                    news.check_current(nodes.chain())?;
                     let why = "the wallet's final balance does not cover it; it waits at a node until funds come, or it expires";
                     return Err(PayError::Refused(Problem::new("insufficient_funds", why, true)));
                 }
-                was_short = is_short;
                 // What is to be cancelled may be waiting at that node, which gives its place only to a higher fee.
                 offer.raise(&news, (code == "outbid" && is_cancellation(&draft)).then_some(fee));
                 last = last.filter(|it| it.transfer.last_valid_slot > news.present(nodes.chain()));
@@ -122,12 +149,14 @@ impl Payer {
     }
 
     /// One node's words in one round. A refusal is conclusive if the payer `adds` to its fee for it.
+    ///
+    /// `hear` gets the code of each word that is not about an earlier payment.
     fn turn<'a>(
         &'a self,
         call: Call<'a>,
         signed: &'a SignedTransfer,
         adds: &'a (impl Fn(&str) -> Option<Extra> + Sync),
-        on_pending: &'a (impl Fn() + Sync),
+        hear: &'a (impl Fn(&str) + Sync),
     ) -> impl Stream<Item = Word<Outcome>> + Send {
         stream::unfold((call, false), move |(mut call, is_used)| async move {
             let answer = match is_used {
@@ -136,6 +165,7 @@ impl Payer {
             };
             let code = match &answer {
                 Ok(Outcome::Refused(problem)) => &*problem.code,
+                Ok(Outcome::Pending) => "pending",
                 _ => "",
             };
             if !is_used && code == "nonce_used" {
@@ -150,8 +180,8 @@ impl Payer {
                 // The round ends once each node has failed, since the next one dials them anew.
                 Ok(_) | Err(_) => Worth::Refusal,
             };
-            if worth == Worth::Pending {
-                on_pending();
+            if !is_used && !["", BEHIND, "history_unavailable"].contains(&code) {
+                hear(code);
             }
             Some(((worth, answer), (call, is_used)))
         })
@@ -183,6 +213,17 @@ impl Payer {
 fn is_passing(code: &str) -> bool {
     ["silent", "pending", "expired", "outbid", "busy", "stalled", "catching_up", "rate_limited", "undecided"]
         .contains(&code)
+}
+
+async fn until<T>(deadline: Deadline<'_>, work: impl Future<Output = T>) -> Result<T, PayError> {
+    let mut work = pin!(work);
+    loop {
+        match timeout_at(deadline().into(), &mut work).await {
+            Ok(done) => return Ok(done),
+            Err(_) if Instant::now() >= deadline() => return Err(not_final()),
+            Err(_) => {}
+        }
+    }
 }
 
 fn not_final() -> PayError {

@@ -30,6 +30,10 @@ impl Reader {
             tokio::select! {
                 Some(unsettled) = requests.next() => waiting.append(&mut unsettled?),
                 _ = ticks.tick() => {
+                    // Lines gather meanwhile, so that fewer requests carry them.
+                    if self.client.endpoint().is_held_back() {
+                        continue;
+                    }
                     let new = self.lines_from(&mut unsent);
                     for (lines, wait) in [(new, Duration::ZERO), (take(&mut waiting), slot)] {
                         let batches = lines.chunks(most.load(Relaxed));
@@ -53,7 +57,7 @@ impl Reader {
         let batch = Vec::from_iter(lines.iter().map(|&(_, signed)| signed));
         let (mut unsettled, mut is_limited) = (Lines::new(), false);
         let outcomes = match persist(|| self.client.submit_batch(&batch, wait)).await {
-            // Each receipt repeats its block's proof, which may be long.
+            // Each receipt repeats its block's proof, which may be long. And a proxy may take only small requests.
             Err(error) if is_too_large(&error) && lines.len() > 1 => {
                 most.fetch_min(lines.len().div_ceil(8), Relaxed);
                 return Ok(lines);

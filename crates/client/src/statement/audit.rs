@@ -33,6 +33,7 @@ pub struct Standing {
     /// How many accounts the chain had.
     opened: u32,
     accounts: BTreeMap<Address, (AccountNumber, Sums)>,
+    wanting_tags: Vec<Address>,
 }
 
 /// All of an account that its transfers must add up to.
@@ -69,6 +70,8 @@ impl Standing {
             let proved = (account.address, (number, Sums { account, changes, orders }));
             (root == Some(state.root)).then_some(proved).ok_or(ProofError::NotIncluded)
         };
+        let wants_tags = |it: &&ProvedAccount| it.settings.is_some_and(|it| it.policy.tags_from.is_some());
+        let wanting_tags = proved.iter().filter(wants_tags).map(|it| it.account.address).collect();
         let accounts = proved.into_iter().map(check).collect::<Result<_, _>>()?;
         Ok(Self {
             height: mark.map_or(Height(0), |it| it.height),
@@ -76,6 +79,7 @@ impl Standing {
             time,
             opened: state.accounts,
             accounts,
+            wanting_tags,
         })
     }
 
@@ -89,6 +93,11 @@ impl Standing {
         self.find(address).unwrap_or(Account { address, balance: 0, nonce: 0 })
     }
 
+    /// Whether nodes refuse another account's transfer to it, if that has no tag.
+    pub fn requires_tags(&self, address: Address) -> bool {
+        self.wanting_tags.contains(&address)
+    }
+
     fn sums(&self, address: Address) -> Sums {
         let unpaid = Sums { account: self.of(address), changes: 0, orders: 0 };
         self.accounts.get(&address).map_or(unpaid, |&(_, sums)| sums)
@@ -98,6 +107,7 @@ impl Standing {
     pub(super) fn with(&self, address: Address, other: &Self) -> Self {
         let mut whole = self.clone();
         whole.accounts.extend(other.accounts.get_key_value(&address));
+        whole.wanting_tags.extend(other.requires_tags(address).then_some(address));
         whole
     }
 
