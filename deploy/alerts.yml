@@ -140,6 +140,12 @@ groups:
         annotations:
           summary: "A disk of {{ $labels.instance }} will be full in {{ $value | humanize }} days. Add room, or move its eras to another disk."
 
+      - alert: TesselHistoryCutShort
+        expr: tessel_unfit_blocks > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has given up {{ $value }} of the last day's blocks for want of room. Make room, and it fetches them again, or set keep_hours."
+
       - alert: TesselFewCopies
         expr: tessel_era_fewest_copies <= tessel_era_keepers / 2
         for: 3m

@@ -77,6 +77,12 @@ impl Arguments {
         lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
         lines.extend(status.earnings.map(|it| format!("earnings   {}", earnings(it))));
         lines.extend(status.slow.as_ref().map(|slow| format!("slow       {}", slow.advice)));
+        lines.extend((status.unfit_blocks > 0).then(|| {
+            format!(
+                "disk       too full for {} of the last day's blocks: make room, and it fetches them again",
+                status.unfit_blocks
+            )
+        }));
         lines.extend(readings(&status.readings));
         let voting = attendance.with(Presence::Voting).count();
         lines.push(format!("voting     {voting} of {validators} validators; {quorum} are needed"));

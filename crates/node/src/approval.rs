@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Chain, Change, Parameters, Rules, Slot};
+use tessel_protocol::{Chain, Change, Epoch, Parameters, Rules, Slot};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::files;
@@ -38,7 +38,7 @@ impl ApprovalFile {
         }
         let Approved { epoch, change } = files::read_json(&self.0, files::SMALL, "an approval")?;
         let mut later = chain.epochs_back().take_while(|it| it.number > epoch);
-        Ok(later.all(|it| it.parameters == change.from).then_some(change))
+        Ok(later.all(|it| it.parameters == change.from && !began_early(chain, it)).then_some(change))
     }
 
     pub fn write(&self, change: Change, chain: &Chain) -> Result<()> {
@@ -80,6 +80,13 @@ impl ApprovalFile {
     }
 }
 
+/// E2: only a change closes an epoch before its time. That shows one of the share, which is not among the parameters.
+fn began_early(chain: &Chain, epoch: &Epoch) -> bool {
+    let closed = epoch.number.checked_sub(1).and_then(|it| chain.in_epoch(it));
+    // With the same parameters on both sides, this is the closing block's beat.
+    closed.is_some_and(|it| it.closing_slot().is_none_or(|due| it.slot_of(epoch.beat) < due))
+}
+
 fn log(found: &Result<Option<Change>, String>) {
     match found {
         Ok(Some(change)) if change.to.rules > Rules::NEWEST => tracing::error!(
@@ -89,5 +96,28 @@ fn log(found: &Result<Option<Change>, String>) {
         Ok(Some(change)) => tracing::info!(change = %change.id(), "its operator has approved a change"),
         Ok(None) => tracing::info!("approves no change"),
         Err(error) => tracing::error!("approves no change, since {error}: run `tessel upgrade withdraw`"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Header, fixture};
+
+    use super::*;
+
+    #[test]
+    fn b2012_an_approval_outlives_the_end_of_an_epoch_and_not_a_change_that_leaves_the_parameters() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, from) =
+            (ApprovalFile(folder.path().join("approval")), Parameters::DEFAULT.with_epoch_slots(10));
+        let chain = Chain::new(fixture::genesis_with(4, from)).unwrap();
+        let to = from.with_epoch_slots(20);
+        let change = Change { from, to, earliest: Slot(0), deadline: None, share: None };
+        file.write(change, &chain).unwrap();
+        let first_beat = chain.closing_slot().unwrap().0 * chain.beats_per_slot();
+        for (beat, held) in [(first_beat, Some(change)), (first_beat - 1, None)] {
+            let header = Header { beat: tessel_protocol::Beat(beat), ..fixture::header(&chain, None, 1) };
+            assert_eq!(file.read(&fixture::changed(&chain, header, from)).unwrap(), held);
+        }
     }
 }

@@ -20,6 +20,7 @@
 //! data/store/draft      keeps a release that cannot read the store from starting
 //! data/store/imported   the heights that `tessel history import` has put back, or that an earlier key kept: they are not pruned
 //! data/store/key        the public key that last ran on this store
+//! data/store/proved     the eras that this node has proved to others: it does not prune them as a standby
 //! data/store/eras/owner the store that a linked folder of eras belongs to
 //! ```
 
@@ -315,7 +316,7 @@ impl Config {
     /// The same for the store, which must be open. It remembers that it is an archive's, since a config is easily
     /// written anew, and what it then prunes may be nowhere else. The mark is in its folder, so that a copy has it too.
     pub(crate) fn bodies_kept_by_store(&self, chain: &Chain) -> Result<Option<u32>> {
-        let mark = self.store_path().join("archive");
+        let mark = self.store_path().join(crate::eras::notes::ARCHIVE);
         match (mark.try_exists()?, self.archive) {
             (false, true) => files::create(&mark, ARCHIVE_MARK.as_bytes(), files::PUBLIC)?,
             (true, false) if self.prune_archive => {

@@ -10,8 +10,12 @@ use tessel_store::{Heights, Inventory, Store, StoreError};
 pub struct HistoryStatus {
     /// The heights that it keeps, for good or while they are recent. Those to come are among them.
     pub kept: Heights,
-    /// The eras that it keeps only while they are recent.
+    /// The eras that it keeps only while they are recent, and if they fit.
     pub passing: Heights,
+    /// The recent bodies that it does without, until its disk has room for them.
+    pub unfit: Heights,
+    /// For the host to keep as [`Settings::proved`](crate::Settings::proved).
+    pub proved: Option<Heights>,
     /// Bodies that it lacks, and that every peer has said it lacks too. It goes on asking for them.
     pub given_up: Heights,
     /// Bodies that it or others lack, and that its peers did not give when they were last asked. The host may find them elsewhere.
@@ -47,6 +51,10 @@ impl HistoryStatus {
     fn awaits_any(&self, store: &Store, heights: &Heights, tip: Height) -> bool {
         let given_up = without(&self.given_up, &store.unsearched(&self.given_up));
         without(heights, &given_up).first().is_some_and(|run| run.start <= tip)
+    }
+
+    pub fn unfit_blocks(&self) -> u64 {
+        self.unfit.iter().map(|run| u64::from(run.end.0 - run.start.0)).sum()
     }
 
     pub fn fewest_copies(&self) -> Option<u16> {

@@ -65,6 +65,7 @@ impl Stopped {
         new.write()?;
         let held = new.store.held()?;
         drop(new);
+        self.config.copy_store_notes(&draft)?;
         std::fs::rename(&draft, out).and_then(|()| files::sync_name(out))?;
         let text = format!(
             "Wrote {}, which knows of no block after height {end}, and has the final bodies of {}. Keep the old store.",

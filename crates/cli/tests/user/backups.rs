@@ -405,3 +405,17 @@ fn b1078_an_export_brings_back_a_store_that_has_lost_its_snapshots_too() {
     assert!(paid.is_among(&added["added"]), "{added}");
     paid.run_until(|_| true).stop(Signal::SIGTERM);
 }
+
+#[test]
+fn b2065_a_rewound_store_has_the_notes_that_keep_its_old_blocks() {
+    let paid = Paid::new(64);
+    let shell = &paid.shell;
+    shell.write("v0/config.toml", shell.read("v0/config.toml").replace("archive = false", "archive = true"));
+    paid.run_until(|_| true).stop(Signal::SIGTERM);
+    shell.write("v0/data/store/imported", "[[1,64],[1,64]]");
+    let height = shell.json("history list --home v0")["height"].take();
+    shell.ok(&format!("history rewind --home v0 --to {height} --out rewound"));
+    for note in ["archive", "draft", "imported", "key", "proved"] {
+        assert_eq!(shell.read(&format!("rewound/{note}")), shell.read(&format!("v0/data/store/{note}")));
+    }
+}

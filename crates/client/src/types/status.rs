@@ -135,6 +135,9 @@ pub struct NodeStatus {
     pub known_round: Round,
     /// It holds every final block from this height on. An archive says 1.
     pub history_start: Height,
+    /// How many of the last day's blocks it has given up because its disk has no room. It fetches them again once that has.
+    #[serde(default)]
+    pub unfit_blocks: u64,
     /// The first height whose header it has checked. Above 1, it still relies on a trusted checkpoint.
     pub headers_start: Height,
     /// How many transfers from this node's clients await a block.

@@ -272,6 +272,11 @@ fn add_history(registry: &mut Registry, api: &Api) {
             Some(lacking),
         ),
         (
+            "unfit_blocks",
+            "Recent blocks whose bodies it has given up for want of room",
+            Some(history.unfit_blocks()),
+        ),
+        (
             "era_keepers",
             "How many validators are to keep each era",
             Some(keeper_count(&api.node.chain()) as u64),

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tessel_store::ErasDisk;
 
-use super::healing::BAR;
+use crate::eras::notes::BAR;
 use crate::{Config, files};
 
 /// It has the [`stamp`] that the store had when it was last synced.

@@ -8,11 +8,9 @@ use tessel_protocol::{Chain, Height};
 use tessel_store::fs::{Fs, OsFs};
 use tessel_store::{Batch, ErasDisk, SPAN_TRANSFERS, Store, StoreError};
 
+use crate::eras::notes::BAR;
 use crate::{Config, files};
 
-/// Releases that kept blocks in fjall would see no store here, and start an empty one. They begin by removing a folder of
-/// this name, so a file stops them.
-pub(super) const BAR: &str = "draft";
 /// A read that fails is tried again after each of these pauses.
 const PAUSE_SECONDS: [u64; 4] = [1, 2, 2, 3];
 const BAD_SECTOR: &str = "reads keep failing, and nothing was given up. If only this file fails, it has a bad sector: keep \

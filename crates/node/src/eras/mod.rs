@@ -6,6 +6,7 @@
 
 mod copying;
 mod mounts;
+pub(crate) mod notes;
 mod orders;
 mod owner;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use tessel_store::fs::{Draft, Fs, OsFs, if_found};
 use tessel_store::{ErasDisk, FORMER_ERAS, StoreError};
 
 use self::copying::{Copy, copy, link_or_copy};
+pub(crate) use self::notes::ProofNote;
 use self::owner::Owner;
 use crate::{Config, files};
 

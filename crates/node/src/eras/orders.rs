@@ -10,6 +10,7 @@ use tessel_replica::Era;
 use tessel_store::fs::{Fs, OsFs, if_found, is_bad_read};
 use tessel_store::{Heights, Inventory, Store};
 
+use super::notes;
 use crate::{Config, files};
 
 impl Config {
@@ -89,10 +90,9 @@ impl Config {
         if !path.try_exists()? {
             return Ok(Heights::new());
         }
-        let runs: Vec<[Height; 2]> = serde_json::from_slice(&files::read(&path)?).with_context(|| {
+        notes::decode_heights(&files::read(&path)?).with_context(|| {
             format!("{} is damaged: start the node, which then keeps all that it holds", path.display())
-        })?;
-        Ok(runs.into_iter().map(|[first, last]| first..last + 1).filter(|run| !run.is_empty()).collect())
+        })
     }
 
     pub fn keep_imported(&self, heights: &Heights) -> Result<()> {
@@ -118,9 +118,7 @@ impl Config {
     }
 
     fn note_imported(&self, heights: &Heights) -> Result<()> {
-        let runs = Vec::from_iter(heights.iter().map(|run| [run.start, run.end - 1]));
-        // Twice, so that a wrong digit takes no height off the list.
-        files::overwrite(&self.imported_path(), &serde_json::to_vec(&runs.repeat(2))?)
+        notes::write_heights(&self.imported_path(), heights)
     }
 
     /// Others may have pruned on the proofs of the key that last ran on this store. So if that has had a seat, and the
@@ -131,7 +129,7 @@ impl Config {
         store: &Store,
         chain: &Chain,
     ) -> Result<()> {
-        let (path, note) = (self.store_path().join("key"), serde_json::to_vec(&key)?);
+        let (path, note) = (self.store_path().join(notes::KEY), serde_json::to_vec(&key)?);
         let last = match if_found(std::fs::read(&path)) {
             Err(error) if is_bad_read(&error) => Some(Vec::new()),
             read => read?,
@@ -163,7 +161,7 @@ impl Config {
 
     /// It is in the store's folder, so that a backup has it too.
     fn imported_path(&self) -> PathBuf {
-        self.store_path().join("imported")
+        self.store_path().join(notes::IMPORTED)
     }
 }
 

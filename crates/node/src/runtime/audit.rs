@@ -2,6 +2,7 @@
 //! while the node was stopped. It notes each body that it fails to read, and the node then fetches that again.
 //! A [`Survey`], a [`Search`] and a watch on the disk's [`Room`] go on beside that, and for as long as the node runs.
 
+use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
@@ -15,6 +16,7 @@ use tessel_protocol::{Header, Height};
 use tessel_replica::{OldBlock, Room};
 use tessel_store::{ERA_BLOCKS, Search, Searcher, Store, StoreError, Survey};
 
+use crate::eras::ProofNote;
 use crate::handle::Handle;
 
 /// It rests so many times as long as it has worked, which leaves the disk and the cores to the node.
@@ -35,12 +37,21 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn start(node: Handle, search: Search, room: Option<Room>) -> io::Result<Self> {
+    pub fn start(
+        node: Handle,
+        search: Search,
+        room: Option<Room>,
+        proofs: Option<ProofNote>,
+    ) -> io::Result<Self> {
         let ((is_open, closing), (is_working, ending)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("audit".into()).spawn(move || {
             let (owed, survey) = Default::default();
             let work = Work { node: &node, closing };
-            go_over(node.store(), Pace { work, owed, survey, search, room, surveyed_at: Instant::now() });
+            let (fitting, surveyed_at) = (Height(0), Instant::now());
+            let mut pace = Pace { work, owed, survey, search, room, fitting, proofs, surveyed_at };
+            go_over(node.store(), &mut pace);
+            pace.note_proofs();
+            drop(pace);
             // In this order, since the caller may go on to open the store again.
             drop((node, is_working));
         })?;
@@ -56,7 +67,7 @@ impl Drop for Audit {
 }
 
 /// Missing files come first, since they are found without reading any body. It ends only when it is stopped.
-fn go_over(store: &Store, mut pace: Pace) -> Option<()> {
+fn go_over(store: &Store, pace: &mut Pace) -> Option<()> {
     let held = store.held().ok()?;
     let heights = |step| held.iter().flat_map(move |run| (run.start.0..run.end.0).step_by(step)).map(Height);
     for start in heights(ERA_BLOCKS as usize) {
@@ -91,6 +102,10 @@ struct Pace<'a> {
     search: Search,
     /// `None` if the operator has said how much to keep.
     room: Option<Room>,
+    /// What that last said.
+    fitting: Height,
+    /// `None` for a node with no key.
+    proofs: Option<ProofNote>,
     surveyed_at: Instant,
 }
 
@@ -103,17 +118,30 @@ impl Pace<'_> {
         self.rest(rest.min(LONGEST_REST))
     }
 
+    fn note_proofs(&mut self) {
+        let history = &self.work.node.status().history;
+        self.proofs.iter_mut().zip(&history.proved).for_each(|(note, proved)| note.keep(proved));
+    }
+
     fn rest(&mut self, time: Duration) -> Option<()> {
         if self.surveyed_at.elapsed() >= SURVEY_INTERVAL {
             let node = self.work.node;
+            self.note_proofs();
             self.survey.step(node.store()).ok();
             let (history, reported) = (&node.status().history, [Height(1)..node.tip().height + 1].into());
             if let Some(room) = &mut self.room
                 && let Ok(Some(height)) = room.first_that_fits(node.store(), history)
             {
-                let message =
-                    "the disk has no room for a day of bodies, so earlier ones go once others have them";
-                tracing::info!(from = height.0, "{message}");
+                match height.cmp(&std::mem::replace(&mut self.fitting, height)) {
+                    Ordering::Greater => tracing::warn!(
+                        from = height.0,
+                        "the disk has no room for a day of bodies, so earlier ones go once others have them"
+                    ),
+                    Ordering::Less if !history.unfit.is_empty() => {
+                        tracing::info!("the disk has room again, so it fetches bodies that it had given up")
+                    }
+                    _ => {}
+                }
                 node.keep_from(height);
             }
             self.search.step(node.store(), &(&(&history.sought | &history.given_up) & &reported), &self.work);

@@ -21,7 +21,7 @@ const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const WATCHED: Duration = Duration::from_secs(12 * 60);
 
 /// A devnet, some of its nodes, and their alerts.
-const EXPECTED: [(&str, &[u16], &[&str]); 17] = [
+const EXPECTED: [(&str, &[u16], &[&str]); 18] = [
     ("healthy", &[0, 1, 2, 3, 4], &[]),
     ("stalled", &[0, 1], &["FewCopies", "NotFinalizing", "ValidatorsMissing"]),
     ("stalled", &[2, 3], &["Down"]),
@@ -35,6 +35,7 @@ const EXPECTED: [(&str, &[u16], &[&str]); 17] = [
     ("ailing", &[0], &["ApiFailing", "ApiOverloaded"]),
     ("filling", &[0], &["DiskFilling"]),
     ("lacking", &[0], &["HistoryLacking"]),
+    ("unfit", &[0], &["HistoryCutShort"]),
     ("sync", &[0], &["SlowDisk"]),
     ("stolen", &[0], &["SlowProcessor"]),
     ("clock", &[0], &["WrongClock"]),
@@ -73,6 +74,7 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
     let altered = [
         ("filling-0", "tessel_disk_days_left{", 13),
         ("lacking-0", "tessel_lacking_blocks ", 5),
+        ("unfit-0", "tessel_unfit_blocks ", 5),
         ("sync-0", r#"tessel_slow{cause="sync"}"#, 1),
         ("stolen-0", r#"tessel_slow{cause="stolen"}"#, 1),
         ("clock-0", r#"tessel_slow{cause="clock"}"#, 1),

@@ -105,6 +105,10 @@ impl History {
             }
             Some((Reading { audit, askers, .. }, digest)) if self.holds_all(blocks, &audit) => {
                 let Some(me) = cx.peers.me() else { return Ok(()) };
+                if askers.iter().any(|&asker| asker != me) {
+                    self.stock.on_proved(cx, &audit.heights());
+                    self.publish(cx);
+                }
                 let (audit, proof) = (audit.id(), Audit::proof(digest.hash, me));
                 self.audits.on_digest(audit, digest.hash);
                 for asker in askers.into_iter().filter(|&asker| asker != me) {

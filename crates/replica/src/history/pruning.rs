@@ -6,6 +6,7 @@
 //! each other's proof, and while a keeper is away the next in line goes on holding the era.
 //!
 //! A follower cannot reach the keepers, and nobody counts on its copy. It only waits until an upstream offers the blocks.
+//! So does a standby, which leaves alone its seat's eras and any that it has proved to others while it was active.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessel_protocol::{Chain, Height, Round, bls};
+use tessel_protocol::{Chain, Height, Round, ValidatorId, bls};
 use tessel_store::{Heights, Inventory, Store, StoreError};
 
 use crate::chain::Blocks;
@@ -18,7 +18,7 @@ const DRAWS_PER_SLOT: usize = 256;
 pub(super) struct Stock {
     /// How many of the newest bodies stay in any case, by the beats of the genesis. An archive has no such number.
     window: Option<u32>,
-    /// The window begins no earlier, for want of room. It never goes back, or what was pruned would be fetched again.
+    /// The window begins no earlier, for want of room.
     fitting: Height,
     /// The operator has given up the eras before this height.
     floor: Height,
@@ -29,11 +29,15 @@ pub(super) struct Stock {
     drawn: Height,
     /// Where the window began at the last refresh.
     young: Height,
+    /// Where it would have, with room for it all.
+    due: Height,
     /// The very heights that were imported. A store that goes back forgets that it held them.
     given: Heights,
     key: Option<bls::PublicKey>,
     /// Its key had no seat from this height on. Found with the lots.
     unseated: Option<Height>,
+    /// The eras of which it holds what it has proved to others, who may have pruned on that. `None` only until the first refresh.
+    proved: Option<Heights>,
     /// The store's inventory at the last refresh, to plan by. What this node tells anybody is read from the store.
     held: Heights,
     lost: Heights,
@@ -71,10 +75,18 @@ fn unseated(cx: &Context, key: &bls::PublicKey) -> Height {
     Height(0)
 }
 
+fn eras_of(cx: &Context, heights: &Heights) -> Heights {
+    let whole = |run: &Range<Height>| {
+        Era::of(&cx.limits, run.start).start()..Era::of(&cx.limits, run.end - 1).heights().end
+    };
+    heights.iter().map(whole).collect()
+}
+
 impl Stock {
     pub fn new(cx: &Context, settings: &Settings, key: Option<bls::PublicKey>) -> Self {
         let (window, floor) = (settings.keep_bodies, Era::of(&cx.limits, settings.forget_below).start());
         let mut stock = Self { window, floor, drawn: floor, key, ..Self::default() };
+        stock.proved = settings.proved.clone();
         let imported = settings.imported.iter().flat_map(|run| Era::covering(&cx.limits, run.clone()));
         stock.imported = imported.filter(|era| era.start() >= floor).map(Era::heights).collect();
         stock.given = within(&settings.imported, floor..Height(u32::MAX));
@@ -83,6 +95,11 @@ impl Stock {
             stock.kept.extend(Some(floor..stock.drawn).filter(|all| !all.is_empty()));
         }
         stock
+    }
+
+    /// The seat whose eras it keeps. A standby has them as the active node does, since it may take over at any moment.
+    fn seat(&self, cx: &Context) -> Option<ValidatorId> {
+        cx.peers.me().or_else(|| cx.chain.members().number_of(self.key.as_ref()?))
     }
 
     /// The keepers of each era may be others now. Nothing is spare until its lots have been drawn again.
@@ -96,8 +113,9 @@ impl Stock {
     /// Reads the store again. Returns the heights that were not lacking before, and now are.
     pub fn refresh(&mut self, cx: &mut Context, blocks: &Blocks) -> Result<Heights, StoreError> {
         let (store, end) = (blocks.store(), blocks.reported().height() + 1);
+        let seat = self.seat(cx);
         for era in Era::covering(&cx.limits, self.drawn..end).take(DRAWS_PER_SLOT) {
-            if cx.peers.me().is_some_and(|me| era.is_kept_by(&cx.chain, me)) {
+            if seat.is_some_and(|seat| era.is_kept_by(&cx.chain, seat)) {
                 self.kept.insert(era.heights());
             }
             self.drawn = era.heights().end;
@@ -112,16 +130,22 @@ impl Stock {
 
         // The bodies after a snapshot are what makes it of use.
         let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
-        let start = |window| window_start(&cx.chain, end, window).max(self.fitting);
-        self.young = self.window.map_or(Height(1), start).max(self.floor);
+        self.due =
+            self.window.map_or(Height(1), |window| window_start(&cx.chain, end, window)).max(self.floor);
+        self.young = if self.window.is_some() { self.due.max(self.fitting) } else { self.due };
         let old = Height(1)..Era::of(&cx.limits, self.young.min(self.drawn).min(replayed)).start();
         self.spare = without(&within(&(&self.held | &self.lost), old), &(&self.kept | &self.imported));
-        // A follower cannot audit the keepers, and others may have pruned on its word while it had a seat.
+        // A follower cannot audit the keepers, and others may have pruned on its word while it validated.
+        let proved = self.proved.get_or_insert_with(|| eras_of(cx, &(&self.held | &self.lost)));
         if let Some(key) = self.key.as_ref().filter(|_| cx.peers.me().is_none()) {
-            let vouched = self.floor..*self.unseated.get_or_insert_with(|| unseated(cx, key));
-            if !vouched.is_empty() {
-                self.spare.remove(vouched);
-            }
+            let vouched = match seat {
+                Some(_) => proved.clone(),
+                None => {
+                    let end = *self.unseated.get_or_insert_with(|| unseated(cx, key));
+                    Heights::from_iter(Some(Height(0)..end).filter(|it| !it.is_empty()))
+                }
+            };
+            self.spare = without(&self.spare, &within(&vouched, self.floor..Height(u32::MAX)));
         }
 
         // After a trusted checkpoint, the headers before it come little by little.
@@ -170,18 +194,32 @@ impl Stock {
     /// All that it keeps now, or may once its lots are drawn.
     pub fn kept(&self, cx: &Context) -> Heights {
         let undrawn =
-            Some(self.drawn..Height(u32::MAX)).filter(|it| cx.peers.me().is_some() && !it.is_empty());
+            Some(self.drawn..Height(u32::MAX)).filter(|it| self.seat(cx).is_some() && !it.is_empty());
         self.kept.iter().chain(self.given.iter()).cloned().chain(undrawn).chain(self.recent()).collect()
     }
 
-    /// The eras that it keeps only while they are recent, as far as their lots are drawn.
+    /// The eras that it keeps only while they are recent, and if they fit, as far as their lots are drawn.
     pub fn passing(&self, cx: &Context) -> Heights {
-        let recent = Some(Era::of(&cx.limits, self.young).start()..self.drawn).filter(|it| !it.is_empty());
+        let recent = Some(Era::of(&cx.limits, self.due).start()..self.drawn).filter(|it| !it.is_empty());
         without(&without(&Heights::from_iter(recent), &self.kept), &self.imported)
     }
 
+    /// The recent bodies that it does without, for want of room.
+    pub fn unfit(&self) -> Heights {
+        let early = Heights::from_iter(Some(self.due..self.young).filter(|it| !it.is_empty()));
+        without(&early, &(&self.held | &self.lacking))
+    }
+
     pub fn keep_from(&mut self, height: Height) {
-        self.fitting = self.fitting.max(height);
+        self.fitting = height;
+    }
+
+    pub fn proved(&self) -> Option<&Heights> {
+        self.proved.as_ref()
+    }
+
+    pub fn on_proved(&mut self, cx: &Context, heights: &Heights) {
+        self.proved.iter_mut().for_each(|it| it.extend(eras_of(cx, heights)));
     }
 
     pub fn floor(&self) -> Height {
@@ -202,7 +240,10 @@ impl Stock {
 
     pub fn on_pruned(&mut self, pruned: Range<Height>) {
         self.pruning.insert(pruned.clone());
-        for heights in [&mut self.held, &mut self.lost, &mut self.lacking, &mut self.spare] {
+        for heights in [&mut self.held, &mut self.lost, &mut self.lacking, &mut self.spare]
+            .into_iter()
+            .chain(&mut self.proved)
+        {
             heights.remove(pruned.clone());
         }
     }

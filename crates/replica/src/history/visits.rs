@@ -63,6 +63,7 @@ impl History {
         status.era_blocks = cx.limits.era_blocks;
         status.kept = self.stock.kept(cx);
         status.passing = self.stock.passing(cx);
+        (status.unfit, status.proved) = (self.stock.unfit(), self.stock.proved().cloned());
         let tried = self.rests.iter().filter(|(_, rest)| rest.is_sought).map(|(era, _)| era.heights());
         status.sought = &(&Heights::from_iter(tried) & self.stock.lacking()) | &self.seeking.adopted;
         status.hole_end = self.seeking.hole_end();

@@ -73,6 +73,20 @@ fn b810_neither_the_keepers_word_nor_a_proof_that_is_made_up_or_copied_lets_a_no
     assert!(cluster.run_until(3 * MINUTE_MS, |it| !holds(it, holder, height)));
 }
 
+#[test]
+fn b2050_a_validator_notes_each_era_that_it_proves_to_another() {
+    let (mut cluster, line) = pruning(4);
+    let has_proved =
+        |it: &Cluster, me: usize| it.status(me).history.proved.as_ref().unwrap().contains(&Height(1));
+    for me in 0..4 {
+        cluster.nodes[me].settings.proved = Some(Default::default());
+        restart_to_prune(&mut cluster, me);
+    }
+    assert!(cluster.run_until(2 * MINUTE_MS, |it| !holds(it, line[3], Height(1))));
+    assert!(line[..3].iter().filter(|&&me| has_proved(&cluster, me)).count() >= 2);
+    assert!(!has_proved(&cluster, line[3]));
+}
+
 /// So many validators that prune, and their order in the first era.
 fn pruning(size: u16) -> (Cluster, Vec<usize>) {
     let limits = Limits { era_blocks: 4, snapshot_interval_blocks: 4, ..Limits::default() };

@@ -135,3 +135,24 @@ fn after_a_power_cut_or_a_lost_store_it_fetches_only_what_fits_and_then_nothing_
         hosts.run(15, 30);
     }
 }
+
+#[test]
+fn b2064_what_a_disk_gave_up_while_it_was_full_is_counted_and_comes_back_with_the_room() {
+    let mut hosts = Hosts::new([u64::MAX; 4]);
+    hosts.run(40, 30);
+    let unfit = |hosts: &Hosts| hosts.cluster.status(0).history.unfit_blocks();
+    for _ in 0..2 {
+        assert_eq!((unfit(&hosts), hosts.cluster.store(0).history_start().unwrap()), (0, Height(1)));
+        hosts.disks[0] = 0;
+        hosts.run(20, 0);
+        let (store, height) = (hosts.cluster.store(0), hosts.cluster.status(0).height);
+        let gaps = Vec::from_iter(store.held().unwrap().gaps(&(Height(1)..height)));
+        let gone: u64 = gaps.iter().map(|run| u64::from(run.end.0 - run.start.0)).sum();
+        assert!(gone > 0);
+        assert_eq!(unfit(&hosts), gone);
+        hosts.disks[0] = u64::MAX;
+        hosts.run(20, 0);
+    }
+    assert_eq!((unfit(&hosts), hosts.cluster.store(0).history_start().unwrap()), (0, Height(1)));
+    hosts.check_whole();
+}
