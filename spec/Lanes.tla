@@ -68,20 +68,44 @@ Placed(me, ids) ==
              entries == me.batches[id].entries
          IN  [i \in 1 .. Len(entries) |-> [entry |-> entries[i], id |-> id]] \o Placed(me, ids \ {id})
 
+At(placed, i) == placed[i].entry.transfer
+
+(* Of these places, the one with the highest fee, and then the first.       *)
+Dearest(placed, places) ==
+    CHOOSE a \in places : \A b \in places :
+        At(placed, a).fee > At(placed, b).fee \/ (At(placed, a).fee = At(placed, b).fee /\ a <= b)
+
+Run(draft, placed, i, limit) ==
+    LET t    == At(placed, i)
+        runs == /\ CanRun(draft.ledger, t)
+                /\ Rule("C2 an entry's key is the one that the ledger names", placed[i].entry.key = draft.ledger.key[t.from])
+    IN  IF draft.bytes + t.bytes > limit /\ Rule("C2 the length is judged last", runs)
+        THEN [draft EXCEPT !.isFull = TRUE]
+        ELSE IF ~runs THEN draft
+        ELSE [draft EXCEPT !.ledger = After(@, t), !.body = Append(@, Spelled(placed[i].entry)),
+                           !.bytes = @ + t.bytes, !.used = @ \cup {placed[i].id}]
+
+(* The turn of the entry at place i. Each dearer rival is tried out of its  *)
+(* own turn at most once.                                                   *)
+RECURSIVE Contest(_, _, _, _)
+Contest(draft, placed, i, limit) ==
+    LET t      == At(placed, i)
+        dearer == {j \in DOMAIN placed \ draft.early :
+                       At(placed, j).from = t.from /\ At(placed, j).nonce = t.nonce /\ At(placed, j).fee > t.fee}
+        best   == Dearest(placed, dearer)
+        cited  == IF Rule("C2 both rivals' batches are cited", FALSE) THEN {} ELSE {placed[i].id, placed[best].id}
+        next   == Run([draft EXCEPT !.early = @ \cup {best}, !.used = @ \cup cited], placed, best, limit)
+    IN  IF Rule("C2 a dearer rival is tried first", dearer = {}) THEN Run(draft, placed, i, limit)
+        ELSE IF next.isFull \/ next.body # draft.body THEN next
+        ELSE Contest(next, placed, i, limit)
+
 (* Tries the entry at place i, and then those that waited for it.           *)
 RECURSIVE Try(_, _, _, _)
 Try(draft, placed, i, limit) ==
-    LET At(j) == placed[j].entry.transfer
-        t     == At(i)
-        runs  == /\ CanRun(draft.ledger, t)
-                 /\ Rule("C2 an entry's key is the one that the ledger names", placed[i].entry.key = draft.ledger.key[t.from])
-        next  == IF draft.bytes + t.bytes > limit /\ Rule("C2 the length is judged last", runs)
-                 THEN [draft EXCEPT !.isFull = TRUE]
-                 ELSE IF ~runs THEN draft
-                 ELSE [draft EXCEPT !.ledger = After(@, t), !.body = Append(@, Spelled(placed[i].entry)),
-                                    !.bytes = @ + t.bytes, !.used = @ \cup {placed[i].id}]
-        rivals == {j \in next.ahead : At(j).from = t.from /\ At(j).nonce = next.ledger.nonce[t.from]}
-        best   == CHOOSE a \in rivals : \A b \in rivals : At(a).fee > At(b).fee \/ (At(a).fee = At(b).fee /\ a <= b)
+    LET from   == At(placed, i).from
+        next   == Contest(draft, placed, i, limit)
+        rivals == {j \in next.ahead : At(placed, j).from = from /\ At(placed, j).nonce = next.ledger.nonce[from]}
+        best   == Dearest(placed, rivals)
         tried  == IF Rule("C2 a rival that fails displaces no other", FALSE) THEN rivals ELSE {best}
     IN  IF next.isFull \/ rivals = {} THEN next ELSE Try([next EXCEPT !.ahead = @ \ tried], placed, best, limit)
 
@@ -96,7 +120,7 @@ TakeFrom(draft, placed, i, limit) ==
          IN  TakeFrom(next, placed, i + 1, limit)
 
 Take(me, ledger, ids, limit) ==
-    TakeFrom([ledger |-> ledger, body |-> <<>>, bytes |-> 0, used |-> {}, ahead |-> {}, isFull |-> FALSE],
+    TakeFrom([ledger |-> ledger, body |-> <<>>, bytes |-> 0, used |-> {}, ahead |-> {}, early |-> {}, isFull |-> FALSE],
              Placed(me, ids), 1, limit)
 
 -----------------------------------------------------------------------------

@@ -7,3 +7,5 @@
 | `nothing_leaves_without_a_word_…` | Its body is shared with a test in strict lanes | It has the same seeds, draws and assertions |
 | `a_node_that_is_behind_forwards_at_once_…` | It no longer expects the transfer to go before the node has caught up, and expects it to go afterwards | Sending by an old state was [B2008](../B2008-judged-by-an-old-state.md). Its answers and their times are as before |
 | The two of B173 | A refused transfer must not be in the pool. One that was accepted before stays `pending` when its repeat is refused | The promise was that no look-up says 404 of a transfer that the node holds. Those are the only two cases left |
+| `b1404_a_replacement_is_dated_before_…` | It has gone with [the dating](../751-the-dearest-rival.md) | `b2033_a_cancellation_wins_a_stall_at_whichever_node` tests its promise on whole replicas |
+| The lanes' `Net::post_parcels` | Its serial numbers are in the range of fresh transfers | The lowest range now marks replacements, which these are not |

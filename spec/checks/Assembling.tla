@@ -14,6 +14,7 @@ Parent == [nonce |-> <<0, 0>>, balance |-> <<3, 0>>, key |-> <<"a", "b">>]
 
 Entries ==
     {Signed("a", Transfer(1, 2, 0, 1, 0, 1)),
+     Signed("a", Transfer(1, 1, 0, 0, 1, 1)),   \* Its cancellation, which can always run.
      Signed("a", Transfer(1, 2, 1, 1, 0, 1)),   \* It waits for the first.
      Signed("a", Transfer(1, 2, 1, 2, 1, 2)),   \* A long rival that bids more, and runs only after a refund.
      Signed("b", Transfer(2, 1, 0, 1, 0, 2))}   \* The refund, which runs only after the first.
@@ -34,4 +35,9 @@ SameBody ==
         LET voter == [leader EXCEPT !.batches = [id \in BatchIds |-> IF id \in block.outline.cited THEN @[id] ELSE None]]
         IN  /\ Assemble(voter, Parent, block.header, block.outline).valid = block.header
             /\ Apply(Newcomer, Parent, block.header, block.header.body).valid = block.header
+
+CancellationWins ==
+    LET Payment == Transfer(1, 2, 0, 1, 0, 1)
+    IN  (\E entry \in Items(row) : entry.transfer = Transfer(1, 1, 0, 0, 1, 1)) =>
+            \A it \in Items(Propose(Leader, Parent, limit).header.body) : it.transfer # Payment
 =============================================================================

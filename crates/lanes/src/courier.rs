@@ -22,7 +22,7 @@ use tessel_protocol::{AccountNumber, Time, Transfer, ValidatorId};
 
 use crate::context::Context;
 use crate::gathering::Gathering;
-use crate::message::{Answer, MOST_PARCEL_BYTES, Message, Parcel};
+use crate::message::{Answer, MOST_PARCEL_BYTES, Message, Parcel, SERIALS};
 use crate::survey::{Fault, Survey};
 
 /// Accounts are named by number once they have been final for so many blocks, when nearly everyone knows them.
@@ -43,9 +43,6 @@ const NONCES_TOGETHER: u64 = 1_024;
 /// After so many tries the wait doubles with each, so often at most.
 const PROMPT_TRIES: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
-/// A packer takes the lowest serial numbers first. There are so many for transfers that go again, then for fresh ones,
-/// and then for those that are not expected to run.
-const SERIALS: u32 = 1 << 30;
 
 struct Flight {
     parcel: Parcel,
@@ -128,8 +125,9 @@ impl Courier {
     fn wrap(&mut self, cx: &Context, meeting: Option<ValidatorId>, released: &[Released]) {
         let (state, numbered) = (&cx.view.state, self.accounts.front().copied().unwrap_or(0));
         // Among many fees few parcels would be full, so each goes by the least of a range.
-        let kind =
-            |it: &Released| (it.ticket.bid().map(u64::checked_ilog2), it.is_again, it.ticket.is_rationed());
+        let kind = |it: &Released| {
+            (it.ticket.bid().map(u64::checked_ilog2), it.is_again, it.is_replacement, it.ticket.is_rationed())
+        };
         for alike in released.chunk_by(|one, next| kind(one) == kind(next)) {
             let entries = Entry::all(alike.iter().map(|it| &it.signed), state, numbered);
             let rows = Entry::write_rows(entries.iter(), MOST_PARCEL_BYTES);
@@ -137,7 +135,7 @@ impl Courier {
             for (row, count) in rows {
                 let unseen = Vec::from_iter(all.by_ref().take(count));
                 let bid = unseen.iter().map(|(ticket, _)| ticket.and_then(|it| it.bid())).min().flatten();
-                let range = bid.map_or(2, |_| u32::from(!alike[0].is_again));
+                let range = bid.map_or(2, |_| u32::from(!(alike[0].is_again || alike[0].is_replacement)));
                 let serial = range * SERIALS + self.next_serial % SERIALS;
                 let parcel = Parcel { serial, bid, is_again: alike[0].is_again, entries: row.into() };
                 self.unseen.extend(unseen.iter().map(|(_, entry)| (entry.fingerprint(), serial)));

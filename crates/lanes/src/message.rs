@@ -93,7 +93,16 @@ pub struct Parcel {
     pub entries: Bytes,
 }
 
+/// A packer takes a node's lowest serial numbers first. There are so many for replacements and transfers that go again,
+/// then for fresh ones, and then for those that are not expected to run.
+pub(crate) const SERIALS: u32 = 1 << 30;
+
 impl Parcel {
+    /// By its sender's word.
+    pub(crate) fn has_replacements(&self) -> bool {
+        self.serial < SERIALS && !self.is_again
+    }
+
     pub(crate) fn withdrawal(&self) -> Self {
         Self { entries: Bytes::new(), ..*self }
     }

@@ -87,6 +87,12 @@ impl Entry {
         u64::from_le_bytes(hash.as_chunks().0[0])
     }
 
+    /// What its rivals have too: the transfers with its sender and nonce. Anyone can make another's equal it.
+    pub fn contest(&self) -> u64 {
+        let Transfer { from, nonce, .. } = &self.signed.transfer;
+        u64::from_le_bytes(from.0.as_chunks().0[0]).wrapping_add(*nonce)
+    }
+
     pub fn signed(&self) -> &SignedTransfer {
         &self.signed
     }

@@ -24,6 +24,7 @@ mod prefetch;
 mod refusal;
 mod replay;
 mod rewind;
+mod rivals;
 mod settings;
 mod slabs;
 mod state;

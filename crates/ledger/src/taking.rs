@@ -1,9 +1,11 @@
 //! C2: making a block of batches. The leader and its voters all run this, and so come to the same body.
 //!
 //! Entries run in the order given, and whatever cannot run is left out. A plain transfer whose nonce is ahead waits for
-//! its predecessor in the same block. Orders and changes of settings wait for nothing. An entry that is left out changes
-//! nothing for any other. So a leader, which tries all the batches that it holds, need cite only those from which it took
-//! something.
+//! its predecessor in the same block. Orders and changes of settings wait for nothing. When an entry's turn comes, its
+//! dearer rivals are tried first, wherever they are, and the batches of both count as used.
+//!
+//! An entry of a batch that is not used changes nothing for any other. So a leader, which tries all the batches that it
+//! holds, need cite only the used ones.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -12,13 +14,11 @@ use tessel_protocol::{AccountNumber, MAX_BODY_BYTES, Serial, Transfer};
 
 use crate::compact::MIN_BYTES;
 use crate::prefetch::prefetch;
+use crate::rivals::{Placed, Rivals};
 use crate::{Batch, Draft, Entry, InvalidBlock, PREFETCHED_TRANSFERS};
 
 /// Few bodies take more for each transfer.
 const USUAL_BYTES: usize = 80;
-
-/// An entry, and the place of its batch.
-type Placed<'a> = (&'a Entry, usize);
 
 /// Those that wait, by sender and nonce. Of rivals the higher fee is tried first, and then the earlier.
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl Draft {
     }
 
     /// The same for a leader, which can cite only so many. `may_cite` is asked about a batch's place before an entry of it is
-    /// tried, until one has run. It must give each batch the same answer every time.
+    /// tried, until it is used. It must give each batch the same answer every time.
     pub fn take_citing(
         &mut self,
         batches: &[&Batch],
@@ -67,6 +67,7 @@ impl Draft {
     ) -> Vec<Taken> {
         let untouched = |batch: &&Batch| Taken { is_used: false, left: batch.entries().len() };
         let (mut taken, mut ahead) = (Vec::from_iter(batches.iter().map(untouched)), Ahead::default());
+        let mut rivals = Rivals::among(batches);
         let limit = limit.min(MAX_BODY_BYTES);
         let most = batches.iter().map(|batch| batch.entries().len()).sum::<usize>().min(limit / MIN_BYTES);
         self.reserve(most);
@@ -96,15 +97,25 @@ impl Draft {
                     _ => next = Some((entry, place)),
                 }
                 while let Some((entry, place)) = next {
-                    if taken[place].is_used || may_cite(place) {
-                        let to = entry.numbers()[1].or_else(|| self.number_of(&entry.signed().transfer.to));
-                        match self.append((sender, to), entry.signed(), || entry.id(), body, limit) {
+                    let mut is_open = taken[place].is_used || may_cite(place);
+                    while is_open {
+                        let rival = rivals.take_dearer(&entry.signed().transfer);
+                        if let Some((_, other)) = rival {
+                            if !(taken[other].is_used || may_cite(other)) {
+                                continue;
+                            }
+                            (taken[place].is_used, taken[other].is_used) = (true, true);
+                        }
+                        let (tried, _) = rival.unwrap_or((entry, place));
+                        let to = tried.numbers()[1].or_else(|| self.number_of(&tried.signed().transfer.to));
+                        match self.append((sender, to), tried.signed(), || tried.id(), body, limit) {
+                            // A rival that has run is counted off when its own turn comes.
                             Ok(()) => {
-                                (taken[place], nonce) =
-                                    (Taken { is_used: true, left: taken[place].left - 1 }, nonce + 1)
+                                taken[place] = Taken { is_used: true, left: taken[place].left - 1 };
+                                (nonce, is_open) = (nonce + 1, false);
                             }
                             Err(InvalidBlock::TooLong) => return taken,
-                            Err(_) => {}
+                            Err(_) => is_open = rival.is_some(),
                         }
                     }
                     next = is_plain.then(|| ahead.pop(sender, nonce)).flatten();

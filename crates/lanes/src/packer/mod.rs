@@ -37,6 +37,8 @@ const MOST_READ_BYTES: usize = 4 * MOST_SEALED_BYTES;
 const LAGGING_PART: usize = 16;
 /// A batch that reaches this part of the validators meets a leader among them within a few slots.
 const LEADERS_PART: usize = 16;
+/// Parcels with replacements may fill a window by this part more. What they replace is already there, and may be paid first.
+const REPLACING_PART: usize = 4;
 const REGROUP_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Packer {
@@ -56,6 +58,10 @@ pub(crate) struct Packer {
     sealed_at: Time,
     /// It last found no room, and so looks again only after a tick.
     is_held_back: bool,
+    /// Its window was full then, so it reads the parcels that come.
+    is_window_full: bool,
+    /// Those in the queue that have replacements. They go first.
+    replacing: BTreeSet<Name>,
     seen: Seen,
     screen: Screen,
     /// They have sent a false signature, or bytes that spell no transfer.
@@ -77,6 +83,8 @@ impl Packer {
             sealing: None,
             sealed_at: Time(0),
             is_held_back: false,
+            is_window_full: false,
+            replacing: BTreeSet::new(),
             seen: Seen::default(),
             screen: Screen::default(),
             liars: BTreeSet::new(),
@@ -147,9 +155,18 @@ impl Packer {
                 parcel.entries = row.into();
             }
         }
+        let bytes = parcel.entries.len();
+        let replaces = !self.queue.contains(&name) && self.has_replacements(cx, from, &parcel);
         if self.queue.push(from, parcel, cx.now) {
+            self.replacing.extend((replaces && self.screen.favour(cx, from, bytes)).then_some(name));
             self.untold.push_back((cx.now, name));
         }
+    }
+
+    /// Its node knows of rivals that no lane has yet, and the lanes know of those that came through other nodes.
+    fn has_replacements(&mut self, cx: &Context, from: ValidatorId, parcel: &Parcel) -> bool {
+        let entries = self.is_window_full.then(|| self.read(cx, from, parcel)).flatten();
+        parcel.has_replacements() || entries.iter().flatten().any(|it| self.seen.is_replacement(cx, it))
     }
 
     pub fn on_held(&mut self, cx: &Context, held: &Held) {
@@ -226,7 +243,10 @@ impl Packer {
         // If the last block had room, what the lanes hold may be waiting for a nonce that is queued here.
         let is_short = is_lagging || (is_crowded && cx.roomy < cx.view.height);
         let window = if is_short { cx.bounds.window / cx.bounds.lanes } else { cx.bounds.lane_window };
-        let room = if self.takes_parcels(cx) { window.saturating_sub(unpaid) } else { 0 };
+        self.is_window_full = unpaid >= window && !is_lagging;
+        self.replacing.retain(|name| self.queue.contains(name));
+        let reserve = if self.replacing.is_empty() { 0 } else { window / REPLACING_PART };
+        let room = if self.takes_parcels(cx) { (window + reserve).saturating_sub(unpaid) } else { 0 };
         let mut room = room.min(self.quota.left(quota(cx, 1), cx.now)).min(MOST_SEALED_BYTES);
         if is_lagging {
             room = room.min(self.lagging.left(quota(cx, LAGGING_PART), cx.now));
@@ -236,7 +256,7 @@ impl Packer {
         let (mut read, mut taken) = (0, HashSet::default());
         while room > 0
             && read < MOST_READ_BYTES
-            && let Some((from, parcel)) = self.queue.pop()
+            && let Some((from, parcel)) = self.next_parcel(unpaid + read < window || reserve == 0)
         {
             read += parcel.entries.len();
             let Some(mut entries) = self.read(cx, from, &parcel) else { continue };
@@ -257,11 +277,17 @@ impl Packer {
         }
         self.answer(cx, needless, Answer::Packed);
         if !parcels.is_empty() {
-            let height =
-                parcels.iter().flatten().map(|it| self.seen.height_for(cx, it)).fold(cx.view.head, Ord::min);
-            let first = Label { id: self.next, height, bytes: 0, shards: 0, mtu: self.groups.mtu };
+            let first =
+                Label { id: self.next, height: cx.view.head, bytes: 0, shards: 0, mtu: self.groups.mtu };
             cx.work(Task::Pack { parcels, first, loss: self.groups.most_loss(), key: Arc::clone(&self.key) });
             self.sealing = Some(names);
+        }
+    }
+
+    fn next_parcel(&mut self, takes_any: bool) -> Option<(ValidatorId, Parcel)> {
+        match self.replacing.pop_first() {
+            Some(name) => Some((name.0, self.queue.remove(name)?)),
+            None => takes_any.then(|| self.queue.pop())?,
         }
     }
 

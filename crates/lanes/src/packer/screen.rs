@@ -86,7 +86,12 @@ impl Screen {
 
     /// Takes room for one out of this node's allowance.
     pub fn spare(&mut self, cx: &Context, node: ValidatorId) -> bool {
-        self.spare.entry(node).or_default().try_spend(ENTRY_BYTES, sparing(cx), cx.now)
+        self.favour(cx, node, ENTRY_BYTES)
+    }
+
+    /// The same allowance bounds how much of a node's may go ahead of its turn.
+    pub fn favour(&mut self, cx: &Context, node: ValidatorId, bytes: usize) -> bool {
+        self.spare.entry(node).or_default().try_spend(bytes, sparing(cx), cx.now)
     }
 
     fn tab(&mut self, wallet: &Address) -> &mut Tab {

@@ -1,4 +1,4 @@
-//! The transfers that some lane already has, so that each is spread once, and a replacement runs before what it replaces.
+//! The transfers that some lane already has, so that each is spread once, and a replacement is known as one.
 
 use foldhash::HashMap;
 use tessel_ledger::Entry;
@@ -6,9 +6,6 @@ use tessel_protocol::Height;
 
 use crate::context::Context;
 use crate::interface::Held;
-
-/// A batch with a replacement is dated back by so many blocks at most, which come out of its lifetime.
-const MOST_BACKDATED: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
@@ -21,16 +18,10 @@ pub(super) struct Sighting {
 
 #[derive(Default)]
 pub(super) struct Seen {
-    /// For each sender and nonce, the transfer with the highest fee.
-    best: HashMap<u64, Sighting>,
+    /// For each sender and nonce, the transfer with the lowest fee, which no forger can raise.
+    cheapest: HashMap<u64, Sighting>,
     /// Their rivals, by fingerprint. There are few.
     others: HashMap<u64, Sighting>,
-}
-
-/// Whoever makes two of these equal only makes two transfers count as rivals.
-fn place(entry: &Entry) -> u64 {
-    let transfer = &entry.signed().transfer;
-    u64::from_le_bytes(transfer.from.0.as_chunks().0[0]).wrapping_add(transfer.nonce)
 }
 
 impl Seen {
@@ -39,15 +30,13 @@ impl Seen {
             let (fingerprint, fee) = (entry.fingerprint(), entry.signed().transfer.fee);
             let new =
                 Sighting { fingerprint, fee, height: held.height, is_own: held.id.packer == cx.view.me };
-            let best = self.best.entry(place(entry)).or_insert(new);
-            if best.fingerprint != fingerprint
-                && (best.fee < fee || best.height + MOST_BACKDATED < new.height)
-            {
-                let outbid = std::mem::replace(best, new);
-                self.others.insert(outbid.fingerprint, outbid);
+            let cheapest = self.cheapest.entry(entry.contest()).or_insert(new);
+            if cheapest.fingerprint != fingerprint && fee < cheapest.fee {
+                let dearer = std::mem::replace(cheapest, new);
+                self.others.insert(dearer.fingerprint, dearer);
             }
-            let same = if best.fingerprint == fingerprint {
-                best
+            let same = if cheapest.fingerprint == fingerprint {
+                cheapest
             } else {
                 self.others.entry(fingerprint).or_insert(new)
             };
@@ -61,7 +50,7 @@ impl Seen {
     /// A pass over them all is made only now and then, so each look-up checks the height too.
     pub fn on_final(&mut self, cx: &Context) {
         if cx.view.height.0.is_multiple_of(4) {
-            for all in [&mut self.best, &mut self.others] {
+            for all in [&mut self.cheapest, &mut self.others] {
                 all.retain(|_, it| it.height + cx.bounds.lifetime > cx.view.head);
             }
         }
@@ -69,14 +58,15 @@ impl Seen {
 
     /// A batch that is about to expire may not be cited in time, and does not count.
     pub fn find(&self, cx: &Context, entry: &Entry) -> Option<&Sighting> {
-        let best = self.best.get(&place(entry)).filter(|it| it.fingerprint == entry.fingerprint());
-        best.or_else(|| self.others.get(&entry.fingerprint()))
+        let cheapest = self.cheapest.get(&entry.contest()).filter(|it| it.fingerprint == entry.fingerprint());
+        cheapest
+            .or_else(|| self.others.get(&entry.fingerprint()))
             .filter(|it| it.height + cx.bounds.lifetime / 2 > cx.view.head)
     }
 
-    /// The height of a batch in which this runs before a cheaper rival (C2).
-    pub fn height_for(&self, cx: &Context, entry: &Entry) -> Height {
-        let rival = self.best.get(&place(entry)).filter(|it| it.fee < entry.signed().transfer.fee);
-        rival.map_or(cx.view.head, |it| (it.height - 1).clamp(cx.view.head - MOST_BACKDATED, cx.view.head))
+    /// Whether a lane has a cheaper rival, and not this one.
+    pub fn is_replacement(&self, cx: &Context, entry: &Entry) -> bool {
+        self.cheapest.get(&entry.contest()).is_some_and(|it| it.fee < entry.signed().transfer.fee)
+            && self.find(cx, entry).is_none()
     }
 }

@@ -1,7 +1,7 @@
 //! A node's courier, and packers that say one thing and do another (P2).
 
 use tessel_lanes::{Answer, Input, Message, packers};
-use tessel_protocol::{Slot, Time, ValidatorId};
+use tessel_protocol::{Parameters, Rules, Slot, Time, Transfer, ValidatorId, Wallet, fixture};
 
 use crate::net::{Letter, Net};
 
@@ -174,16 +174,38 @@ fn b1497_a_transfer_that_is_handed_over_again_before_it_is_seen_does_not_go_roun
     assert!(transfers.iter().all(|it| net.holdings(node).contains(it)));
 }
 
+/// A stranger's signing, which no block would take, offers more than the replacement.
 #[test]
-fn b1404_a_replacement_is_dated_before_the_transfer_that_it_outbids() {
-    let (mut net, node) = with_a_node();
-    (0..3).for_each(|_| net.finalize(&[]));
-    for fee in [1, 5] {
-        net.carry(node, &net.transfers_of(0, fee, 0..1));
-        net.run(2_000, |_| true);
+fn b2033_a_replacement_gets_into_a_full_lane_and_nothing_else_does() {
+    let (rules, slot_bytes) = (Rules::USUAL, 500_000);
+    let mut net = Net::with(Parameters { rules, blocks_per_slot: 20, slot_bytes, ..fixture::PARAMETERS }, 4);
+    let (node, backlog) = (ValidatorId(2), net.transfers(0..1_500));
+    net.offer(ValidatorId(3), &[Wallet::dev(3).sign_for(Transfer { fee: 99, ..backlog[0].transfer })]);
+    net.run(100, |_| true);
+    net.offer(node, &backlog);
+    let packer = net.packer();
+    let close_the_others = |letter: &mut Letter| {
+        if let Message::Welcome(welcome) = &mut letter.message {
+            welcome.backlog_ms.take_if(|_| letter.from != packer);
+        }
+        true
+    };
+    net.run(2_000, close_the_others);
+    let mut held = net.holdings(node);
+    assert!((500..1_400).contains(&held.len()), "{}", held.len());
+    let (replacement, fresh) = (net.transfers_of(0, 2, 0..1), net.transfers_of(1, 50, 0..1));
+    for late in [&fresh, &replacement] {
+        net.offer(node, late);
+        net.run(200, close_the_others);
     }
-    let [first, second] = &net.held[node.index()][..] else { panic!("{:?}", net.held[node.index()]) };
-    assert_eq!(second.height + 1, first.height);
+    held.insert(2, replacement[0]);
+    net.expect_all_to_hold(&held);
+
+    // No lane has its rival, which a packer may yet have in its queue.
+    let rivals = [1, 2].map(|fee| net.transfers_of(2, fee, 0..1)[0]);
+    net.carry(packer, &rivals);
+    net.run(200, close_the_others);
+    assert!(net.holdings(node).contains(&rivals[1]) && !net.holdings(node).contains(&rivals[0]));
 }
 
 #[test]

@@ -9,6 +9,8 @@ use tessel_protocol::{Account, Chain, Height, Parameters, Rules, SignedTransfer,
 use tessel_protocol::{ValidatorId, Wallet, encode, fixture};
 
 const STEP_MS: u64 = 5;
+/// Lower ones are for replacements.
+const FRESH_SERIALS: u32 = 1 << 30;
 const WALLETS: u32 = 4;
 
 pub struct Letter {
@@ -161,7 +163,7 @@ impl Net {
         transfers: &[SignedTransfer],
         is_again: bool,
     ) {
-        for (serial, row) in (self.now.0 as u32 * 1_000..).zip(self.rows(transfers, 1_000)) {
+        for (serial, row) in (FRESH_SERIALS + self.now.0 as u32 * 1_000..).zip(self.rows(transfers, 1_000)) {
             let parcel = Parcel { serial, bid: Some(1), is_again, entries: row.into() };
             self.post(from, to, Message::Parcel(parcel));
         }

@@ -1,11 +1,13 @@
 //! Taking a transfer in, and making room for it.
 
+use std::cmp::Reverse;
+
 use tessel_protocol::{
     Account, AccountNumber, Address, SignedTransfer, Time, Transfer, TransferId, Verified,
 };
 
 use super::outbox::Stage;
-use super::rank::{Gap, Means, Rank, Sender};
+use super::rank::{Bid, Gap, Means, Rank, Sender};
 use super::{Entry, Key, Pool, is_numbered};
 use crate::Refusal;
 
@@ -28,11 +30,13 @@ impl Pool {
         }
         let (number, account) = self.screen(&signed)?;
         self.take_from_ration(number, account.nonce, &transfer, now)?;
-        let rivals = self.entries.range(Key::rivals(number, transfer.nonce));
-        let (count, does_rival_run) =
-            rivals.fold((0, false), |(count, runs), (_, it)| (count + 1, runs || it.runnable));
-        let displaced = if count < MAX_RIVALS { None } else { self.displaced_rival(number, &transfer)? };
+        let rivals = || self.entries.range(Key::rivals(number, transfer.nonce));
+        let running = rivals().find(|(_, it)| it.runnable).map(|(_, it)| it.signed.transfer);
+        let is_replacement = rivals().any(|(_, it)| it.signed.transfer.fee < transfer.fee);
+        let displaced =
+            if rivals().count() < MAX_RIVALS { None } else { self.displaced_rival(number, &transfer)? };
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
+        let (does_rival_run, floor) = (running.is_some(), running.map(|_| self.floor_under(key)));
         self.arrivals += 1;
         let newcomer = || {
             self.numbers.insert(transfer.from, number);
@@ -45,14 +49,29 @@ impl Pool {
         let since = sender.queue(transfer.nonce, now, self.spacing_us, self.chain.slot_ms());
         // It may outbid one that runs.
         sender.is_stale |= if is_numbered { does_rival_run } else { transfer.nonce < sender.ahead.nonce };
-        let rank = match sender.ahead.can_pay(&transfer) && !(is_numbered && does_rival_run) {
-            true => Rank::Far { gap: Gap(0) },
-            false => sender.rank_waiting(&transfer, since, true),
+        let rank = match running.zip(floor) {
+            // It runs once the sender is ranked again, and must not wait for that while the other is on its way.
+            Some((rival, floor)) if sender.prefers(&transfer, &rival) => {
+                Rank::Due(floor.max(Bid { fee: Reverse(transfer.fee), since }))
+            }
+            None if sender.ahead.can_pay(&transfer) => Rank::Far { gap: Gap(0) },
+            _ => sender.rank_waiting(&transfer, since, true),
         };
         let earned = sender.has_earned(transfer.nonce, sender.numbered + 1);
         let (came_ms, runs_from, stage, is_again) = (self.progress_ms, self.slot, Stage::Queued, false);
-        let mut entry =
-            Entry { id, signed, rank, runnable: false, stage, is_again, earned, since, came_ms, runs_from };
+        let mut entry = Entry {
+            id,
+            signed,
+            rank,
+            runnable: false,
+            stage,
+            is_again,
+            is_replacement,
+            earned,
+            since,
+            came_ms,
+            runs_from,
+        };
         if is_numbered && !does_rival_run && sender.ahead.spend(&transfer).is_some() {
             sender.numbered += 1;
             (entry.rank, entry.runnable) = (Rank::Due(entry.bid()), true);

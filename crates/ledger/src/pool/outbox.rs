@@ -120,7 +120,7 @@ impl Sender {
         match is_numbered(key.nonce) {
             false => !self.account.is_beyond(key.nonce, self.allowance(limits)),
             true if entry.runnable => u64::from(self.outbox.sent) <= self.allowance(limits),
-            true => !self.is_rationed(limits),
+            true => entry.is_due() || !self.is_rationed(limits),
         }
     }
 

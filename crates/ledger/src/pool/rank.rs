@@ -179,6 +179,12 @@ impl Sender {
         }
     }
 
+    /// Whether a transfer outbids a runnable rival, and can be paid in its place.
+    pub fn prefers(&self, transfer: &Transfer, rival: &Transfer) -> bool {
+        let balance = self.ahead.balance.saturating_add(rival.amount + rival.fee);
+        transfer.fee > rival.fee && Means { balance, ..self.ahead }.covers(transfer)
+    }
+
     /// The rank of a transfer that is not runnable. One that `is_new` does not rest, since it may replace one that others hold.
     pub fn rank_waiting(&mut self, transfer: &Transfer, since: Time, is_new: bool) -> Rank {
         let gap = Gap::about(transfer.nonce.saturating_sub(self.account.nonce));

@@ -58,6 +58,8 @@ pub struct Released {
     pub signed: SignedTransfer,
     /// It has been in a batch before.
     pub is_again: bool,
+    /// It outbids a rival that may be on its way.
+    pub is_replacement: bool,
 }
 
 struct Packed {
@@ -257,7 +259,12 @@ impl Pool {
             sender.outbox.move_to(key, entry, Stage::Sent);
             let ticket = Ticket { key, bid: bid_of(entry.rank), is_rationed: sender.is_rationed(limits) };
             *release.carried.entry(class(ticket.bid)).or_default() += 1;
-            released.push(Released { ticket, signed: *entry.signed, is_again: entry.is_again });
+            released.push(Released {
+                ticket,
+                signed: *entry.signed,
+                is_again: entry.is_again,
+                is_replacement: entry.is_replacement,
+            });
             if is_plain && !is_behind_gap {
                 sender.outbox.front = sender.outbox.front.max(key.nonce + 1);
                 for key in Vec::from_iter(sender.outbox.waiting(Key::rivals(key.sender, key.nonce + 1))) {

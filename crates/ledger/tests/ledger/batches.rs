@@ -2,9 +2,9 @@
 
 use proptest::prelude::*;
 use tessel_ledger::{Batch, Entry, Taken, Unreadable};
-use tessel_protocol::{MAX_BODY_BYTES, Slot, Transfer};
+use tessel_protocol::{MAX_BODY_BYTES, SignedTransfer, Slot, Transfer};
 
-use crate::fixture::{Node, sign};
+use crate::fixture::{Node, address, sign};
 
 const WALLETS: u32 = 5;
 
@@ -64,6 +64,18 @@ proptest! {
         let cited = Vec::from_iter(batches.iter().zip(taken).filter(|(_, it)| it.is_used).map(|(batch, _)| batch));
         prop_assert_eq!(take(&node, &cited, body.len()).0, body);
     }
+
+    #[test]
+    fn so_do_they_if_the_leader_may_not_cite_some(
+        lists in prop::collection::vec((transfers(&poor()), prop::bool::weighted(0.7)), 1..20),
+    ) {
+        let (node, mut body) = (poor(), Vec::new());
+        let batches = Vec::from_iter(lists.iter().map(|(list, _)| batch(&node, list)));
+        let taken = node.draft().take_citing(&Vec::from_iter(&batches), &mut body, MAX_BODY_BYTES, |place| lists[place].1);
+        prop_assert!(taken.iter().zip(&lists).all(|(it, (_, may_cite))| *may_cite || !it.is_used));
+        let cited = Vec::from_iter(batches.iter().zip(taken).filter(|(_, it)| it.is_used).map(|(batch, _)| batch));
+        prop_assert_eq!(take(&node, &cited, body.len()).0, body);
+    }
 }
 
 #[test]
@@ -77,6 +89,26 @@ fn a_nonce_that_is_ahead_waits_for_its_predecessor_and_the_higher_fee_wins() {
     let expected =
         [(false, 2), (true, 0), (true, 0), (false, 0)].map(|(is_used, left)| Taken { is_used, left });
     assert_eq!(taken, expected);
+}
+
+/// A stranger's signing and an overdraft offer more still. The block is full before the cancellation's own turn.
+#[test]
+fn b2033_a_block_takes_the_dearest_rival_that_can_run_wherever_it_is() {
+    let node = poor();
+    let ([payment, next], other) =
+        ([0, 1].map(|nonce| node.transfer(1, 0, 50, nonce)), node.transfer(2, 0, 1, 0));
+    let [dearer, cancellation, overdraft] =
+        [(50, 2), (0, 3), (99, 4)].map(|(amount, fee)| Transfer { amount, fee, ..payment });
+    let forged = SignedTransfer { signer: Some(address(3)), ..sign(Transfer { fee: 5, ..payment }) };
+    let honest = [&[payment, next][..], &[other], &[dearer], &[overdraft], &[cancellation]]
+        .map(|list| batch(&node, list));
+    let forged = node.batch(&[forged]);
+    let batches = Vec::from_iter(honest.iter().chain([&forged]));
+    let (body, _, paid) = take(&node, &batches, MAX_BODY_BYTES);
+    assert_eq!(paid, [cancellation, next, other]);
+    let (_, taken, paid) = take(&node, &batches, body.len() - 1);
+    assert_eq!(paid, [cancellation, next]);
+    assert!(taken.iter().map(|it| it.is_used).eq([true, false, false, true, true, true]));
 }
 
 #[test]

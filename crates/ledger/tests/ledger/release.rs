@@ -265,6 +265,16 @@ fn b682_a_cancellation_is_spread_at_once_however_long_the_original_has_waited() 
 }
 
 #[test]
+fn b2033_a_cancellation_goes_in_a_stall_though_the_lanes_are_crowded() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    submit_all(&mut node, 1, 0..3, 1);
+    node.drain();
+    let rivals = [0, 2].map(|nonce| Transfer { fee: 2, ..node.transfer(1, 1, 0, nonce) });
+    rivals.into_iter().for_each(|it| node.admit(it).unwrap());
+    assert_eq!(nonces_in_a_crowd(&mut node), [0, 2]);
+}
+
+#[test]
 fn a_transfer_goes_again_once_the_rival_that_outbid_it_turns_out_to_be_an_overdraft() {
     let mut node = Node::new(2, 100);
     node.submit(1, 1).unwrap();
