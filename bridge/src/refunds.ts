@@ -4,7 +4,9 @@ import { type Client, type Cursor, type Transfer, transferId } from "tessel-sdk"
 
 import type { Bridge } from "./bridge.js";
 import { checkNothingIsLost, loadProgress, unpaidIn } from "./progress.js";
-import { dealingsIn, vaultOf } from "./relay.js";
+import { dealingsIn, isFromAWallet, vaultOf } from "./vault.js";
+
+const LOOKED_UP_TOGETHER = 100;
 
 type Warn = (line: string) => void;
 
@@ -48,7 +50,8 @@ export async function allRefunds(
   // A relayer reads no more after a fork or a freeze, and cannot tell what it has missed.
   const sawFork = Boolean(cursor.forks ?? cursor.doubt);
   const mayHaveForked = sawFork || (!client && frozenIn !== undefined);
-  if (!mayHaveForked) return { rows: owed.map(rowOf), lack: undefined };
+  if (!mayHaveForked)
+    return { rows: (client ? await lessTagsRequired(owed, client, warn) : owed).map(rowOf), lack: undefined };
   const why = sawFork ? "for a fork." : "as the bridge is frozen. If the chain has not forked, give a URL.";
   return {
     rows: lessRefunded(owed, dealings, vault, warn).map(rowOf),
@@ -102,10 +105,25 @@ export async function owedAmong(
 ): Promise<Transfer[]> {
   const owed = new Map<string, Transfer>();
   for await (const deposit of deposits) {
+    if (!isFromAWallet(deposit)) continue;
     const isOwed = !deposit.tag || (frozenIn !== undefined && !(await bridge.isPaid(deposit, frozenIn)));
     if (isOwed && deposit.amount !== "0") owed.set(transferId(deposit), deposit);
   }
   return [...owed.values()];
+}
+
+/** No refund with no tag can be paid to such a depositor, and only that knows which tag is right. */
+async function lessTagsRequired(owed: Transfer[], client: Client, warn: Warn): Promise<Transfer[]> {
+  const [depositors, strict] = [[...new Set(owed.map(({ from }) => from))], new Set<string>()];
+  while (depositors.length > 0)
+    await client.leastFees(depositors.splice(0, LOOKED_UP_TOGETHER), {
+      onAccount: ({ account, settings }) => settings?.policy.tags_from != null && strict.add(account.address),
+    });
+  for (const deposit of owed.filter(({ from }) => strict.has(from)))
+    warn(
+      `Left out, as its depositor requires a tag. Ask for its address with a tag, and pay that under this same id: ${rowOf(deposit)}`,
+    );
+  return owed.filter(({ from }) => !strict.has(from));
 }
 
 /** A payer's journal is of one chain, so on a successor it would not stop a second refund. */

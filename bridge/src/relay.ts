@@ -5,31 +5,34 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Block, ZeroAddress, getBytes } from "ethers";
+import { type Block, ZeroAddress } from "ethers";
 import {
   type Client,
   type Cursor,
   type Evidence,
   type FeedBlock,
   Forked,
+  type Header,
   Invalid,
   Unavailable,
   chainOf,
   epochOf,
 } from "tessel-sdk";
-import { type Transfer, type Tree, abridged, addressOf, isAbridged, transferId, treeOf } from "tessel-sdk";
+import { type Transfer, type Tree, abridged, isAbridged, transferId, treeOf } from "tessel-sdk";
 
+import { ReadAhead } from "./ahead.js";
 import { type Bridge, type Proof, Refused } from "./bridge.js";
 import { Reverted, wordsOf } from "./evm.js";
 import { Astray, follow } from "./follow.js";
 import { Mints } from "./mints.js";
 import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
+import { dealingsIn, isDeposit, vaultOf } from "./vault.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
 /** Asking about deposits that cannot be paid yet gets one part in this many of the time, or the feed would fall behind. */
 const REST_FACTOR = 8;
-/** One slow answer of the EVM node must not put off the next question for long. */
+/** One slow answer, of the EVM node or of a watcher, must not put off the next question for long. */
 const LONGEST_WAIT_MS = 10_000;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
@@ -37,6 +40,11 @@ const SKEW_MS = 300_000;
 const WITNESS_MS = 20_000;
 /** A deposit that fails rests twice as long each time, up to this. */
 const LONGEST_REST_MS = 600_000;
+/** With more blocks than this read ahead, those that hold nothing of the vault's are not kept. */
+const MOST_IDLE_AHEAD = 1000;
+
+/** Asked between two transactions of a long run. True once the feed has seen a fork. */
+type MustStop = () => boolean;
 
 export interface RelayOptions {
   file: string;
@@ -71,7 +79,9 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
         if (trouble instanceof RangeError || (trouble instanceof Refused && trouble.reason === "Retired"))
           evidence = undefined;
       });
-    options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
+    options.log(
+      `carrying no deposits: ${evidence ? "the chain has forked" : "the bridge is frozen"}, and the freeze is not final yet`,
+    );
   }
 }
 
@@ -132,9 +142,9 @@ export async function prove(bridge: Bridge, evidence: Evidence): Promise<void> {
 }
 
 /** When to ask again, after a question that was put at `startMs` and has just ended. */
-function afterRest(startMs: number, longestMs: number): number {
+function afterRest(startMs: number): number {
   const nowMs = performance.now();
-  return Math.min(startMs + REST_FACTOR * (nowMs - startMs), nowMs + longestMs);
+  return Math.min(startMs + REST_FACTOR * (nowMs - startMs), nowMs + LONGEST_WAIT_MS);
 }
 
 const isFrozen = (error: unknown) => error instanceof Refused && error.reason === "Frozen";
@@ -162,13 +172,24 @@ export async function carry(
     new WeakMap<Proof, { forMs: number; untilMs: number }>(),
   ];
   let [dueMs, reviewMs, epoch] = [0, 0, 0];
+  /** How many blocks have been read and not yet dealt with, and whether a fork has come after them, with what cursor. */
+  let [unserved, isForked, forkCursor] = [0, false, undefined as Cursor | undefined];
+  const feed = new ReadAhead(read());
+  const mustStop = () => (feed.readOn(), isForked);
+  const showAll = (proofs: Proof[]) => startDelays(bridge, client, proofs, mustStop);
   const serveLine = async () => {
-    for (let at = 0, next; performance.now() >= dueMs && (next = progress.waiting[at]); at++) {
+    for (
+      let at = 0, hasTried = false, next;
+      performance.now() >= dueMs && (next = progress.waiting[at]);
+      at++
+    ) {
       const [startMs, rest] = [performance.now(), rests.get(next)];
       if (rest && startMs < rest.untilMs) continue;
-      const outcome = await settle(bridge, client, next, options);
+      if (isForked || (hasTried && mustStop())) return;
+      hasTried = true;
+      const outcome = await settle(bridge, client, next, options, mustStop);
       if (outcome === "later" || outcome === "unvouched") {
-        dueMs = afterRest(startMs, outcome === "later" ? LONGEST_WAIT_MS : Infinity);
+        dueMs = afterRest(startMs);
         break;
       }
       if (outcome === "failed") {
@@ -183,40 +204,65 @@ export async function carry(
   };
   const onDropped = ({ transfer }: Proof) =>
     log(`${transferId(transfer)} waits again: EVM_RPC no longer shows its mint`);
-  const onFork = (cursor: Cursor) => {
-    progress.cursor = cursor;
+  // Saved sooner, its cursor would pass over blocks. And the key makes one transaction at a time.
+  const recordFork = () => {
+    if (!forkCursor || unserved > 0) return;
+    progress.cursor = forkCursor;
     saveProgress(file, progress);
     afterFork();
   };
+  async function* read() {
+    const isWanted = (each: Transfer) =>
+      isDeposit(each, vault) && Boolean(each.tag) && BigInt(each.amount) >= leastAmount;
+    const onFork = (cursor: Cursor) => {
+      [isForked, forkCursor] = [true, cursor];
+      recordFork();
+    };
+    try {
+      for await (const { block, cursor } of client.blocks(progress.cursor, { onFork })) {
+        const [left, wanted] = [
+          dealingsIn(block, vault).filter((each) => !isWanted(each)),
+          proofsIn(block, isWanted),
+        ];
+        if (unserved > MOST_IDLE_AHEAD && left.length + wanted.length === 0) continue;
+        unserved++;
+        yield { header: block.finality?.header, cursor, left, wanted };
+      }
+    } catch (error) {
+      isForked ||= error instanceof Forked;
+      throw error;
+    }
+  }
+  const catchUp = async (header: Header) => {
+    if (progress.cursor.epoch && progress.cursor.epoch.number > epoch) {
+      await follow(bridge, client.chainOf(header), log);
+      epoch = progress.cursor.epoch.number;
+    }
+    // A reorganization drops accepted blocks too. Their delays must start again together, and not one after another.
+    if (await mints.review(onDropped)) await showAll(progress.waiting);
+    const startMs = performance.now();
+    const head = progress.unregistered && startMs >= reviewMs && (await bridge.provider.getBlock("latest"));
+    if (head) {
+      reviewMs = afterRest(startMs);
+      await review(bridge, client, progress, head, reviewed, options, showAll);
+    }
+  };
 
   try {
-    for await (const { block, cursor } of client.blocks(progress.cursor, { onFork })) {
-      if (progress.cursor.epoch && progress.cursor.epoch.number > epoch) {
-        await follow(bridge, client.chainOf(block.finality.header), log);
-        epoch = progress.cursor.epoch.number;
-      }
-      // A reorganization drops accepted blocks too. Their delays must start again together, and not one after another.
-      if (await mints.review(onDropped)) await startDelays(bridge, client, progress.waiting);
-      const startMs = performance.now();
-      const head = progress.unregistered && startMs >= reviewMs && (await bridge.provider.getBlock("latest"));
-      if (head) {
-        reviewMs = afterRest(startMs, LONGEST_WAIT_MS);
-        await review(bridge, client, progress, head, reviewed, options);
-      }
-
-      const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
-      const left = dealingsIn(block, vault).filter((each) => !(isDeposit(each, vault) && isWanted(each)));
+    for await (const { header, cursor, left, wanted } of feed) {
+      if (!isForked) await catchUp(header);
       leave(file, progress, left);
       const deposits = [];
-      for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
-        if (await isRegistered(bridge, deposit)) deposits.push(deposit);
+      for (const deposit of wanted) {
+        if (isForked || (await isRegistered(bridge, deposit))) deposits.push(deposit);
         else setAside(deposit);
       }
-      if (deposits.length > 0) await startDelays(bridge, client, [block]);
+      if (!isForked) await showAll(deposits);
       progress.waiting.push(...deposits);
       await serveLine();
       progress.cursor = cursor;
-      saveProgress(file, progress);
+      if (--unserved === 0 || !isForked) saveProgress(file, progress);
+      recordFork();
     }
   } catch (error) {
     if (error instanceof Forked) return error.evidence as Evidence;
@@ -224,14 +270,6 @@ export async function carry(
   }
   return undefined;
 }
-
-export const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
-const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
-/** The vault's deposits, and those of its payments that may be refunds. */
-export const dealingsIn = ({ transfers }: Pick<FeedBlock, "transfers">, vault: string): Transfer[] =>
-  transfers.filter(
-    (each) => isDeposit(each, vault) || (each.from === vault && each.to !== vault && !each.tag),
-  );
 
 function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Proof[] {
   const deposits: Proof[] = [];
@@ -260,8 +298,9 @@ async function review(
   head: Block,
   reviewed: WeakSet<Proof>,
   { file, log }: RelayOptions,
+  showAll: (proofs: Proof[]) => Promise<void>,
 ): Promise<void> {
-  const kept = [];
+  const [kept, registered] = [[] as Proof[], [] as Proof[]];
   for (const deposit of progress.unregistered ?? []) {
     const { header } = deposit.finality;
     const chain = epochOf(header) > 0 ? client.chainOf(header) : bridge.chain.atGenesis;
@@ -272,31 +311,48 @@ async function review(
     }
     reviewed.add(deposit);
     // By its number, since the next answer may come from a node that is further behind.
-    if (await isRegistered(bridge, deposit, head.number)) {
-      await startDelays(bridge, client, [deposit]);
-      progress.waiting.push(deposit);
-    } else if (ageMs <= SKEW_MS) kept.push(deposit);
+    if (await isRegistered(bridge, deposit, head.number)) registered.push(deposit);
+    else if (ageMs <= SKEW_MS) kept.push(deposit);
     else {
       leave(file, progress, [deposit.transfer]);
       log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
     }
   }
+  await showAll(registered);
+  progress.waiting.push(...registered);
   if (kept.length > 0) progress.unregistered = kept;
   else delete progress.unregistered;
 }
 
 /** A block that fails here is shown again in its deposit's turn. */
-async function startDelays(bridge: Bridge, client: Client, proofs: (Proof | FeedBlock)[]): Promise<void> {
-  for (const proof of new Map(proofs.map((each) => [each.finality.header.height, each])).values())
-    await show(bridge, client, proof).catch((error) => isSetback(error) || Promise.reject(error));
+async function startDelays(
+  bridge: Bridge,
+  client: Client,
+  proofs: Proof[],
+  mustStop: MustStop,
+): Promise<void> {
+  const blocks = [...new Map(proofs.map((each) => [each.finality.header.height, each])).values()];
+  for (const [at, proof] of blocks.entries()) {
+    if (at > 0 && mustStop()) return;
+    await show(bridge, client, proof, mustStop).catch((error) => isSetback(error) || Promise.reject(error));
+  }
 }
 
-/** Has the contract accept the deposit's block, which starts its delay. */
-async function show(bridge: Bridge, client: Client, { finality }: Proof | FeedBlock): Promise<void> {
-  if (await bridge.knows(finality.header)) return;
+/** Has the contract accept the deposit's block, which starts its delay. False if it had to stop first. */
+async function show(
+  bridge: Bridge,
+  client: Client,
+  { finality }: Proof,
+  mustStop: MustStop,
+): Promise<boolean> {
+  if (await bridge.knows(finality.header)) return true;
   // A reorganization may have dropped a handover.
   if (epochOf(finality.header) > 0) await follow(bridge, client.chainOf(finality.header));
-  await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
+  // Each descendant costs gas, and a node may have chosen a far certificate for that.
+  const whole = isAbridged(finality) ? await client.whole(finality, { shortest: true }) : finality;
+  let hasStopped = false;
+  await bridge.accept(whole, () => (hasStopped = mustStop()));
+  return !hasStopped;
 }
 
 /** Tries to pay a deposit. It is "paid" also if somebody else did that. */
@@ -305,10 +361,11 @@ async function settle(
   client: Client,
   deposit: Proof,
   { vouchers, log }: RelayOptions,
+  mustStop: MustStop,
 ): Promise<"paid" | "later" | "failed" | "unvouched" | "unregistered"> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
-    await show(bridge, client, deposit);
+    if (!(await show(bridge, client, deposit, mustStop))) return "later";
     const { hash } = await bridge.redeem(deposit, vouchers);
     log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
     return "paid";

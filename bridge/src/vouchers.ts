@@ -1,6 +1,7 @@
 // How watchers' signatures reach whoever pays the gas: GET /v1/vouchers/HEIGHT, with errors as a node gives them.
 
 import { type Server, createServer } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { recoverAddress } from "ethers";
 import { type Chain, type Header, Nodes } from "tessel-sdk";
@@ -12,6 +13,7 @@ import { type Watcher, Withheld } from "./watch.js";
 const MAX_OPEN_REQUESTS = 8;
 /** A watcher's own nodes may be slow. */
 const ANSWER_MS = 30_000;
+const AGAIN_MS = 1000;
 
 export function serve(watcher: Pick<Watcher, "sign">): Server {
   let open = 0;
@@ -46,9 +48,13 @@ export type Vouchers = (post: Post, roster: Roster, header: Header) => Promise<s
 /** Asks the watchers at these URLs. None is trusted, and none that hangs holds up those that are enough. */
 export function vouchersAt(chain: Chain, urls: string[], answerMs = ANSWER_MS): Vouchers {
   return async (post, { watchers, threshold }, header) => {
-    const [signatures, reasons, enough] = [new Map<string, string>(), [] as string[], new AbortController()];
-    const nodes = new Nodes(chain, urls, answerMs, (url, why) => reasons.push(`${url}: ${why}`));
-    const askWatcher = (_: unknown, watcher: number) =>
+    const [signatures, reasons, enough] = [
+      new Map<string, string>(),
+      new Map<string, string>(),
+      new AbortController(),
+    ];
+    const nodes = new Nodes(chain, urls, answerMs, (url, why) => reasons.set(url, `${url}: ${why}`));
+    const askWatcher = (watcher: number) =>
       nodes.once(watcher, enough.signal, async (ask) => {
         const { signature } = await ask(`/v1/vouchers/${header.height}`);
         if (!/^0x[0-9a-f]{128}1[bc]$/.test(signature)) throw new Error("that is no signature");
@@ -59,10 +65,19 @@ export function vouchersAt(chain: Chain, urls: string[], answerMs = ANSWER_MS): 
         if (signatures.size === threshold) enough.abort();
         return true;
       });
-    await Promise.allSettled(urls.map(askWatcher));
+    const firsts = urls.map((_, watcher) => askWatcher(watcher));
+    // While one hangs, those that were a moment early or busy may become enough.
+    const insist = async (first: Promise<unknown>, watcher: number) => {
+      for (let hasSigned = await first; !hasSigned; hasSigned = await askWatcher(watcher))
+        await sleep(AGAIN_MS, undefined, { signal: enough.signal });
+    };
+    const insisting = Promise.allSettled(firsts.map(insist));
+    await Promise.allSettled(firsts);
+    enough.abort();
+    await insisting;
     if (signatures.size === threshold)
       return [...signatures.keys()].sort(byAddress).map((signer) => signatures.get(signer)!);
     const count = `${signatures.size} watchers sign for block ${header.height}, and it takes ${threshold}`;
-    throw new Unvouched([count, ...reasons].join(". "));
+    throw new Unvouched([count, ...reasons.values()].join(". "));
   };
 }
