@@ -9,11 +9,15 @@ import { type TestContext, after, test } from "node:test";
 import { type BrowserContextOptions, type Page, chromium } from "playwright-core";
 
 import {
+  Payer,
   type Receipt,
   Wallet,
+  addressOf,
   checkpointOf,
   nonceOfOrder,
   parseJson,
+  requestUri,
+  taggedAddress,
   transferId,
   verifyReceipt,
 } from "../src/index.js";
@@ -548,6 +552,71 @@ test("an account's settings, its changes and its orders are shown as what they a
   }
 });
 
+test("B2013: a cancellation is neither shown nor counted as a payment, however narrow the screen", async (t) => {
+  const [wallet, key] = [Wallet.dev(9), Wallet.dev(10).address];
+  const payer = new Payer(client, wallet);
+  await payer.set({ orders: true, spendingKey: key }, { signal });
+  await payer.pay({ order: 17, to: Wallet.dev(11).address, amount: "5" }, { signal });
+  const { receipt } = await payer.cancel(18, { signal });
+  const page = await open(t, "", { viewport: { width: 320, height: 800 } });
+  for (const [path, words] of [
+    [`transfer/${transferId(receipt.transfer)}`, "^Cancellation cancelled .*can never be paid"],
+    [`block/${receipt.finality.header.height}`, "Cancelled order 18"],
+    [
+      `account/${wallet.address}`,
+      "paid 1 Orders cancelled 1 .*Cancelled order 18.*order 17.*Changed its settings",
+    ],
+    [`account/${Wallet.dev(11).address}`, "order 17"],
+    [`account/${key}`, "Is the spending key of"],
+    [`account/${wallet.address}?cursor=nonsense`, "Orders paid or cancelled 2 .*Newest.*names no place"],
+    [`block/${header.height}?from=9999`, "It holds only"],
+  ]) {
+    await page.goto(`${nodes[0]}/${path}`);
+    await page.waitForFunction(
+      (words) => RegExp(words).test(document.getElementById("details")!.innerText.replace(/\s+/g, " ")),
+      words!,
+    );
+    assert.ok(
+      await page.$$eval(".scrolling, html", (all) => all.every((it) => it.scrollWidth <= it.clientWidth)),
+      path,
+    );
+  }
+});
+
+test("B2013: a wage is called one, and has no order's number", async (t) => {
+  const wage = { from: addressOf(new Uint8Array(32)), nonce: nonceOfOrder(4096) };
+  const page = await staged(t, `transfer/${id}`, {
+    [`transfers/${id}`]: (real) => (Object.assign(real.receipt.transfer, wage), real),
+  });
+  await shows(page, "#details h2", "Wage");
+  assert.doesNotMatch((await page.textContent("#details dl"))!, /Order/);
+});
+
+test("B2013: the link to earlier rows keeps the focus while rows come", async (t) => {
+  const page = await open(t, `account/${payment.to}`);
+  const earlier = page.locator("a", { hasText: "Earlier" });
+  await earlier.focus();
+  const href = await earlier.getAttribute("href");
+  await client.send(Wallet.dev(12).sign({ ...payment, nonce: "0", amount: "1" }), { signal });
+  while ((await earlier.getAttribute("href")) === href) await page.waitForTimeout(100);
+  assert.equal(await page.evaluate(() => document.activeElement!.textContent), "Earlier →");
+});
+
+test("B2019: an address with a tag, or a request, leads to its account", async (t) => {
+  const [page, { to }] = [await open(t, ""), payment];
+  const tagged = taggedAddress(to, 2n ** 64n - 2n);
+  for (const [query, words] of [
+    [tagged.toUpperCase(), `Address${to}Tag18446744073709551614.*whole account`],
+    [requestUri(chain, { to, amount: "5" }), `Address${to}Balance`],
+    [tagged.slice(0, -1) + (tagged.endsWith("q") ? "p" : "q"), "typing mistake"],
+  ]) {
+    await shows(page, "#chain-name", "devnet");
+    await page.fill("#query", query!);
+    await page.press("#query", "Enter");
+    await shows(page, "#details", RegExp(words!));
+  }
+});
+
 test("when the chain stands, the front page says who is silent", async (t) => {
   const page = await open(t, "");
   const tasks = `/proc/${devnet.pid}/task`;
@@ -565,4 +634,5 @@ test("when the chain stands, the front page says who is silent", async (t) => {
   );
   await shows(page, "#phase", "not finalizing");
   await shows(page, "#wait-note", "no payment becomes final");
+  await page.waitForFunction(() => document.title.startsWith("Not finalizing"));
 });

@@ -81,7 +81,7 @@ export function table(id, headings, rows) {
   return Object.assign(element("table", "", element("thead", "", row("th", headings)), body), { id });
 }
 
-/** Replaces only the children that differ, so that a link under the pointer or a selection outlives a refresh. */
+/** Replaces only the children that differ, so that a link under the pointer, the focus or a selection outlives a refresh. */
 export function draw(parent, children) {
   children.forEach((child, i) => {
     const old = parent.childNodes[i];
@@ -89,6 +89,7 @@ export function draw(parent, children) {
     if (!old) parent.append(child);
     else if (old.isEqualNode(child)) return;
     else if (old.nodeType === Node.ELEMENT_NODE && old.cloneNode().isEqualNode(child.cloneNode())) draw(old, [...child.childNodes]);
+    else if (old === document.activeElement && old.href && child.href && old.text === child.text) old.href = child.href;
     else old.replaceWith(child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();

@@ -1,5 +1,6 @@
 // A page for each block, transfer, account and validator, and the list of validators.
 
+import { untagged } from "./addresses.js";
 import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, isAimedAt, known, legend, link, nameOf, numbered } from "./common.js";
 import { lastSeen, pill, presencePill, reasonOf, signed, small, standingPill, table, tamed, timeOf, units, urlOf, validatorLink } from "./common.js";
 import { forSaving, leavers, settingOf } from "./epochs.js";
@@ -14,7 +15,9 @@ const card = (className, heading, ...children) =>
   element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", ...[heading[0]].flat()), ...heading.slice(1))] : []), ...children);
 const text = (...children) => element("p", "", ...children);
 /** Wages come from the address of all zeros. */
-const accountLink = (address) => (/^tsl1q{52}/.test(address) ? "The validators' share of the fees" : link(`account/${address}`, code(address)));
+const isMint = (address) => /^tsl1q{52}/.test(address);
+const kind = (words) => element("span", "kind", words);
+const accountLink = (address) => (isMint(address) ? kind("A wage, from the fees") : link(`account/${address}`, code(address)));
 
 /** The range of a nonce says whether it numbers a plain transfer, a change of settings or an order. */
 function serialOf(nonce) {
@@ -24,6 +27,19 @@ function serialOf(nonce) {
 const serialFact = ({ nonce }) => Object.fromEntries([serialOf(nonce)]);
 const serialCell = ({ nonce }) => serialOf(nonce).join(" ").replace("Nonce ", "").toLowerCase();
 const isChange = ({ nonce }) => serialOf(nonce)[0] === "Change";
+/** A wage has a number in that range too. */
+const isOrder = ({ from, nonce }) => serialOf(nonce)[0] === "Order" && !isMint(from);
+const isCancellation = (transfer) => isOrder(transfer) && transfer.to === transfer.from && transfer.amount === "0";
+const amountCell = (transfer, sign = "") => (isChange(transfer) || isCancellation(transfer) ? "" : sign + units(transfer.amount));
+
+/** Where a row has the payee of a payment. */
+function payeeCell(transfer) {
+  const { from, to, nonce } = transfer;
+  if (isCancellation(transfer)) return kind(`Cancelled order ${serialOf(nonce)[1]}`);
+  if (isChange(transfer) && to === from) return kind("Changed its settings");
+  const words = isChange(transfer) ? "Changed its settings, with the spending key" : isMint(from) && "A wage to";
+  return words ? element("span", "", kind(words), accountLink(to)) : accountLink(to);
+}
 
 const policyFacts = (takesOrders, tags, key) => ({
   Orders: takesOrders ? "It takes numbered orders" : "It takes none",
@@ -90,8 +106,9 @@ async function block(height, status) {
   if (transfers?.length > 0) pages.append(`${count(from + 1)} to ${count(from + transfers.length)} of ${count(header.transfers)}`);
   if (transfers && from + transfers.length < header.transfers) pages.append(link(`block/${header.height}?from=${from + LISTED_TRANSFERS}`, "Later →"));
   const row = ({ id, transfer }) =>
-    [link(`transfer/${id}`, code(id)), accountLink(transfer.from), accountLink(transfer.to), units(transfer.amount), units(transfer.fee)];
+    [link(`transfer/${id}`, code(id)), accountLink(transfer.from), payeeCell(transfer), amountCell(transfer), units(transfer.fee)];
   const list = header.transfers === 0 ? text("It holds none.")
+    : from >= header.transfers ? text(`It holds only ${count(header.transfers)}. `, link(`block/${header.height}`, "List them from the first"))
     : transfers ? table("transfers", ["Id", "From", "To", " Amount", " Fee"], transfers.map(row))
     : text("This node no longer holds them. An archive does.");
 
@@ -136,6 +153,16 @@ function failedTransfer(answer) {
     facts({ Id: code(answer.id), ...senderOf(answer), Why: isExpired ? "Its time ran out before a block took it." : "Another transfer with its nonce is final." }))];
 }
 
+/** What a final transfer is called, and what it did. */
+function termsOf(transfer) {
+  const { from, to, tag } = transfer;
+  const [amount, own] = [element("b", "", units(transfer.amount)), { Account: accountLink(from), Fee: units(transfer.fee) }];
+  if (isMint(from)) return ["Wage", { Amount: [amount, ", a validator's share of the fees"], To: accountLink(to) }];
+  if (isCancellation(transfer)) return ["Cancellation", { Meaning: element("b", "", "This order was CANCELLED, and can never be paid."), ...own }];
+  if (isChange(transfer)) return ["Change of settings", { ...own, ...policyFacts(tag % 2 === 1, tag >= 2, to !== from && to) }];
+  return ["Transfer", { Amount: [amount, ` and a fee of ${own.Fee}`], From: own.Account, To: accountLink(to), Tag: tag }];
+}
+
 let proofFile = null;
 async function transfer(id, status) {
   const answer = await askUntil(`v1/transfers/${id}`, status, (it) => it.receipt);
@@ -147,23 +174,21 @@ async function transfer(id, status) {
   if (!answer.receipt) return problem("Transfer", answer, mayBePaid(), ...(answer.sender ? [facts(senderOf(answer))] : []));
   const { transfer, finality: { header } } = answer.receipt;
   proofFile ??= await forSaving(answer.receipt);
+  const [name, terms] = termsOf(transfer);
   return [
-    title("Transfer", pill("final", "good")),
+    title(name, isCancellation(transfer) ? pill("cancelled", "warn") : pill("final", "good")),
     card("", null, facts({
-      Amount: [element("b", "", units(transfer.amount)), ` and a fee of ${units(transfer.fee)}`],
-      From: accountLink(transfer.from),
-      ...(isChange(transfer) ? policyFacts(transfer.tag % 2 === 1, transfer.tag >= 2, transfer.to !== transfer.from && transfer.to)
-        : { To: accountLink(transfer.to), Tag: transfer.tag }),
+      ...terms,
       Block: blockLink(header.height),
       Time: when(header.beat, await settingOf(header, status)),
-      ...serialFact(transfer),
+      ...(!isMint(transfer.from) && serialFact(transfer)),
       Id: code(answer.id),
     })),
     proofCard("receipt", proofFile, `receipt-${answer.id.slice(0, 12)}.json`),
   ];
 }
 
-/** Newest first. If the node lacks old blocks, the list begins where it has them all, and says so. */
+/** Newest first. If the node lacks old blocks, the list begins where it has them all, and says so. Also gives its transfers, if it has them all. */
 async function transfersCard(address, status) {
   const cursor = new URLSearchParams(location.search).get("cursor");
   const query = new URLSearchParams({ order: "newest", limit: LISTED_TRANSFERS, ...(cursor && { cursor }) });
@@ -171,28 +196,41 @@ async function transfersCard(address, status) {
   const whole = await ask(`${route}?${query}`);
   const from = whole.code === "history_unavailable" ? status.history_start : 1;
   const page = from > 1 ? await ask(`${route}?${query}&from=${from}`) : whole;
-  if (!page.blocks) return card("wide", ["Transfers"], text(reasonOf(page)));
+  const newest = cursor ? [link(`account/${address}`, "← Newest")] : [];
+  const isMistyped = cursor && page.code === "malformed";
+  if (!page.blocks) return [card("wide", ["Transfers", element("nav", "", ...newest)], text(isMistyped ? "This link names no place in the list." : reasonOf(page))), []];
   const calendars = [];
   for (const { finality } of page.blocks) calendars.push(await settingOf(finality.header, status));
   const rows = page.blocks.flatMap(({ finality: { header }, entries }, place) => entries.map(({ transfer, index }) => {
     const isOwn = transfer.from === address;
-    const sign = transfer.from === transfer.to || isChange(transfer) ? "" : isOwn ? "−" : "+";
+    const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
+    const payer = isChange(transfer) ? element("span", "", kind("Is the spending key of"), accountLink(transfer.from)) : accountLink(transfer.from);
+    const time = link(`block/${header.height}?transfer=${index}`, when(header.beat, calendars[place])[0]);
     return [
       link(`block/${header.height}?from=${index}`, count(header.height)),
-      link(`block/${header.height}?transfer=${index}`, when(header.beat, calendars[place])[0]),
-      accountLink(isOwn ? transfer.to : transfer.from), sign + units(transfer.amount),
-      isOwn ? units(transfer.fee) : "", isOwn ? serialCell(transfer) : "", isChange(transfer) ? "" : (transfer.tag ?? ""),
+      element("span", "", time, element("span", "narrow", isOrder(transfer) ? ` ${serialCell(transfer)}` : "")),
+      isOwn ? payeeCell(transfer) : payer, amountCell(transfer, sign),
+      isOwn ? units(transfer.fee) : "", isOwn || isOrder(transfer) ? serialCell(transfer) : "", isChange(transfer) ? "" : (transfer.tag ?? ""),
     ];
   }));
-  const pages = element("nav", "");
-  if (cursor) pages.append(link(`account/${address}`, "← Newest"));
+  const pages = element("nav", "", ...newest);
   if (page.next) pages.append(link(`account/${address}?cursor=${encodeURIComponent(page.next)}`, "Earlier →"));
   pages.append(Object.assign(link(`${route}.csv?from=${from}`, "Download as CSV"), { download: "transfers.csv" }));
   if (!cursor && rows.length > 0) pages.append(Object.assign(element("button", "plain", "Pause"), { id: "pause-list", type: "button" }));
-  return card("wide", [["Transfers ", Object.assign(pill("paused", ""), { hidden: true })], pages],
-    rows.length > 0 ? element("div", "scrolling", table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows))
+  const list = card("wide", [["Transfers ", Object.assign(pill("paused", ""), { hidden: true })], pages],
+    rows.length > 0 ? element("div", "scrolling", table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Number", " Tag"], rows))
       : text(page.next ? "There are none in these blocks." : "There are none."),
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
+  const isWhole = !cursor && !page.next && from === 1;
+  return [list, isWhole ? page.blocks.flatMap(({ entries }) => entries.map(({ transfer }) => transfer)) : []];
+}
+
+/** The chain counts the numbers that are used. Only a list that has them all tells which were cancelled. */
+function orderFacts(address, used, transfers) {
+  const orders = transfers.filter((transfer) => transfer.from === address && isOrder(transfer));
+  if (String(orders.length) !== used) return { "Orders paid or cancelled": units(used) };
+  const cancelled = orders.filter(isCancellation).length;
+  return { "Orders paid": count(orders.length - cancelled), "Orders cancelled": cancelled > 0 ? count(cancelled) : null };
 }
 
 let isPaused = false;
@@ -226,7 +264,8 @@ addEventListener("click", async (event) => {
 
 /** The account that `proofFile` is for, and its block. */
 let proved = null;
-async function account(address, status) {
+async function account(given, status) {
+  const { address, tag } = untagged(given);
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
   const { account: { balance, nonce }, settings } = answer;
@@ -237,17 +276,20 @@ async function account(address, status) {
     [proofFile, proved] = [await forSaving(proof), { ...proof.account, height: proof.finality.header.height }];
   }
   const age = proved ? [" as of block ", blockLink(proved.height)] : [" as of the latest block"];
+  const [list, transfers] = await transfersCard(answer.account.address, status);
+  const { takes_orders, tags_from, spending_key } = settings?.policy ?? {};
   return [
     title("Account"),
     card(isUsed ? "" : "wide", null, facts({
       Address: code(answer.account.address),
+      Tag: tag && [tag, small("The address that you gave carries it. This page is about the whole account, with all its tags.")],
       Balance: element("b", "", units(balance)),
       "Next nonce": [nonce, small(`which is how many ${settings ? "plain " : ""}transfers it has sent`)],
-      ...(settings && { ...policyFacts(settings.policy.takes_orders, settings.policy.tags_from, settings.policy.spending_key), "Orders paid": units(settings.orders) }),
+      ...(settings && { ...policyFacts(takes_orders, tags_from != null && (tags_from <= status.slot || tags_from), spending_key), ...orderFacts(address, settings.orders, transfers) }),
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
     ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, `balance-${answer.account.address.slice(0, 12)}.json`, small(...age))] : []),
-    unlessHeld(await transfersCard(answer.account.address, status)),
+    unlessHeld(list),
   ];
 }
 

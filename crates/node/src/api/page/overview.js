@@ -34,7 +34,7 @@ function chainsWait(status, rounds) {
 function waitOf(status, rounds, { transfers, median_ms, p99_ms }) {
   if (status.phase === "halted" || isStalled(status)) return ["–", "no payment becomes final here now"];
   if (transfers === 0) return chainsWait(status, rounds);
-  return [duration(median_ms), `median of ${count(transfers)}; 99% within ${duration(p99_ms)}`];
+  return [duration(median_ms), `median of ${count(transfers)}; 99% within ${duration(p99_ms)}, in the last minute`];
 }
 
 function drawTiles(status, rounds) {
@@ -54,6 +54,7 @@ function drawValidators(status, { validators }) {
   const voting = those("voting").length;
   const isFollower = status.validator === null;
   tile("voting", `${count(voting)} of ${count(status.validators)}`, `${isFollower ? "in recent certificates; " : ""}${count(status.quorum)} are needed`);
+  if (isFollower && isStalled(status)) tile("voting", "–", "a follower cannot tell in a stall");
   if (status.phase === "halted") tile("voting", "–", "a halted node asks nobody");
   $("voting").className = voting < status.quorum ? "short" : "";
 

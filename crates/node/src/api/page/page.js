@@ -102,7 +102,7 @@ async function refresh() {
   drawHeader(status);
   drawNotice(noticeFor(status), status);
   const title = await (path ? details(path, status) : overview(status));
-  document.title = `${isHalted ? "FORK" : title} · Tessel`;
+  document.title = `${isHalted ? "FORK" : isStalled(status) ? `Not finalizing · ${title}` : title} · Tessel`;
 }
 
 async function poll() {
@@ -111,6 +111,7 @@ async function poll() {
   } catch (error) {
     document.body.className = "unreachable";
     $("phase").textContent = "no answer";
+    if (!document.title.startsWith("FORK")) document.title = "No answer · Tessel";
     $("phase").dataset.tone = "warn";
     drawNotice(`${error.message} What is shown below is out of date.`);
   }

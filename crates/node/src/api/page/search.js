@@ -15,7 +15,9 @@ export function pathFor(query) {
   // These come before any name, or a validator could take another thing's for its own.
   const [, hash] = /^(?:0x)?([\da-f]{64})$/.exec(plain) ?? [];
   if (hash) return `transfer/${hash}`;
-  if (plain.startsWith("tsl1")) return `account/${encodeURIComponent(plain)}`;
+  // It may carry a tag, or be the payee of a payment request.
+  const [, address] = /^(?:tessel:)?(tslt?1[^?]*)/.exec(plain) ?? [];
+  if (address) return `account/${encodeURIComponent(address)}`;
   if (/^\d[\d,_]*$/.test(plain)) return `block/${plain.replace(/\D/g, "")}`;
   const [, number] = /^\s*#\s*(\d+)(\s|$)/.exec(query) ?? [];
   if (number) return `validator/${number}`;

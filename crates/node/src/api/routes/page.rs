@@ -12,10 +12,11 @@ const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// Every page is this document, whose script reads the address. So nothing of a request is written into it.
 const PAGE: &str = include_str!("../page/index.html");
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),
     ("/common.js", SCRIPT, include_str!("../page/common.js")),
+    ("/addresses.js", SCRIPT, include_str!("../page/addresses.js")),
     ("/epochs.js", SCRIPT, include_str!("../page/epochs.js")),
     ("/search.js", SCRIPT, include_str!("../page/search.js")),
     ("/overview.js", SCRIPT, include_str!("../page/overview.js")),
