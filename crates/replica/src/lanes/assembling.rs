@@ -128,6 +128,15 @@ impl Assembling {
         Some(cx.now.since(since))
     }
 
+    /// After a step back, its patience would otherwise last for the size of the step.
+    pub fn on_clock_jump(&mut self, cx: &Context) {
+        let latest = cx.now + cx.chain.duration_of(PATIENCE);
+        for Outlined { patient_until, checks, .. } in self.rounds.values_mut() {
+            let both = checks.iter_mut().map(|it| &mut it.patient_until).chain([patient_until]);
+            both.for_each(|until| *until = latest.min(*until));
+        }
+    }
+
     /// The round that a worker has.
     pub fn running(&self) -> Option<Round> {
         self.running.map(|(round, _)| round)

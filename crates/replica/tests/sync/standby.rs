@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Genesis, Height, Slot, ValidatorId};
-use tessel_replica::{Era, Machine, Replica, Request, Role, Setup, Source};
+use tessel_replica::{Era, Input, Machine, Replica, Request, Role, Setup, Source};
 use tessel_signer::Signatory;
 use tessel_signer::remote::{Errand, Line, Served, Session};
 use tessel_store::Heights;
@@ -108,4 +108,15 @@ fn b2050_a_standby_prunes_all_but_its_seats_eras_and_those_that_it_has_proved() 
     restart_as_standby(&mut standby, &history);
     standby.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
     assert_eq!(old_part(&standby.store.held().unwrap()), heights_of(&kept));
+}
+
+#[test]
+fn b2201_a_standby_doubts_a_clock_that_has_jumped_ahead() {
+    const DAY_MS: u64 = 86_400_000;
+    let history = among_seven();
+    let mut standby = Follower::new(&history, 1, Some(8));
+    restart_as_standby(&mut standby, &history);
+    let jump = Input::ClockSet { by_ms: DAY_MS as i64 };
+    standby.replica.handle(standby.now + DAY_MS, jump, &mut Vec::new()).unwrap();
+    assert_eq!(standby.replica.status().distrusted_clock.map(|it| it.ahead_ms), Some(DAY_MS));
 }
