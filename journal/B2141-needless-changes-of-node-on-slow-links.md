@@ -6,7 +6,9 @@
 
 **Cause.** A node that had taken over called itself unheard after 0.7 s, which is less than one round trip there.
 
-**Fix.** It waits two slots for the first answer. After that, 0.7 s of silence counts as before.
+**Fix.** Its peers' silence counts only after two slots, unless one has answered a sounding of this session within 1.4 s.
+
+**A wrong guess.** At first it only waited for the first answer. But a node that had restarted got the answers to its earlier life's soundings, and then none for a round trip.
 
 **What it costs.** A standby that takes over while it is itself cut off keeps the seat for 8 s, and not for 2 s.
 

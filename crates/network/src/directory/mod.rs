@@ -97,6 +97,8 @@ struct Claim {
 struct Peer {
     entry: Entry,
     trail: Trail,
+    /// Where an upstream last had it, while this node was a standby.
+    rumoured: Option<SocketAddr>,
     /// All the addresses of its name.
     named: Vec<SocketAddr>,
     /// Whether its present address has ever sent a token back, and whether it has yet to send the last.
@@ -120,6 +122,7 @@ impl Peer {
         Self {
             entry: Entry::default(),
             trail: Trail::default(),
+            rumoured: None,
             named: Vec::new(),
             has_answered: false,
             owes_echo: false,
@@ -261,13 +264,15 @@ impl Directory {
     fn greet_in_turn(&mut self, id: ValidatorId, now: Instant) {
         self.show_takeover(id);
         self.challenge(id);
+        self.try_other_nodes(id);
         if self.peers[id.index()].unanswered > 0 {
             self.ask_after(id);
             self.try_named(id, None);
         }
+        let longest = self.retry_after_takeover(now).unwrap_or(LONGEST_RETRY);
         let peer = &mut self.peers[id.index()];
         (peer.unanswered, peer.unsettled) = (peer.unanswered + 1, peer.unsettled + 1);
-        peer.greet_at = now + Duration::from_secs(1 << peer.unsettled.min(8)).min(LONGEST_RETRY);
+        peer.greet_at = now + Duration::from_secs(1 << peer.unsettled.min(8)).min(longest);
     }
 
     /// `number` is that of the takeover that decided it, or zero.
@@ -339,6 +344,7 @@ impl Directory {
                 let was_asked = peer.asked.extract_if(.., |asked| *asked == from).count() > 0;
                 let is_news = peer.entry.address() != Some(announcement.address);
                 if was_asked && is_news && announcement.is_signed_by(&self.chain, id) {
+                    self.show_takeover_at(id, announcement.address, None);
                     self.greet(id, announcement.address, true, None);
                 }
             }
@@ -346,7 +352,7 @@ impl Directory {
                 self.panel.respond(token, now).into_iter().for_each(|it| self.tell(from, &Note::Response(it)))
             }
             Some(Note::Response(response)) => {
-                self.note_answer(true);
+                self.note_answer(Some(response.token));
                 self.panel.on_response(from, response, now);
             }
             Some(Note::Takeover(takeover)) => self.on_takeover(from, takeover),
@@ -390,13 +396,16 @@ impl Directory {
             }
         }
         if let (Some(address), Some(_)) = (proved.or(address), token) {
+            if echo.is_none() {
+                self.show_takeover_at(from, address, sends_to);
+            }
             self.greet(from, address, proved.is_none(), token);
             if may_be_elsewhere {
                 self.try_named(from, token);
             }
         }
         if proved.is_some() {
-            self.note_answer(false);
+            self.note_answer(None);
         }
         if self.peers[from.index()].claim.is_some() {
             self.follow_takeovers(now);

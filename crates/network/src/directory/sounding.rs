@@ -122,8 +122,8 @@ impl Directory {
             soundings.push_back(Sounding { token, sent: now, answer: None });
             self.tell(*id, &Note::Sounding(token));
         }
-        if let Some(id) = self.keep_in_touch(&Vec::from_iter(members.iter().map(|it| it.id))) {
-            self.tell(id, &Note::Sounding(0));
+        if let Some((id, token)) = self.keep_in_touch(&Vec::from_iter(members.iter().map(|it| it.id))) {
+            self.tell(id, &Note::Sounding(token));
         }
         (self.panel.members, self.panel.clock) = (members, Some((clock, now)));
     }

@@ -11,18 +11,26 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Chain, Signature, SigningKey, ValidatorId, encode};
 
 use super::note::Note;
-use super::{Directory, Peer, TICK};
+use super::{Directory, Effect, Peer, TICK};
 
 /// Each takes two checks of signatures. Validators that flood get no more, and the others go first.
 pub(super) const TAKEOVERS_PER_TICK: u32 = 4;
 /// So many ticks with no answer from the panel show that this node is cut off.
 const UNHEARD_TICKS: u32 = 7;
-/// But the first answer is awaited for the longest round trip that the rules allow for. Later ones follow each other closely.
-const FIRST_ANSWER_SLOTS: u32 = 2;
+/// But on slow links answers break off while peers move. So unless a sounding has been answered so soon after the takeover,
+/// silence counts only after the longest round trip that the rules allow for.
+const NEAR_TICKS: usize = 14;
+const MOVING_SLOTS: u32 = 2;
 /// No peer is sounded more often than once in so many ticks, since notes are rationed.
 const LEAST_CYCLE: usize = 4;
 /// So that one lost note does not double the time. By then the furthest peer has answered the first.
 const FIRST_RETRY: Duration = Duration::from_millis(600);
+
+/// Other seats may be changing nodes too, as after a power cut. So for a while a silent peer is looked for this often,
+const SEARCH_GAP: Duration = Duration::from_secs(2);
+const SEARCH_TIME: Duration = Duration::from_secs(20);
+/// and at so many of the addresses that it has had.
+const SEARCHED_ADDRESSES: usize = 2;
 
 /// Peers that are no further than the quorum's furthest may be a little slower.
 const STRAGGLING: Duration = Duration::from_millis(10);
@@ -71,6 +79,7 @@ pub(super) struct Duty {
     /// Since a peer last answered. `None` while only greetings are answered, as by releases that know no soundings.
     silent_ticks: Option<u32>,
     is_sounded: bool,
+    is_near: bool,
 }
 
 impl Peer {
@@ -92,6 +101,7 @@ impl Directory {
             ticks: 0,
             silent_ticks: Some(0),
             is_sounded: false,
+            is_near: false,
         });
         self.panel.start_over();
         for id in Vec::from_iter(self.chain.validators().filter(|&id| id != self.me)) {
@@ -118,18 +128,57 @@ impl Directory {
 
     /// Whether this node has taken over, and its peers do not answer.
     pub fn is_unheard(&self) -> bool {
-        let first = (FIRST_ANSWER_SLOTS * self.chain.slot_duration()).div_duration_f32(TICK) as u32;
-        let patience = |duty: &Duty| if duty.is_sounded { UNHEARD_TICKS } else { first.max(UNHEARD_TICKS) };
-        self.duty.as_ref().is_some_and(|it| it.silent_ticks >= Some(patience(it))) && self.chain.size() > 1
+        let moving = (MOVING_SLOTS * self.chain.slot_duration()).div_duration_f32(TICK) as usize;
+        let settled = self.duty.as_ref().filter(|it| it.is_near || it.ticks >= moving);
+        settled.is_some_and(|it| it.silent_ticks >= Some(UNHEARD_TICKS)) && self.chain.size() > 1
     }
 
     /// It goes ahead of each greeting, until the peer says that it sends here.
     pub(super) fn show_takeover(&mut self, to: ValidatorId) {
-        if let Some(Duty { takeover, .. }) = self.duty
-            && self.peers[to.index()].entry.sends_to != Some(takeover.address)
-        {
-            self.tell(to, &Note::Takeover(takeover));
+        let entry = &self.peers[to.index()].entry;
+        if let Some(address) = entry.address() {
+            self.show_takeover_at(to, address, entry.sends_to);
         }
+    }
+
+    /// A peer's own node may be new, and have missed it.
+    pub(super) fn show_takeover_at(
+        &mut self,
+        to: ValidatorId,
+        address: SocketAddr,
+        sends_to: Option<SocketAddr>,
+    ) {
+        if let Some(Duty { takeover, .. }) =
+            self.duty.as_ref().filter(|it| sends_to != Some(it.takeover.address))
+        {
+            self.effects.push(Effect::Send { to, address, note: Note::Takeover(*takeover).to_bytes() });
+        }
+    }
+
+    /// A standby hears no peer, so it notes where an upstream has them. Only a peer's own answer moves it.
+    pub fn note_hearsay(&mut self, said: impl Iterator<Item = (ValidatorId, SocketAddr)>) {
+        for (id, address) in said {
+            self.peers.get_mut(id.index()).into_iter().for_each(|peer| peer.rumoured = Some(address));
+        }
+    }
+
+    /// Greets a peer where its seat's other node may be, until it has answered in this session.
+    pub(super) fn try_other_nodes(&mut self, id: ValidatorId) {
+        let peer = &self.peers[id.index()];
+        if self.duty.is_none() || peer.entry.sends_to.is_some() {
+            return;
+        }
+        let is_other = |it: &SocketAddr| Some(*it) != peer.entry.address();
+        let former = peer.trail.addresses().rev().filter(is_other).filter(|&it| Some(it) != peer.rumoured);
+        let former = former.take(if peer.unanswered > 0 { SEARCHED_ADDRESSES } else { 0 });
+        for address in Vec::from_iter(peer.rumoured.filter(is_other).into_iter().chain(former)) {
+            self.show_takeover_at(id, address, None);
+            self.greet(id, address, true, None);
+        }
+    }
+
+    pub(super) fn retry_after_takeover(&self, now: Instant) -> Option<Duration> {
+        self.duty.as_ref().filter(|it| now < it.began + SEARCH_TIME).map(|_| SEARCH_GAP)
     }
 
     pub(super) fn on_takeover(&mut self, from: ValidatorId, takeover: Takeover) {
@@ -162,16 +211,18 @@ impl Directory {
         self.peers[id.index()].succession.number = number;
     }
 
-    /// The usual soundings are too few to notice a cut within a second. Returns whom to sound besides.
-    pub(super) fn keep_in_touch(&mut self, panel: &[ValidatorId]) -> Option<ValidatorId> {
+    /// The usual soundings are too few to notice a cut within a second. Returns whom to sound besides, and a token.
+    pub(super) fn keep_in_touch(&mut self, panel: &[ValidatorId]) -> Option<(ValidatorId, u64)> {
         let duty = self.duty.as_mut()?;
         (duty.ticks, duty.silent_ticks) = (duty.ticks + 1, duty.silent_ticks.map(|it| it.saturating_add(1)));
-        panel.get(duty.ticks % panel.len().max(LEAST_CYCLE)).copied()
+        panel.get(duty.ticks % panel.len().max(LEAST_CYCLE)).map(|&id| (id, duty.takeover.number))
     }
 
-    pub(super) fn note_answer(&mut self, is_to_a_sounding: bool) {
+    /// `sounding` is its token, if it answers one. That may be of an earlier session.
+    pub(super) fn note_answer(&mut self, sounding: Option<u64>) {
         if let Some(duty) = &mut self.duty {
-            duty.is_sounded |= is_to_a_sounding;
+            duty.is_near |= sounding == Some(duty.takeover.number) && duty.ticks <= NEAR_TICKS;
+            duty.is_sounded |= sounding.is_some();
             duty.silent_ticks = duty.is_sounded.then_some(0);
         }
     }

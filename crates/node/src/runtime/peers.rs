@@ -29,6 +29,8 @@ use crate::handle::Handle;
 use crate::keys::Credentials;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// A standby asks less often for each so many validators. The answer is longer, and more of them are where it last had them.
+const VALIDATORS_PER_GAP: usize = 20;
 
 /// All that the link takes but a number. It is made at the start, so that a mistake shows long before a seat depends on it.
 pub(super) struct Berth {
@@ -79,18 +81,27 @@ impl Berth {
     }
 
     /// While no validator answers, asks an upstream where they have moved. They may not know where this one is either.
+    /// A standby asks while it waits, since its upstream may be the node that it is to replace.
     pub fn ask_for_addresses(&self, upstream: Upstream) -> impl Future<Output = ()> + use<> {
-        let link = Arc::clone(&self.directory);
+        let (link, node) = (Arc::clone(&self.directory), self.node.clone());
         async move {
-            loop {
+            for turn in 0.. {
                 tokio::time::sleep(ASK_EVERY).await;
-                if let Some(directory) = link.get().and_then(Weak::upgrade).filter(|it| it.lock().is_alone())
+                let is_waiting = node.signer().is_some() && node.status().validator.is_none();
+                let is_due = |directory: &Arc<Mutex<Directory>>| match is_waiting {
+                    true => turn % node.chain().size().div_ceil(VALIDATORS_PER_GAP) == 0,
+                    false => directory.lock().is_alone(),
+                };
+                if let Some(directory) = link.get().and_then(Weak::upgrade).filter(is_due)
                     && let Ok(Validators { validators, .. }) = upstream.validators().await
                 {
                     let moved = validators
                         .into_iter()
                         .filter_map(|it| Some((it.validator, it.moved_to?.parse().ok()?)));
-                    directory.lock().try_addresses(moved);
+                    match is_waiting {
+                        true => directory.lock().note_hearsay(moved),
+                        false => directory.lock().try_addresses(moved),
+                    }
                 }
             }
         }

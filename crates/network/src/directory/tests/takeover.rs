@@ -101,11 +101,62 @@ fn b2141_a_node_that_has_taken_over_waits_for_the_first_answer_on_slow_links() {
         network.sound_for(1);
         assert!(!network.nodes[&100].is_unheard());
     }
+    // It restarts, while answers to its soundings are on their way.
+    network.nodes.remove(&100);
+    network.take_over(100, 0, 6);
+    for _ in 0..200 {
+        network.sound_for(1);
+        assert!(!network.nodes[&100].is_unheard());
+    }
     network.nodes.retain(|&port, _| port == 100);
     network.sound_for(20);
-    network.take_over(100, 0, 6);
+    network.take_over(100, 0, 7);
     network.sound_for(2 * network.chain.slot_ms() as u32 / 100);
     assert!(network.nodes[&100].is_unheard());
+}
+
+/// The seat goes to a node at this port, which knows only the first addresses unless it has run before.
+fn hand_over(network: &mut Network, id: u16, port: u16, number: u64) {
+    if !network.nodes.contains_key(&port) {
+        network.start(id, port, Some(network.signed(id, port)));
+    }
+    network.nodes.retain(|&at, node| at == port || node.me.0 != id);
+    let takeover = Takeover::sign(&network.chain, &fixture::key(id), number, at(port)).unwrap();
+    network.nodes.get_mut(&port).unwrap().take_over(takeover, network.now);
+}
+
+fn have_all_moved(network: &Network, first_port: u16) -> bool {
+    (0..4).all(|id| network.ports_of(id) == [first_port + id; 3])
+}
+
+#[test]
+fn b2046_the_last_standby_finds_its_peers_at_once_where_its_upstream_had_them() {
+    let mut network = Network::of_four();
+    for id in 0..3 {
+        hand_over(&mut network, id, 100 + id, 1);
+        network.run(30);
+    }
+    network.start(3, 103, Some(network.signed(3, 103)));
+    network.nodes.get_mut(&103).unwrap().note_hearsay((0..3).map(|id| (ValidatorId(id), at(100 + id))));
+    hand_over(&mut network, 3, 103, 1);
+    network.run(1);
+    assert!(have_all_moved(&network, 100));
+}
+
+#[test]
+fn b2046_nodes_that_take_over_together_look_where_their_peers_have_been() {
+    let mut network = Network::of_four();
+    for (id, node) in (0..4).flat_map(|id| (0..4).map(move |node| (id, node))) {
+        let announcements = [100, 200].map(|port| network.signed(id, port + id));
+        if id == 0 {
+            network.start(node, 100 + node, Some(network.signed(node, 100 + node)));
+        }
+        let node = network.nodes.get_mut(&(100 + node)).unwrap();
+        announcements.into_iter().for_each(|it| _ = node.adopt(ValidatorId(id), Some(it)));
+    }
+    (0..4).for_each(|id| hand_over(&mut network, id, 100 + id, 1));
+    network.run(2);
+    assert!(have_all_moved(&network, 100));
 }
 
 #[test]
