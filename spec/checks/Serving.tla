@@ -65,13 +65,14 @@ Calm == faults < Faults /\ faults' = Faults /\ UNCHANGED <<promised, disk, peers
 Restart(node) == /\ state[node] = "down" /\ state' = [state EXCEPT ![node] = "well"]
                  /\ UNCHANGED <<promised, disk, peers, active, isForked, signsOn, faults, hasVoted>>
 
-(* The signer's choice. With these three rules dropped, it goes by the      *)
+(* The signer's choice. With these two rules dropped, it goes by the        *)
 (* round alone.                                                             *)
+GoesByPromises == IsKept("a node gets a turn if it has something promised that the active one lacks")
 IsDue(node) ==
     \/ IsKept("a node that can vote takes over from one that cannot") /\ IsAble(node) /\ ~IsAble(active)
-    \/ IsKept("a node gets a turn if it has something promised that the active one lacks") /\ Adds(node, active)
+    \/ GoesByPromises /\ Adds(node, active)
     \/ /\ IsAble(node) /\ "skips" \in disk[node] \ disk[active]
-       /\ Rule("being ahead counts only beside all that was promised", ~Adds(active, node))
+       /\ GoesByPromises => ~Adds(active, node)
 
 (* Turns double until they are that long.                                   *)
 HasHadItsTurn == Rule("assumed: a turn outlasts a fetch", ~MayShow /\ ~MayFetch)
