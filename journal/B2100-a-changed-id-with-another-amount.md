@@ -8,6 +8,6 @@
 
 **Fix.** They count for the same payee. Only the likenesses that programs count through, such as `7.1` and `7.10`, still need an equal payment. See [700](700-a-doubt-stops-a-file.md).
 
-**Cost.** A payee's ids that differ only in zeros, capitals or the form of a date need a word before the later one.
+**Cost.** A payee's ids that differ only in zeros, capitals or the form of a date need a word before the later one. A file whose ids look like dates, and whose payees repeat, takes up to a millisecond of processor time for each row, as in 0.3.0.
 
 **Test.** `b2100_…` in the command line's `ambiguous`. It fails without the fix.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tessel_client::{Client, Error, Nodes, Order};
+use tessel_client::{Client, Error, Nodes, Order, Problem, check_current};
 use tessel_protocol::Address;
 
 use crate::journal::{Journal, Places, Terms};
@@ -61,8 +61,19 @@ async fn first_paid(
     if all.is_empty() {
         return Ok(None);
     }
-    let proof = nodes.ask(Instant::now() + patience, |node| node.account_proof(account)).await?;
-    if proof.and_then(|it| it.settings).is_none_or(|it| it.orders == 0) {
+    // A node that is behind would call an order unpaid, so it is left for another, or waited for.
+    let count_orders = async |node: &Client| {
+        let Some(proof) = node.account_proof(account).await? else { return Ok(0) };
+        let Some(settings) = proof.settings.filter(|it| it.policy.takes_orders || it.orders > 0) else {
+            return Ok(0);
+        };
+        let chain = node.verifier().chain_in(proof.finality.header.epoch())?;
+        let checked = check_current(&chain, chain.slot_of(proof.finality.header.beat));
+        checked
+            .map(|()| settings.orders)
+            .map_err(|stale| Error::Node(Problem::new("catching_up", stale, true)))
+    };
+    if nodes.ask(Instant::now() + patience, count_orders).await? == 0 {
         return Ok(None);
     }
     let may_be_paid = async |node: &Client, order: &Order| match node.order(account, order.number).await {

@@ -10,13 +10,16 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tessel_client::{Client, Error, Nodes, ORDERS_PER_RECORD, Order, check_current};
 use tessel_protocol::{AccountProof, Fees, Hash, Policy, Serial, Settings};
+use tokio::time::sleep;
 
 use super::numbered::Rows;
 use super::payees::Payees;
 use super::plan::check_funds;
 use crate::crossings::terms_of;
+use crate::remote::RETRY_AFTER;
 use crate::wallet::Signer;
 
+const PAYEES_AT_ONCE: usize = 1_600;
 const LOOK_UPS_AT_ONCE: usize = 64;
 /// A block that has paid so many of those is fetched whole.
 const HITS: usize = 4;
@@ -47,7 +50,7 @@ struct Wallet {
     recency: Result<(), Error>,
 }
 
-impl Funds<'_> {
+impl<'a> Funds<'a> {
     /// Counts a record for each page of numbers, though the wallet may have it already.
     pub async fn check(self) -> Result<Verdict> {
         let wallet = self.wallet(true).await?.context("the node says that the wallet was never paid")?;
@@ -101,7 +104,7 @@ impl Funds<'_> {
         if asks_all {
             nodes.freshest_first(signer.account, self.deadline()).await;
         }
-        let proof = nodes.ask(self.deadline(), |node| node.account_proof(signer.account)).await?;
+        let proof = self.ask(|node| node.account_proof(signer.account)).await?;
         let Some(AccountProof { account, settings, finality, .. }) = proof else { return Ok(None) };
         let chain = nodes.home().verifier().chain_in(finality.header.epoch())?;
         let (fees, recency) = (chain.fees(), check_current(&chain, chain.slot_of(finality.header.beat)));
@@ -124,11 +127,17 @@ impl Funds<'_> {
     }
 
     async fn payees(self) -> Result<Payees> {
-        let look_up = async |node: &Client| {
-            let mut payees = Payees::default();
-            payees.look_up(node, self.rows.iter().map(|(_, it)| it.to.address)).await.map(|()| payees)
-        };
-        Ok(self.nodes.ask(self.deadline(), look_up).await?)
+        let mut all = Payees::default();
+        for some in
+            self.rows.iter().map(|(_, it)| it.to.address).unique().collect_vec().chunks(PAYEES_AT_ONCE)
+        {
+            let look_up = async |node: &Client| {
+                let mut payees = Payees::default();
+                payees.look_up(node, some.iter().copied()).await.map(|()| payees)
+            };
+            all.take_in(self.ask(look_up).await?);
+        }
+        Ok(all)
     }
 
     /// Each row that `counts`, with its amount and the fees for itself and its payee's account.
@@ -181,7 +190,7 @@ impl Funds<'_> {
             Err(Error::Node(problem)) if problem.code == "history_unavailable" => Ok(Some((number, None))),
             found => Ok(found?.map(|it| (number, Some(it.finality.header.height)))),
         };
-        let asked = numbers.map(|number| nodes.ask(self.deadline(), move |node| look_up(node, number)));
+        let asked = numbers.map(|number| self.ask(move |node| look_up(node, number)));
         let (mut used, heights): (Vec<_>, Vec<_>) = try_join_all(asked).await?.into_iter().flatten().unzip();
         for (height, _) in
             heights.into_iter().flatten().counts().into_iter().filter(|&(_, hits)| hits >= HITS)
@@ -195,6 +204,22 @@ impl Funds<'_> {
             );
         }
         Ok(used)
+    }
+
+    /// Waits for nodes that are down, as paying does.
+    async fn ask<T, F: Future<Output = Result<T, Error>>>(
+        self,
+        question: impl Fn(&'a Client) -> F,
+    ) -> Result<T, Error> {
+        let deadline = self.deadline();
+        loop {
+            match self.nodes.ask(deadline, &question).await {
+                Err(error) if error.is_passing() && !error.is_refusal() && Instant::now() < deadline => {
+                    sleep(RETRY_AFTER).await
+                }
+                answer => return answer,
+            }
+        }
     }
 
     fn deadline(self) -> Instant {

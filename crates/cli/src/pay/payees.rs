@@ -28,6 +28,10 @@ impl Payees {
         tag.is_none() && to != payer && self.open.get(&to) == Some(&true)
     }
 
+    pub fn take_in(&mut self, other: Self) {
+        self.open.extend(other.open);
+    }
+
     /// Its settings may have changed.
     pub fn forget(&mut self, payee: Address) {
         self.open.remove(&payee);

@@ -467,6 +467,18 @@ fn b2016_an_order_that_has_expired_is_to_be_built_again() {
 }
 
 #[test]
+fn b2010_the_check_of_the_funds_waits_for_a_node_that_is_down() {
+    let Scene { shell, gateway, node, .. } = &Scene::taking_orders();
+    shell.write("rows.csv", "order,to,amount\n1,dev:1,5\n");
+    gateway.state().node.clear();
+    let mut pay =
+        shell.start(&format!("pay rows.csv --from dev:0 --genesis net/genesis.json --node {}", gateway.url));
+    pay.wait_until(|| gateway.state().heads.len() > 15);
+    gateway.state().node = node.clone();
+    assert!(pay.end().success());
+}
+
+#[test]
 fn b2017_a_proxy_that_says_too_many_gets_the_rest_that_it_asks_for() {
     let Scene { shell, gateway, .. } = &Scene::taking_orders();
     gateway.state().too_many = 2;

@@ -65,8 +65,10 @@ fn b626_the_timeout_covers_asking_for_the_genesis() {
 #[test]
 fn b2102_a_stale_node_does_not_say_that_a_paid_order_is_unpaid() {
     let scene @ Scene { shell, node, .. } = &Scene::with_wallets(2);
+    shell.ok(&format!("account set --from dev:1 --orders --node {node}"));
     let (_follower, stale) = stale_follower(scene);
     shell.ok(&format!("account set --from dev:0 --orders --node {node}"));
+    shell.ok(&format!("send --from dev:1 --to dev:0 --amount 5 --order 1 --node {node}"));
     shell.ok(&format!("send --from dev:0 --to dev:1 --amount 5 --order 1 --node {node}"));
     let show = format!("order show 1 --account dev:0 --node {stale}");
     until(|| {
@@ -75,6 +77,10 @@ fn b2102_a_stale_node_does_not_say_that_a_paid_order_is_unpaid() {
     });
     let cancel = shell.exits(1, &format!("order cancel 1 --from dev:0 --timeout 20 --node {stale}"));
     assert!(!cancel.contains("no_orders"), "{cancel}");
+    shell.fails(
+        &format!("send --from dev:1 --to dev:0 --amount 5 --id 1 --node {stale},{node}"),
+        "may be order 1",
+    );
 }
 
 #[test]
