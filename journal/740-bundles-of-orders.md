@@ -28,6 +28,18 @@ Runs have their own calls and windows, or they would keep out the bundles whose 
 
 A first version let a follower ask for more than its 16 calls. The rest were dropped, and tried again together 400 ms later, so the last thousand runs came at 40 a second. It now counts its calls for bundles and runs.
 
+## Measured
+
+Real processes, 400,000 accounts that have each paid an order, and relays that add a round trip of 100 ms. All shared four cores of a busy machine.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| A new follower is ready | 28 s, by the bodies. The snapshot never came | 4.4, 4.5 and 4.7 s, and 5.6 and 7.0 s beside another test |
+| The same from an upstream of the other release | 29 s, by the bodies | 14 s, by the bodies |
+| A needed validator that was away for a minute | 31 s with no delay, as first found | 7.1 s, and 5.0 s with no delay |
+
+The follower has the state after 3.4 to 4.1 s. Its 50 MB take 2 s at the pace of 200 Mbit/s.
+
 ## What is left
 
 Pages still spell an account's settings in 71 bytes, of which 32 are the hash of numbers that follow anyway. A returning validator could do with a tenth of that, at the price of a second form of chunk.

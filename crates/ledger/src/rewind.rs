@@ -2,15 +2,18 @@
 //!
 //! To prove an old balance, only its *range* of 65,536 accounts is taken back and hashed anew. The rest of its path comes from the
 //! old state's *crown*, which is the root over each range.
+//!
+//! To take orders out of a large set costs far more than all the rest. So sums also have a *trail*, which says what each such
+//! set was before each block that added to it.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use tessel_protocol::{Account, AccountNumber, Hash, Slot, encode, merkle};
+use tessel_protocol::{Account, AccountNumber, Hash, Height, Slot, encode, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, write_number};
-use crate::settings::Undo;
+use crate::settings::{Brief, Undo};
 use crate::{InvalidBlock, Record, Records, State, Threads};
 
 /// One level more would halve a crown, and double the hashing for a balance.
@@ -18,6 +21,11 @@ const RANGE_LEVEL: u32 = 16;
 pub const RANGE_ACCOUNTS: u32 = 1 << RANGE_LEVEL;
 /// Spells no number. It begins a range's sums if any of its accounts' records have changed.
 const UNDO_MARK: [u8; 2] = [0x80, 0];
+/// Likewise for a trail, which comes before that.
+const TRAIL_MARK: [u8; 2] = [0x81, 0];
+
+/// Newest first.
+type Trail = Vec<(Height, AccountNumber, Brief)>;
 
 /// What some transfers did to an account. Both sums wrap, so movements may be taken back in any order.
 #[derive(Clone, Copy)]
@@ -76,6 +84,8 @@ pub fn take_back(
 pub struct Sums {
     movements: Vec<Movement>,
     undos: BTreeMap<AccountNumber, Undo>,
+    /// By range.
+    trails: BTreeMap<u32, Trail>,
 }
 
 impl Sums {
@@ -86,6 +96,27 @@ impl Sums {
                 self.undos.entry(movement.account).or_default().add(compact);
             }
         })
+    }
+
+    /// Takes a block back from the records after it, and adds it to the trail. Blocks must come newest first.
+    pub fn trace(
+        &mut self,
+        records: &mut Records,
+        height: Height,
+        slot: Slot,
+        body: &[u8],
+    ) -> Result<(), InvalidBlock> {
+        let mut own = Self::default();
+        own.add(slot, body)?;
+        for (&account, undo) in &own.undos {
+            let was_large = undo.has_orders() && records.get(account).is_some_and(Record::is_large);
+            records.undo(account, undo);
+            if was_large {
+                let before = records.get(account).map_or(Brief::Few(Vec::new()), Brief::of);
+                self.trails.entry(account / RANGE_ACCOUNTS).or_default().push((height, account, before));
+            }
+        }
+        Ok(())
     }
 
     /// One for each account, in order.
@@ -103,13 +134,16 @@ impl Sums {
 
     /// The bytes for each range of so many accounts. An account that changed has three numbers there: twice its distance
     /// from the last, plus 1 if it has sent anything; its gain, with the sign in the lowest bit; and any count of what it sent.
-    /// Before those may come a mark, and the Borsh of what takes its accounts' records back.
+    /// Before those may come a mark, and the Borsh of what takes its accounts' records back. Before that may come its trail.
     pub fn by_range(self, accounts: u32) -> Vec<Vec<u8>> {
         let mut ranges = vec![(0, Vec::new()); accounts.div_ceil(RANGE_ACCOUNTS) as usize];
         for (first, (_, bytes)) in (0..accounts).step_by(RANGE_ACCOUNTS as usize).zip(&mut ranges) {
             let undos = Vec::from_iter(self.undos.range(first..=first + (RANGE_ACCOUNTS - 1)));
+            if let Some(trail) = self.trails.get(&(first / RANGE_ACCOUNTS)) {
+                *bytes = encode(&(TRAIL_MARK, trail));
+            }
             if !undos.is_empty() {
-                *bytes = encode(&(UNDO_MARK, undos));
+                bytes.extend(encode(&(UNDO_MARK, undos)));
             }
         }
         for Movement { account, gained, sent } in self.net() {
@@ -123,6 +157,12 @@ impl Sums {
         }
         ranges.into_iter().map(|(_, bytes)| bytes).collect()
     }
+}
+
+fn read_trail(bytes: &mut &[u8]) -> Option<Trail> {
+    let Some(rest) = bytes.strip_prefix(&TRAIL_MARK) else { return Some(Vec::new()) };
+    *bytes = rest;
+    Trail::deserialize(bytes).ok()
 }
 
 /// The accounts of a few ranges, on their way back to an earlier state.
@@ -171,8 +211,20 @@ impl Ranges {
         })
     }
 
-    /// The same for one range's bytes from [`Sums::by_range`]. `None` if they are malformed.
+    /// Gives large sets what they were after this height, by one range's bytes from [`Sums::by_range`]. `None` if those are
+    /// malformed. Give it the newest first, and all before anything is taken back.
+    pub fn follow_trail(&mut self, mut bytes: &[u8], height: Height) -> Option<()> {
+        for (_, account, before) in read_trail(&mut bytes)?.into_iter().filter(|(block, ..)| *block > height)
+        {
+            let used = before.into_used()?;
+            self.records.edit(account, |record| record.used = used);
+        }
+        Some(())
+    }
+
+    /// As [`Self::take_back`], for one range's bytes from [`Sums::by_range`]. `None` if they are malformed.
     pub fn take_back_sums(&mut self, range: u32, mut bytes: &[u8]) -> Option<()> {
+        read_trail(&mut bytes)?;
         if let Some(rest) = bytes.strip_prefix(&UNDO_MARK) {
             bytes = rest;
             let undos = Vec::<(AccountNumber, Undo)>::deserialize(&mut bytes).ok()?;

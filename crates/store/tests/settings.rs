@@ -193,3 +193,79 @@ fn b2060_an_account_with_many_pieces_is_served_without_being_read_again() {
     world.load(&store).unwrap();
     assert!(is_served_from_memory(&store));
 }
+
+/// The first payer adds scattered numbers in each of its first 30 blocks. The second's have gaps, which are then filled and
+/// opened again, so that its set is large, small and large. All later blocks are plain.
+fn with_scattered_numbers() -> (&'static World, Vec<Block>) {
+    let (world, mut blocks) = (&CHAIN.0, Vec::<Block>::new());
+    for height in 1..=60u32 {
+        let state = blocks.last().map_or(&world.genesis, |it| &it.state);
+        let (mut draft, mut body) = (Draft::new(state, &world.chain, Slot(2 * height)), Vec::new());
+        let at = u64::from(height);
+        let scattered = (100 * at..100 * at + 100).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1);
+        let gapped: Vec<u64> = match height {
+            5..=8 => (0..1_280).map(|it| 1_280 * (at - 5) + it).filter(|it| it % 256 > 0).collect(),
+            13 | 14 => (0..10).map(|it| 256 * (10 * (at - 13) + it)).collect(),
+            2 | 16..=25 => (0..3).map(|it| (3 * at + it) << 20).collect(),
+            _ => Vec::new(),
+        };
+        for (payer, numbers) in PAYERS.into_iter().zip([scattered.filter(|_| height <= 30).collect(), gapped])
+        {
+            let own = transfers_of(world, state, payer, 1);
+            let orders = numbers
+                .into_iter()
+                .map(|it| Transfer { nonce: Serial::Order(it).nonce().unwrap(), ..own[1] });
+            for transfer in
+                (height == 1).then_some(own[0]).into_iter().chain(orders).chain(own.last().copied())
+            {
+                let signed = Verified::from_own_disk(SignedTransfer::new(transfer, WalletSignature([1; 64])));
+                assert!(draft.add(&signed, &mut body, usize::MAX));
+            }
+        }
+        blocks.push(world.sealed(blocks.last(), 2 * height, body.into(), draft));
+    }
+    (world, blocks)
+}
+
+#[test]
+fn b2061_scattered_numbers_are_kept_once_and_an_old_balance_needs_only_the_nearest_files() {
+    let ((world, blocks), disk) = (with_scattered_numbers(), Arc::<MemoryFs>::default());
+    let store = open(&disk);
+    world.load(&store).unwrap();
+    for block in &blocks {
+        world.commit(&store, block, u32::MAX).unwrap();
+        store.tend_statements(block.header.height, block.state.clone()).unwrap();
+    }
+    let bytes = bytes_in(&disk, "store/statements/balances");
+    assert!(
+        files_in(&disk, "store/statements/balances").len() >= 4 && bytes < 20_000,
+        "they take {bytes} bytes"
+    );
+
+    let tip = (Height(60), &blocks[59].state);
+    let proves = |store: &Store, Block { header, state, .. }: &Block| {
+        let proved =
+            PAYERS.map(|it| ((state.get(it).unwrap(), state.records().settings(it)), it, state.path(it)));
+        let found = store.accounts_at(&PAYERS.map(|it| address(world, it)), header.height, tip);
+        assert_eq!(found.unwrap(), Some(proved.into()), "at height {}", header.height);
+    };
+    let mut spans = files_in(&disk, "store/statements/spans");
+    spans.sort();
+    let last = spans.last().unwrap().0.clone();
+    disk.set_hook(
+        move |_, path| if path == last { Err(std::io::Error::other("it goes that far")) } else { Ok(()) },
+    );
+    blocks[..25].iter().for_each(|block| proves(&store, block));
+    disk.set_hook(|_, _| Ok(()));
+    blocks.iter().for_each(|block| proves(&store, block));
+
+    // Blocks with no trail, before a sealed file, are proved the long way until their span is made again.
+    drop(store);
+    tessel_store::fs::Fs::remove(&*disk, &spans[spans.len() / 2].0).unwrap();
+    let store = open(&disk);
+    world.load(&store).unwrap();
+    blocks.iter().for_each(|block| proves(&store, block));
+    store.tend_statements(tip.0, tip.1.clone()).unwrap();
+    assert_eq!(files_in(&disk, "store/statements/spans").len(), spans.len());
+    blocks.iter().for_each(|block| proves(&store, block));
+}

@@ -2,8 +2,9 @@
 //!
 //! Few accounts have any, so they are kept in a sparse [`Records`] table beside the tree, whose leaves cover them.
 //! `rules` says what they allow, `used` holds the numbers, `runs` proves a part of those to a peer, a `bundle` carries
-//! many, and `undo` goes back.
+//! many, `undo` goes back, and `brief` names them in files about old states.
 
+mod brief;
 mod bundle;
 mod records;
 mod rules;
@@ -16,6 +17,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Policy, Settings};
 
+pub(crate) use self::brief::Brief;
 pub use self::bundle::Bundle;
 pub use self::records::Records;
 pub(crate) use self::rules::{check_sender, check_tag};

@@ -142,7 +142,7 @@ impl Records {
         let (had_any, had_pieces) = (record.changes > 0, record.used.count_pieces());
         change(record);
         *accounts = *accounts + u64::from(record.changes > 0) - u64::from(had_any);
-        *pieces = *pieces + record.used.count_pieces() - had_pieces;
+        *pieces = pieces.wrapping_add(record.used.count_pieces()).wrapping_sub(had_pieces);
         row.tagged = if record.policy.tags_from.is_some() { row.tagged | bit } else { row.tagged & !bit };
     }
 }

@@ -46,6 +46,10 @@ impl Undo {
         matches!(compact.kind, Kind::Order { .. } | Kind::Settings(_))
     }
 
+    pub fn has_orders(&self) -> bool {
+        !self.orders.is_empty()
+    }
+
     /// For a transfer that [needs it](Self::is_needed_for).
     pub fn add(&mut self, compact: &Compact) {
         self.credit = self.credit.wrapping_add(credit(compact));

@@ -49,6 +49,8 @@ enum Content {
         pieces: u64,
         halves: [Arc<Node>; 2],
     },
+    /// A whole set of so many pieces, of which only the hash is known. Nothing changes it.
+    Sealed(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -153,11 +155,12 @@ impl Node {
         match &self.content {
             Content::Piece(piece) => piece.span(),
             Content::Fork { span, .. } => *span,
+            Content::Sealed(_) => Span::around(0, TOP_LEVEL),
         }
     }
 
     pub fn count_pieces(&self) -> u64 {
-        if let Content::Fork { pieces, .. } = self.content { pieces } else { 1 }
+        if let Content::Fork { pieces, .. } | Content::Sealed(pieces) = self.content { pieces } else { 1 }
     }
 
     pub fn halves(&self) -> Option<&[Arc<Self>; 2]> {
@@ -172,6 +175,7 @@ impl Node {
                 match &waiting.pop()?.content {
                     Content::Piece(piece) => return Some(*piece),
                     Content::Fork { halves: [left, right], .. } => waiting.extend([&**right, left]),
+                    Content::Sealed(_) => {}
                 }
             }
         })
@@ -183,6 +187,7 @@ impl Node {
             Content::Fork { halves: [left, right], .. } => {
                 fork_hash(left.count_pieces(), left.hash(), right.hash())
             }
+            Content::Sealed(_) => Hash::ZERO,
         })
     }
 
@@ -192,7 +197,7 @@ impl Node {
         let span = Span::over(halves[0].span().first, halves[1].span().first);
         let is_full = |half: &Arc<Self>| match half.content {
             Content::Piece(piece) => piece.level + 1 == span.level && piece.bits == FULL,
-            Content::Fork { .. } => false,
+            _ => false,
         };
         if halves.iter().all(is_full) {
             return span.filled(FULL);
@@ -219,6 +224,7 @@ impl Node {
                 in_halves(run.span(), &[0, 1].map(|side| run.span().half(side).filled(FULL)))
             }
             Some(Content::Fork { span, halves, .. }) => in_halves(*span, halves),
+            Some(Content::Sealed(_)) => return node.cloned(),
         };
         near.into_iter().chain(far).reduce(Self::joined)
     }
@@ -241,6 +247,10 @@ impl Used {
             .filter(|used| used.count_pieces() == pieces.len() as u64)
     }
 
+    pub(super) fn sealed(pieces: u64, root: Hash) -> Self {
+        Self(Some(Arc::new(Node { content: Content::Sealed(pieces), hash: root.into() })))
+    }
+
     pub(super) fn top(&self) -> Option<&Node> {
         self.0.as_deref()
     }
@@ -251,6 +261,7 @@ impl Used {
             match &node.content {
                 Content::Fork { span, halves, .. } => node = &halves[span.side_of(number)],
                 Content::Piece(piece) => return piece.span().holds(number).then_some(piece),
+                Content::Sealed(_) => return None,
             }
         }
     }

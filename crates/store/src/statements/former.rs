@@ -29,7 +29,11 @@ pub(super) fn convert_one(spans: &Spans) -> Result<bool, StoreError> {
     };
     let [balances, nonces] =
         [&balances, &nonces].map(|all| all.chunks(RANGE_ACCOUNTS as usize).map(<[_]>::to_vec));
-    spans.save(span.end - 1, balances.zip(nonces).map(|columns| SavedRange { columns, records: None }))?;
+    spans.save(
+        span.end - 1,
+        false,
+        balances.zip(nonces).map(|columns| SavedRange { columns, records: None, large: None }),
+    )?;
     if !spans.is_closing() {
         spans.former.remove(&span);
     }

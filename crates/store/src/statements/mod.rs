@@ -25,7 +25,7 @@ use crate::files::STATEMENTS;
 use crate::index::{Index, Key};
 use crate::{Order, Store, StoreError};
 use spans::Spans;
-use way::{RANGES_AT_ONCE, Way};
+use way::{RANGES_AT_ONCE, Sets, Way};
 
 /// The least work that a span holds, in transfers.
 pub const SPAN_TRANSFERS: u64 = 500_000;
@@ -136,6 +136,16 @@ impl Store {
         height: Height,
         later: (Height, &State),
     ) -> Result<Option<Vec<Proved<AccountWithSettings>>>, StoreError> {
+        self.accounts_by(Sets::ByTrails, addresses, height, later)
+    }
+
+    fn accounts_by(
+        &self,
+        sets: Sets,
+        addresses: &[Address],
+        height: Height,
+        later: (Height, &State),
+    ) -> Result<Option<Vec<Proved<AccountWithSettings>>>, StoreError> {
         let spans = self.spans()?;
         let Some(summary) = self.summary_at(spans, height)? else { return Ok(None) };
         let numbers = addresses.iter().filter_map(|address| Some(later.1.find(address)?.0));
@@ -143,7 +153,7 @@ impl Store {
         if numbers.is_empty() {
             return Ok(Some(Vec::new()));
         }
-        let Some(way) = Way::to(self, spans, height, later)? else { return Ok(None) };
+        let Some(way) = Way::to(self, spans, height, later, sets)? else { return Ok(None) };
         let crown = spans.crown(height, &summary).ok_or(StoreError::Indexing)?;
         let (sorted, mut proved) =
             (Vec::from_iter(BTreeSet::from_iter(numbers.iter().copied())), BTreeMap::new());
@@ -153,8 +163,12 @@ impl Store {
             let Some(ranges) = way.follow(&wanted, summary.accounts)? else { return Ok(None) };
             let state = later.1.with_ranges(&ranges);
             for &number in some.iter().copied().flatten() {
-                let (account, path) =
-                    state.prove_under(&crown, summary.accounts, number).ok_or_else(|| way.blame(height))?;
+                let (account, path) = match state.prove_under(&crown, summary.accounts, number) {
+                    None if way.may_lack_trails() => {
+                        return self.accounts_by(Sets::Whole, addresses, height, later);
+                    }
+                    found => found.ok_or_else(|| way.blame(height))?,
+                };
                 proved.insert(number, ((account, state.records().settings(number)), path));
             }
         }

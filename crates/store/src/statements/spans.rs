@@ -3,6 +3,7 @@
 //! A *span* is a file about a run of blocks. Its [sections] are, in order: each block's guide; the crown
 //! before the first block, and after each; and for each range of accounts, the sums of what the blocks did to it.
 //! At the end of some spans every balance, nonce and record is *saved*, in a file with a section for each range.
+//! Of a large set of orders' numbers that file has only the hash, and is then *sealed*. Otherwise each would repeat them all.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, Record, State};
-use tessel_protocol::{AccountNumber, Hash, Header, Height, StateSummary, if_any_left, if_present, merkle};
+use tessel_protocol::{
+    AccountNumber, Hash, Header, Height, Settings, StateSummary, if_any_left, if_present, merkle,
+};
 
 use super::sections;
 use super::shelf::{Shelf, Span};
@@ -21,6 +24,9 @@ use crate::{Heights, StoreError};
 
 /// 64 MB, which is four times what a span can have.
 const MOST_LOOSE_HASHES: usize = 2_000_000;
+
+/// Begins a sealed file. Any other begins with a length and then zstd's own mark.
+const SEAL: &[u8] = b"sealed\0\0";
 
 pub(super) type Crown = Arc<[Hash]>;
 /// The balances of some accounts, and their nonces.
@@ -33,6 +39,20 @@ pub(super) struct SavedRange {
     /// Left out if there are none, as before there were settings.
     #[borsh(serialize_with = "if_present", deserialize_with = "if_any_left")]
     pub records: Option<Vec<(AccountNumber, Record)>>,
+    /// The accounts with large sets, which are not among those. Likewise left out.
+    #[borsh(serialize_with = "if_present", deserialize_with = "if_any_left")]
+    pub large: Option<Vec<(AccountNumber, Settings)>>,
+}
+
+impl SavedRange {
+    pub fn of(ranges: &mut Ranges, range: u32) -> Self {
+        let columns = ranges.accounts(range).iter().map(|it| (it.balance, it.nonce)).unzip();
+        let (large, small): (Vec<_>, Vec<_>) =
+            ranges.records(range).into_iter().partition(|it| it.1.is_large());
+        let large =
+            (!large.is_empty()).then(|| large.iter().map(|(number, it)| (*number, it.settings())).collect());
+        Self { columns, records: Some(small).filter(|it| !it.is_empty() || large.is_some()), large }
+    }
 }
 
 pub(crate) struct Spans {
@@ -129,13 +149,36 @@ impl Spans {
         })
     }
 
+    /// Gives large sets what they were after this height, as far as this span knows. `None` if it cannot be read.
+    pub(super) fn follow_trail(
+        &self,
+        span: &Span,
+        wanted: &[u32],
+        height: Height,
+        ranges: &mut Ranges,
+    ) -> Option<()> {
+        self.files.read(span, |file| {
+            wanted.iter().try_for_each(|&range| {
+                let sums = sections::read(file, Layout(span).sums(range))?;
+                ranges.follow_trail(&sums, height).ok_or_else(|| file.broken(0))
+            })
+        })
+    }
+
+    /// One that cannot be read is not, and is dealt with when it is restored.
+    pub(super) fn is_sealed(&self, saved: &Span) -> bool {
+        self.saved.read(saved, |file| Ok(file.read(0, SEAL.len())? == SEAL)) == Some(true)
+    }
+
     /// Gives accounts the balances, nonces and records that were saved. `None` if those cannot be read.
     pub(super) fn restore(&self, saved: &Span, wanted: &[u32], ranges: &mut Ranges) -> Option<()> {
         self.saved.read(saved, |file| {
             wanted.iter().try_for_each(|&range| {
-                let SavedRange { columns: (balances, nonces), records } =
+                let SavedRange { columns: (balances, nonces), records, large } =
                     file.expand(&sections::read(file, range)?)?;
-                ranges.replace_records(range, records.unwrap_or_default());
+                let large =
+                    large.iter().flatten().map(|(number, settings)| (*number, Record::sealed(settings)));
+                ranges.replace_records(range, records.into_iter().flatten().chain(large).collect());
                 for (account, saved) in
                     ranges.accounts(range).iter_mut().zip(balances.into_iter().zip(nonces))
                 {
@@ -150,9 +193,13 @@ impl Spans {
     pub(super) fn save(
         &self,
         height: Height,
+        is_sealed: bool,
         ranges: impl Iterator<Item = SavedRange>,
     ) -> Result<(), StoreError> {
         let fill = |file: &mut sections::Writer| {
+            if is_sealed {
+                file.push([], SEAL.into())?;
+            }
             for (range, saved) in (0..).zip(ranges) {
                 if self.is_closing() {
                     return Ok(false);

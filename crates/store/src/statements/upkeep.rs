@@ -3,13 +3,13 @@
 //! A state follows from any later one and the bodies between. So the same steps serve new blocks, a store that had no
 //! spans, bodies that were fetched late, a span that was damaged, and the crowns that a restart lost.
 
-use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, State, Sums};
-use tessel_protocol::{Hash, Height, StateSummary, merkle};
+use tessel_ledger::{GROUP_TRANSFERS, Guide, RANGE_ACCOUNTS, Ranges, Records, State, Sums};
+use tessel_protocol::{AccountNumber, Hash, Height, StateSummary, merkle};
 
 use super::sections::Writer;
 use super::shelf::Span;
 use super::spans::{Crown, Layout, SavedRange, Spans};
-use super::way::{RANGES_AT_ONCE, Way, wrong_state};
+use super::way::{RANGES_AT_ONCE, Sets, Way, wrong_state};
 use super::{former, weight};
 use crate::files::compress;
 use crate::guides::wrong_body;
@@ -31,6 +31,10 @@ pub fn run(store: &Store, spans: &Spans) -> Result<(), StoreError> {
             return Ok(());
         }
     }
+}
+
+fn has_large_sets(state: &State) -> bool {
+    state.records().within(0..AccountNumber::MAX).any(|(_, record)| record.is_large())
 }
 
 struct Upkeep<'a> {
@@ -99,19 +103,23 @@ impl Upkeep<'_> {
 
     /// False if a body has gone meanwhile.
     fn make(&mut self, span: &Span) -> Result<bool, StoreError> {
-        let spans = self.spans;
-        if self.is_saving_due(span) {
+        let (spans, is_saving_due, mut traced) = (self.spans, self.is_saving_due(span), None);
+        if is_saving_due || has_large_sets(self.state) {
             let last = span.end - 1;
             let Some(summary) = self.store.summary_at(spans, last)? else { return Ok(false) };
             let Some((state, _)) = self.state_at(last, &summary, span)? else { return Ok(false) };
-            let saved = |range| {
-                let mut ranges = Ranges::of(&state, &[range], summary.accounts);
-                let columns = ranges.accounts(range).iter().map(|it| (it.balance, it.nonce)).unzip();
-                SavedRange { columns, records: Some(ranges.records(range)).filter(|it| !it.is_empty()) }
-            };
-            spans.save(last, (0..summary.accounts.div_ceil(RANGE_ACCOUNTS)).map(saved))?;
+            traced = has_large_sets(&state).then(|| state.records().clone());
+            let saved = |range| SavedRange::of(&mut Ranges::of(&state, &[range], summary.accounts), range);
+            if is_saving_due {
+                spans.save(
+                    last,
+                    traced.is_some(),
+                    (0..summary.accounts.div_ceil(RANGE_ACCOUNTS)).map(saved),
+                )?;
+            }
         }
-        let fill = |file: &mut Writer| Ok(self.write_crowns(span, file)? && self.write_blocks(span, file)?);
+        let fill =
+            |file: &mut Writer| Ok(self.write_crowns(span, file)? && self.write_blocks(span, traced, file)?);
         let is_made = spans.files.write(span, fill)?;
         if is_made {
             spans.loose.lock().remove(span.start - 1..span.end);
@@ -132,15 +140,24 @@ impl Upkeep<'_> {
             && row as u64 * work >= TRANSFERS_PER_ACCOUNT * u64::from(self.state.summary().accounts)
     }
 
-    fn write_blocks(&self, span: &Span, file: &mut Writer) -> Result<bool, StoreError> {
+    /// It leaves a trail, if it is given the records after the span.
+    fn write_blocks(
+        &self,
+        span: &Span,
+        mut traced: Option<Records>,
+        file: &mut Writer,
+    ) -> Result<bool, StoreError> {
         let (mut sums, mut accounts) = (Sums::default(), 0);
-        for height in (span.start.0..span.end.0).map(Height) {
+        for height in (span.start.0..span.end.0).rev().map(Height) {
             let Some(header) = self.store.header_at(height)?.filter(|_| !self.spans.is_closing()) else {
                 return Ok(false);
             };
             let Some((place, body)) = self.store.placed_body(&header)? else { return Ok(false) };
             sums.add(place.body.slot, &body).map_err(|_| wrong_body(height))?;
-            accounts = header.state.accounts;
+            if let Some(records) = &mut traced {
+                sums.trace(records, height, place.body.slot, &body).map_err(|_| wrong_body(height))?;
+            }
+            accounts = accounts.max(header.state.accounts);
             if header.transfers > GROUP_TRANSFERS {
                 let Some(transfers) = self.store.transfers(height, self.state)? else { return Ok(false) };
                 file.push([Layout(span).guide(height)], Guide::of(&body, &transfers).bytes().clone())?;
@@ -207,7 +224,8 @@ impl Upkeep<'_> {
         summary: &StateSummary,
         run: &Span,
     ) -> Result<Option<(State, Crown)>, StoreError> {
-        let reach = run.end + (run.end.0 - run.start.0);
+        let next = self.spans.files.first_ending_from(run.end).filter(|it| it.start == run.end);
+        let reach = (run.end + (run.end.0 - run.start.0)).max(next.map_or(run.end, |it| it.end));
         let held = self.store.held()?;
         let is_near = |at: Height| {
             (height..reach).contains(&at)
@@ -218,7 +236,8 @@ impl Upkeep<'_> {
         let (state, way) = match near {
             Some((at, state)) => (self.step_back(state, height + 1..at + 1)?, None),
             None => {
-                let Some(way) = Way::to(self.store, self.spans, height, (self.tip, self.state))? else {
+                let Some(way) = Way::to(self.store, self.spans, height, (self.tip, self.state), Sets::Whole)?
+                else {
                     return Ok(None);
                 };
                 (self.leap(&way, summary.accounts)?, Some(way))

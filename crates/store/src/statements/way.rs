@@ -16,12 +16,24 @@ const MOST_SPANS_OF_BODIES: u64 = 4;
 /// So many ranges take 25 MB, and up to 70 MB while they are hashed.
 pub(super) const RANGES_AT_ONCE: usize = 8;
 
+/// How large sets of orders' numbers are taken back.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sets {
+    /// To their hashes, by the spans' trails. That gives a wrong state where a block has no trail, and a later file is sealed.
+    ByTrails,
+    /// Number by number, from where they are all known.
+    Whole,
+}
+
 pub(super) struct Way<'a> {
     store: &'a Store,
     spans: &'a Spans,
     later: &'a State,
     /// The saved balances that it starts from, if not from `later`.
     saved: Option<Span>,
+    height: Height,
+    /// The spans whose trails are followed, lowest first.
+    trails: Vec<Span>,
     /// These are taken back by their sums,
     whole: Vec<Span>,
     /// and these by their bodies.
@@ -35,18 +47,31 @@ impl<'a> Way<'a> {
         spans: &'a Spans,
         mut height: Height,
         (tip, later): (Height, &'a State),
+        sets: Sets,
     ) -> Result<Option<Self>, StoreError> {
-        let mut way = Self { store, spans, later, saved: None, whole: Vec::new(), blocks: Vec::new() };
+        let mut way = Self {
+            store,
+            spans,
+            later,
+            saved: None,
+            height,
+            trails: Vec::new(),
+            whole: Vec::new(),
+            blocks: Vec::new(),
+        };
         let (held, mut work) = (store.held()?, 0);
         while height < tip {
-            way.saved = spans.saved.ending_at(height);
+            way.saved =
+                spans.saved.ending_at(height).filter(|it| sets == Sets::ByTrails || !spans.is_sealed(it));
             if way.saved.is_some() {
                 break;
             }
             let next = height + 1;
-            if let Some(span) =
-                spans.files.first_ending_from(next).filter(|it| it.start == next && it.end <= tip + 1)
-            {
+            let span = spans.files.first_ending_from(next).filter(|it| it.start <= next);
+            if sets == Sets::ByTrails && later.records().count() > 0 && span.as_ref() != way.trails.last() {
+                way.trails.extend(span.clone());
+            }
+            if let Some(span) = span.filter(|it| it.start == next && it.end <= tip + 1) {
                 height = span.end - 1;
                 way.whole.push(span);
                 continue;
@@ -73,6 +98,9 @@ impl<'a> Way<'a> {
         if let Some(saved) = &self.saved {
             self.spans.restore(saved, wanted, &mut ranges).ok_or(StoreError::Indexing)?;
         }
+        for span in self.trails.iter().rev() {
+            self.spans.follow_trail(span, wanted, self.height, &mut ranges).ok_or(StoreError::Indexing)?;
+        }
         for span in &self.whole {
             self.spans.take_back(span, wanted, &mut ranges).ok_or(StoreError::Indexing)?;
         }
@@ -81,6 +109,11 @@ impl<'a> Way<'a> {
             ranges.take_back(place.body.slot, &body).map_err(|_| wrong_body(header.height))?;
         }
         Ok(Some(ranges))
+    }
+
+    /// Whether it may be wrong though no file is.
+    pub fn may_lack_trails(&self) -> bool {
+        !self.trails.is_empty() || self.saved.as_ref().is_some_and(|saved| self.spans.is_sealed(saved))
     }
 
     /// For a result that does not match its header. Any file on the way may be from a branch that the store has left.
