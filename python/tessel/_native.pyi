@@ -51,7 +51,7 @@ class Wallet:
 
     @staticmethod
     def load(path: str | PathLike[str], *, password: str | None = None) -> Wallet:
-        """Refuses a file that other users can open."""
+        """Refuses a file that other users can open, unless its mode is 0440."""
 
     @staticmethod
     def create(path: str | PathLike[str], *, password: str | None = None) -> Wallet:

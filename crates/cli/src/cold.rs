@@ -52,7 +52,7 @@ pub struct Build {
     /// Or the number of the order that it pays, if the account takes orders.
     #[arg(long, conflicts_with = "nonce", value_name = "N")]
     order: Option<u64>,
-    /// What is burned on top of the amount. [default: the chain's least fee, plus its opening fee unless
+    /// The fee, on top of the amount. [default: the chain's least fee, plus its opening fee unless
     /// the node proves that the payee has an account, and a record's fee if an order may need one]
     #[arg(long)]
     fee: Option<u64>,

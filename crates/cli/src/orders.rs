@@ -58,7 +58,7 @@ pub struct Show {
 
 #[derive(clap::Args)]
 pub struct Fees {
-    /// What is burned: exactly this, whatever the node says. [default: the chain's least fee, plus the fees for
+    /// The fee: exactly this, whatever the node says. [default: the chain's least fee, plus the fees for
     /// opening an account or a record if that is needed; or what the node says would get in, if blocks are full]
     #[arg(long)]
     pub fee: Option<u64>,

@@ -18,7 +18,7 @@ pub struct FoundingOptions {
     /// Close an epoch after so many slots. Only then can validators change, so with 0 they never do. [default: a day's]
     #[arg(long, value_name = "SLOTS")]
     pub epoch_slots: Option<u32>,
-    /// Name the newest rules in the genesis. Without this it names earlier ones, and the founders change to the newest in
+    /// Name version 9 of the rules in the genesis. Without this it names an earlier one, and the founders change to 9 in
     /// the first blocks.
     // It gains a handover, of about 3 kB, in every saved receipt. Off, since release 0.3.0 refuses such a genesis, and so
     // every receipt. Give it if nobody verifies with that release. See journal/420.

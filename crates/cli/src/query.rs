@@ -227,7 +227,8 @@ pub struct Evidence {
     /// Save the evidence, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Hand this evidence to each node, which passes it on to its peers. Proof of a fork halts them all.
+    /// Hand this evidence to each node, which passes it on to its peers. Proof of a fork halts them all, unless its
+    /// signers left long ago.
     #[arg(long, value_name = "FILE", conflicts_with = "out")]
     submit: Option<PathBuf>,
 }

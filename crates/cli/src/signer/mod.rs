@@ -29,6 +29,7 @@ pub enum Command {
     /// Hold this home's key and signing record for nodes on other machines, until SIGINT or SIGTERM.
     ///
     /// It signs for one admitted node at a time, and never signs two votes that conflict, whatever the nodes ask.
+    /// An old image of its disk can, so never restore that.
     /// With no signing record, it begins one once a node has proved to it where the live chain is.
     Serve {
         #[command(flatten)]

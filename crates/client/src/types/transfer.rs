@@ -21,7 +21,8 @@ pub enum Outcome {
     Pending,
     /// An order's receipt is that of its first payment, whose fee and last valid slot may differ.
     Finalized { receipt: Box<Receipt> },
-    /// The node does not hold the transfer. Only the code `nonce_used` means that no block ever will.
+    /// The node does not hold the transfer. Only the code `nonce_used` means that no block ever will, and only a
+    /// failure proof proves that.
     Refused(Problem),
     /// The chain is final up to the transfer's last valid slot, and does not hold it. An order can be signed again.
     Expired,
