@@ -123,6 +123,10 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed with the wait for witnesses](changed-tests/witnesses.md)
 - [Tests that changed with the signer's proof and takeovers](changed-tests/the-remote-signer.md)
 - [Narrow datagrams](changed-tests/narrow-datagrams.md)
+- [Tests that changed when the numbers of orders came in bundles](changed-tests/bundles.md)
+- [Tests that changed when doubts began to stop a file](changed-tests/doubts-in-files.md)
+- [A test that changed when `pay` began to check the funds for orders](changed-tests/funds-before-orders.md)
+- [Tests that changed with the outbox](changed-tests/the-outbox.md)
 
 </details>
 
@@ -474,6 +478,16 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [558](558-what-one-node-serves.md) | Which targets for serving are met, and what do 500 million accounts need? | Those for readers and wallets, but not for bulk or capacity. About 39 GB | Yes |
 | [620](620-what-one-node-serves-in-the-end.md) | Which targets for serving are met in the end, and what do 500 million accounts take? | Most, but not capacity, bulk in batches, or the soak. 39 GB, and 52 s to start | Yes |
 | [621](621-a-compact-form.md) | How do 60,000 transfers a second and their receipts fit 200 Mbit/s? | By one proof for many, from which clients rebuild each receipt | For streams. Batches stop at 28,500 |
+| [700](700-a-doubt-stops-a-file.md) | Which doubts stop a file of payments? | Any by which two readings move different money | Yes |
+| [701](701-paying-orders-at-a-distance.md) | What may hold a payer's orders back? | A brake on repeats, which any first word but an old receipt lifts | Yes |
+| [720](720-which-node-the-signer-serves.md) | Which node the signer serves | The one that has what the seat promised, and can vote | Yes |
+| [730](730-a-signers-commands-ask-its-nodes.md) | A signer's commands ask its nodes | They listen where the signer did, and refuse if no node calls | Yes |
+| [731](731-a-standby-keeps-its-seats-eras.md) | A standby keeps its seat's eras | It fetches its seat's eras, and prunes others that it has not proved | Yes |
+| [732](732-room-that-comes-back.md) | Room that comes back | A node fetches an era again once it fits at twice its weight | Yes |
+| [740](740-bundles-of-orders.md) | The numbers of orders come in bundles | Many accounts' numbers travel in one request | Yes |
+| [750](750-an-outbox-for-each-wallet.md) | An outbox for each wallet | Each final block looks again at all that is held back | Yes |
+| [751](751-the-dearest-rival.md) | A block takes the dearest rival | Each dearer rival is tried first, once, and both batches are cited | Yes |
+| [760](760-what-counts-as-a-known-issue.md) | What counts as a known issue? | Whatever breaks a promise, until it is mended | Yes |
 
 ## Bugs
 
@@ -852,7 +866,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B712](B712-a-batch-with-too-long-an-answer.md) | A payroll was paid, and its receipts could not be fetched | Fixed |
 | [B713](B713-final-transfers-called-refused.md) | At its rate limit, a pipeline called final transfers refused | Fixed |
 | [B810](B810-pruning-on-the-keepers-word.md) | A node prunes an era on its keepers' unchecked word | In part |
-| [B811](B811-a-young-chain-begins-anew.md) | A young chain could begin anew under the same id | Fixed |
+| [B811](B811-a-young-chain-begins-anew.md) | A young chain could begin anew under the same id | In part |
 | [B812](B812-an-account-that-is-denied.md) | A lying node can deny an account in a statement | Open |
 | [B813](B813-fee-now-behind-slow-leaders.md) | `fee_now` is too low while slow leaders cut short blocks | In part |
 | [B814](B814-a-fork-that-is-found-too-late.md) | A real fork halts nobody once its epoch is retired | In part |
@@ -1071,13 +1085,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1162](B1162-a-statement-paid-as-a-payroll.md) | A statement was paid as a payroll | Fixed |
 | [B1163](B1163-a-look-up-that-never-ended.md) | With two nodes, a payroll of many new payees never began | Fixed |
 | [B1164](B1164-the-same-day-a-year-later.md) | An id that is a date was refused a year after the same day | Fixed |
-| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | Fixed |
+| [B1180](B1180-a-denial-while-a-last-copy-is-unreadable.md) | A node denied a paid transfer while its last copy could not be read | In part |
 | [B1181](B1181-a-restore-that-keeps-equal-files.md) | A store that was restored over itself, file by file, was not synced | Fixed |
 | [B1182](B1182-an-index-of-blocks-that-were-given-up.md) | After blocks were given up, the index hid the transfers of those that took their heights | Fixed |
-| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators could not give up a block whose body alone is lost | Fixed |
+| [B1183](B1183-a-lost-body-cannot-be-given-up.md) | Operators could not give up a block whose body alone is lost | In part |
 | [B1184](B1184-advice-to-delete-the-only-copy.md) | After a move of the eras, the log's advice could delete the only copy of a block | Fixed |
 | [B1200](B1200-operate-hid-the-release.md) | `cargo xtask operate` hid from a story which release it was leaving | Fixed |
-| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers could not lead a peer to its fork | Fixed |
+| [B1155](B1155-a-fork-with-no-way-to-it.md) | A halted validator with no old headers could not lead a peer to its fork | In part |
 | [B1156](B1156-a-move-that-was-repeated.md) | Repeating a move set a live signing record aside | Fixed |
 | [B1165](B1165-a-tag-that-has-been-a-float.md) | A tag that had been rounded through a float was paid | In part |
 | [B1185](B1185-a-copy-that-was-judged-by-its-size.md) | The sound copy of a recent file was deleted, since the era's had the same size | Fixed |
@@ -1090,7 +1104,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1158](B1158-two-fetches-of-tlc.md) | Two steps of CI fetched TLC at once, and one failed | Fixed |
 | [B1320](B1320-a-generated-client-returned-nothing.md) | A generated client returned nothing for a paid transfer | Fixed |
 | [B1321](B1321-pages-that-misled.md) | The pages called a payment unpaid, repeated an old answer, and mislabelled signers | Fixed |
-| [B1322](B1322-one-url-for-several-nodes.md) | Commands failed behind a load balancer | Fixed |
+| [B1322](B1322-one-url-for-several-nodes.md) | Commands failed behind a load balancer | In part |
 | [B1323](B1323-a-far-node-with-two-addresses.md) | The SDK never reached a far node whose name had two addresses | Fixed |
 | [B1340](455-names-upstreams-and-stopping.md) | As process 1, a node lost a signal during its start | Fixed |
 | [B1341](455-names-upstreams-and-stopping.md) | A stop left waiting clients with no answer | Fixed |
@@ -1100,7 +1114,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1300](B1300-a-risk-beside-a-follower.md) | `vouch --accept-risk` forked a chain whose follower had every block | Fixed |
 | [B1301](B1301-no-seat-to-give-up-among-four.md) | The runbook advised unseating a dead validator, which four cannot do | Fixed |
 | [B1302](B1302-a-standing-word-after-a-handover.md) | `never_restored` did not vouch just after a handover | Fixed |
-| [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | Fixed |
+| [B1303](B1303-a-displaced-validator-kept-running.md) | A displaced validator kept running | In part |
 | [B1345](456-why-a-node-is-slow.md) | A rolling reboot that waited for `/ready` could stop the chain | Fixed |
 | [B1400](B1400-a-packers-word.md) | A node takes a packer's word that its transfers are packed | Fixed |
 | [B1401](B1401-lanes-full-of-later-nonces.md) | Under overload, lanes filled with nonces that could not run | Partly fixed |
@@ -1119,7 +1133,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1477](508-one-path.md) | A follower's backlog could not be passed by a higher fee | Fixed |
 | [B1420](422-carrying-and-answering-orders.md) | A transfer that was signed again with a new spending key was dropped for its old signing | Fixed |
 | [B1421](423-a-new-chains-rules.md) | An early handover and a hung node made a balance stale | Fixed |
-| [B1460](B1460-a-risk-beside-a-frozen-follower.md) | `vouch --accept-risk` forked a chain whose follower was frozen | Fixed |
+| [B1460](B1460-a-risk-beside-a-frozen-follower.md) | `vouch --accept-risk` forked a chain whose follower was frozen | In part |
 | [B1445](488-datagrams-for-tunnels.md) | Full datagrams were lost in tunnels that drop fragments | Fixed |
 | [B1446](488-datagrams-for-tunnels.md) | The simulator still sends a body's shard in one datagram | Open |
 | [B1447](489-a-share-of-the-lanes.md) | One peer could flood the receiving thread with lanes' messages | Fixed |
@@ -1143,18 +1157,18 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1542](550-judging-wallets-and-not-nodes.md) | Junk fills a lane until that turns strict | Open |
 | [B1822](408-an-overload-that-feeds-itself.md) | Old junk that was sent again passed a strict lane | Fixed |
 | [B1823](408-an-overload-that-feeds-itself.md) | Copies that waited together at a packer were all spread | Fixed |
-| [B1825](408-an-overload-that-feeds-itself.md) | Forged transfers that were withdrawn used up a wallet's credit | Fixed |
-| [B1826](408-an-overload-that-feeds-itself.md) | Packers that made the lanes seem busy detained parcels for over 10 s | Fixed |
+| [B1825](408-an-overload-that-feeds-itself.md) | Forged transfers that were withdrawn used up a wallet's credit | In part |
+| [B1826](408-an-overload-that-feeds-itself.md) | Packers that made the lanes seem busy detained parcels for over 10 s | In part |
 | [B1840](409-the-final-runs-among-1200.md) | Honest blocks become valid late in one random scenario of 320 | Open |
 | [B1841](409-the-final-runs-among-1200.md) | A handover can remove an honest validator that is present | Open |
 | [B1560](560-a-strangers-trial-of-orders.md) | Orders that had lost their header were paid again as ids | Fixed |
-| [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | Fixed |
+| [B1561](560-a-strangers-trial-of-orders.md) | The SDK stayed with a balancer's node that lags | In part |
 | [B1562](560-a-strangers-trial-of-orders.md) | The SDK gave a receipt for a change that named no setting | Fixed |
-| [B1563](616-two-more-ways-to-pay-an-order-again.md) | A chain that is founded after a fork pays orders again | Fixed |
+| [B1563](616-two-more-ways-to-pay-an-order-again.md) | A chain that is founded after a fork pays orders again | In part |
 | [B1770](616-two-more-ways-to-pay-an-order-again.md) | One payment is made both as an order and by an id | In part |
 | [B1790](620-what-one-node-serves-in-the-end.md) | Among 100 million accounts at the peak, waits rose to 17 s in the fifth minute | Open |
 | [B1564](563-slow-failovers.md) | A node that has just taken a seat over drops a deputy's block | Open |
-| [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | Fixed for a seat's own batches |
+| [B1565](563-slow-failovers.md) | A needed voter that cannot get a cited batch loses round after round | In part |
 | [B1550](557-joining-under-load.md) | A follower paced a large snapshot as if its stream were a slow link | Fixed |
 | [B1580](565-terms-as-built.md) | A dragging incumbent keeps some transfers waiting for 10 s | Open |
 | [B1581](565-terms-as-built.md) | Hostile lanes keep some transfers from an honest incumbent for 20 s | Open |
@@ -1171,10 +1185,107 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B1751](610-an-operators-first-day.md) | A node blamed its network after its signer had been away | Fixed |
 | [B1752](610-an-operators-first-day.md) | A slow remote signer was no cause of slowness | Fixed |
 | [B1700](600-the-release-checked.md) | `upgrade_halted` could not fork a chain of 71f73975 | Fixed |
-| [B1701](600-the-release-checked.md) | A file of ids like dates took a millisecond a row, outside `--timeout` | Fixed, but for equal payments |
+| [B1701](600-the-release-checked.md) | A file of ids like dates took a millisecond a row, outside `--timeout` | In part |
 | [B1702](600-the-release-checked.md) | The siege's `crowding` overlooks answers that come in fragments | Open |
-| [B1703](600-the-release-checked.md) | The SDK's feed began a long proof anew in each turn, if a handover came just before it | Fixed |
+| [B1703](600-the-release-checked.md) | The SDK's feed began a long proof anew in each turn, if a handover came just before it | In part |
 | [B1820](628-a-second-reading-of-the-checker.md) | The checker believed a false refusal for a setting, and a false repeat | Fixed |
 | [B1821](628-a-second-reading-of-the-checker.md) | The checker took any term in a header | Fixed |
 | [B1824](628-a-second-reading-of-the-checker.md) | A packer can turn each transfer back once, and is never avoided | Open |
-| [B1850](605-every-promise-and-its-check.md#the-final-code) | A transfer was paid though every validator held its dearer cancellation | Open |
+| [B1850](605-every-promise-and-its-check.md#the-final-code) | A transfer was paid though every validator held its dearer cancellation | Fixed, as B2033 |
+| [B1827](B1827-a-false-signature-costs-a-parcels-honest-copies.md) | A false signature costs a parcel's honest copies | Open |
+| [B2000](B2000-forked-workers-made-one-key.md) | Forked Python workers all made the same secret key | Fixed |
+| [B2001](B2001-a-column-that-turned-orders-off.md) | A column `ID` turned a file's orders off | Fixed |
+| [B2002](B2002-an-id-paid-again-as-an-order.md) | An id was paid again as an order, with its journal there | In part |
+| [B2003](B2003-a-slow-clock-blinded-the-sdk.md) | A clock that was 10 ms slow blinded the SDK, and its feed credited a forked deposit | Fixed |
+| [B2004](B2004-a-null-tag-proved-a-paid-order-failed.md) | The SDK took a proof of failure for an order that was paid | Fixed |
+| [B2005](B2005-a-signal-cost-python-a-block.md) | Python's `deposits` skipped a block when a signal's handler raised | Fixed |
+| [B2006](B2006-false-passed-for-a-tag.md) | Python paid `tag=False` under the tag 0 | Fixed |
+| [B2008](B2008-judged-by-an-old-state.md) | A node that had just restarted took what the final state forbade | Fixed |
+| [B2009](B2009-a-page-passed-a-checkpoint.md) | A page of the feed from another past passed a checkpoint | In part |
+| [B2010](B2010-a-check-that-passed-short-funds.md) | `pay --check` passed orders that the wallet could not cover | In part |
+| [B2011](B2011-two-runs-that-were-both-first.md) | Two runs of one order both said that they were first | In part |
+| [B2012](B2012-an-approval-outlived-a-change.md) | A void approval completed a later change of fees | In part |
+| [B2013](B2013-the-pages-showed-a-cancellation-as-paid.md) | The pages showed a cancelled order as paid, and gave a wage an order's number | In part |
+| [B2014](B2014-one-payee-stopped-the-sdks-queue.md) | One payee that required tags stopped the SDK's whole queue | In part |
+| [B2014](B2014-one-row-held-up-a-file-of-ids.md) | One payee that requires tags held up a file of ids | In part |
+| [B2015](B2015-a-first-file-paid-nothing.md) | An account's first file of orders paid nothing at a distance | Fixed |
+| [B2016](B2016-an-expired-order-was-waited-for.md) | An expired order was waited for, with wrong advice | Fixed |
+| [B2016](B2016-the-sdk-waited-for-an-expired-order.md) | The SDK waited for an order that had expired | Fixed |
+| [B2017](B2017-a-payer-flooded-a-proxy.md) | A payer flooded a proxy that limits its rate | Fixed |
+| [B2018](B2018-a-call-stopped-every-greenlet.md) | One Python call stopped a whole gevent worker | In part |
+| [B2019](B2019-a-tagged-address-was-called-a-typo.md) | A good address with a tag was called a typing mistake | Fixed |
+| [B2020](B2020-cancelled-requests-ended-a-proxys-connection.md) | 21 cancelled requests ended a proxy's whole HTTP/2 connection | Fixed |
+| [B2021](B2021-readers-of-full-blocks-evict-each-other.md) | Readers of full blocks evict each other | Open |
+| [B2022](B2022-a-follower-that-starts-far-behind-holds.md) | A follower that starts far behind holds a transfer for two slots | Open |
+| [B2023](B2023-a-dropped-transfer-with-no-sender.md) | A dropped transfer's look-up lacked its `sender` | Fixed |
+| [B2024](B2024-one-node-drained-the-relayer.md) | One lying node made a deposit cost the relayer 22 times the gas | Fixed |
+| [B2025](B2025-a-hung-watcher-stopped-mints.md) | One hung watcher, or one pause, stopped all mints for seven times as long | Fixed |
+| [B2026](B2026-a-minting-relayer-saw-no-fork.md) | The relayer did not see a fork while it had deposits to mint | Fixed |
+| [B2027](B2027-redeem-refused-a-small-receipt.md) | `bridge redeem` refused a small receipt | Fixed |
+| [B2028](B2028-a-wage-spoiled-the-refunds.md) | A wage to the vault made the file of refunds unpayable | Fixed |
+| [B2030](B2030-orders-held-for-good.md) | A node said `pending` to funded orders, and never paid them | Fixed |
+| [B2031](B2031-an-unfunded-order-held-up-the-rest.md) | One unfunded order held up its account's later ones, and its own cancellation | Fixed |
+| [B2032](B2032-a-replaced-key-blocked-orders.md) | A spending key that had been replaced still blocked its account's orders | Fixed |
+| [B2033](B2033-cancelled-payments-were-paid.md) | Cancelled payments were paid | In part |
+| [B2034](B2034-empty-blocks-beside-a-backlog.md) | Beside a lying third, honest leaders cut empty blocks while thousands of transfers waited | In part |
+| [B2035](B2035-after-a-stall-the-backlog-drains-slowly.md) | After a stall the backlog drains slowly | Open |
+| [B2036](B2036-a-wallet-that-uses-several-nodes-waits-long.md) | A wallet that uses several nodes waits long after each gap | Open |
+| [B2040](B2040-a-risk-at-a-signer.md) | At a signer, `--accept-risk` skipped its guard | Fixed |
+| [B2041](B2041-a-standby-lacked-nothing.md) | A standby said that it lacked nothing, and replacing disks by the manual lost old blocks | Fixed |
+| [B2042](B2042-the-kept-block-stayed-on-the-standbys.md) | Kills alone stopped the chain for good, since the kept block stayed on the standbys | Fixed |
+| [B2043](B2043-a-new-record-with-blank-marks.md) | A signer that had lost its record in a stall could not be given a new one | Fixed |
+| [B2044](B2044-a-signer-an-epoch-ahead-of-its-node.md) | A brief cut at a handover left the signer an epoch ahead of its active node | In part |
+| [B2045](B2045-a-hung-disk-kept-the-seat.md) | An active node whose disk hung kept the seat | Fixed |
+| [B2047](B2047-ready-without-its-signer.md) | `/ready` was 200 while the seat's signer was down | Fixed |
+| [B2048](B2048-an-intact-signer-called-old.md) | `vouch` called an intact signer's disk old | Fixed |
+| [B2049](B2049-founders-behind-signers.md) | A chain whose founders began behind signers stayed on the old rules | In part |
+| [B2050](B2050-a-standby-never-pruned.md) | A standby never pruned | Fixed |
+| [B2051](B2051-a-late-takeover-after-an-outage.md) | After an outage of both nodes, a takeover waited up to a minute | Fixed |
+| [B2052](B2052-a-distant-standby-suspected-a-leak.md) | A distant standby said that the key may have leaked | Fixed |
+| [B2060](B2060-a-state-with-orders-never-came.md) | Once many wallets had paid an order, a node never got the state | In part |
+| [B2061](B2061-scattered-order-numbers-slow-every-old-balance.md) | Scattered order numbers slow every old balance | Open |
+| [B2062](B2062-validators-that-return-together-vote-long-after-they.md) | Validators that return together vote long after they are level | Open |
+| [B2063](B2063-rounds-are-lost-after-an-epoch-ends.md) | Rounds are lost after an epoch ends in a partition | Open |
+| [B2064](B2064-a-brief-full-disk.md) | A disk that was nearly full for seconds cost a node the day's blocks | Fixed |
+| [B2065](B2065-a-rewound-store-forgot.md) | A rewound store forgot what it must keep | Fixed |
+| [B2066](B2066-upgraded-validators-paid-nothing.md) | An upgraded validator paid nothing while few others had upgraded | In part |
+| [B2067](B2067-the-last-old-leader-lost-its-blocks.md) | The last validator on 0.3.0 lost the blocks that it led | Fixed |
+| [B2068](B2068-going-back-destroyed-the-state.md) | One start of 0.3.0 destroyed a node's state, and only then was refused | In part |
+| [B2069](B2069-one-payees-settings-stop-a-payer-of-030.md) | One payee's settings stop a payer of 0.3.0 | Open |
+| [B2070](B2070-release-030-can-give-no-seat-order-under.md) | Release 0.3.0 can give no seat order under version 9 | Open |
+| [B2100](B2100-a-changed-id-with-another-amount.md) | A changed id with a corrected amount was paid a second time | Fixed |
+| [B2101](B2101-a-tag-under-another-name.md) | A tag under another name was dropped | Fixed |
+| [B2102](B2102-stale-answers-taken-as-current.md) | A node that was cut off was believed about the present | In part |
+| [B2120](B2120-pythons-balance-gave-up-at-once.md) | Python's `balance` gave up after 0.3 s, whatever its timeout | Fixed |
+| [B2140](B2140-a-standby-knew-nothing-of-a-fork.md) | A standby did not learn that its active node had halted on a fork | Fixed |
+| [B2141](B2141-needless-changes-of-node-on-slow-links.md) | On slow links the signer changed nodes for nothing | Fixed |
+| [B2200](B2200-a-clock-set-back-froze-a-validator.md) | A validator whose clock was put right stood still for the size of the step | Fixed |
+| [B2201](B2201-a-standby-believed-a-jumped-clock.md) | Seats behind remote signers believed a clock that had jumped | Fixed |
+| [B2202](B2202-stale-for-ten-slots.md) | On a quiet chain, a node answered for ten slots after it knew that it was behind | Fixed |
+| [B2203](B2203-a-busy-chain-that-is-ahead.md) | A busy chain that is ahead of its clocks runs at a quarter of its pace | Open |
+| [B2300](B2300-an-image-of-a-remote-signer-can-sign.md) | An image of a remote signer can sign a conflict | Open |
+| [B2301](B2301-a-higher-fee-does-not-always-go-first.md) | A higher fee does not always go first in lanes | Open |
+| [B2302](B2302-a-repeat-of-an-old-order-can-fail.md) | A repeat of an old order can fail to get its receipt | Open |
+| [B2303](B2303-the-sdk-has-no-brake-on-repeats.md) | The SDK has no brake on repeats of paid orders | Open |
+| [B2304](B2304-orders-were-slow-to-get-receipts-while.md) | Orders were slow to get receipts while a key was replaced | Open |
+| [B2305](B2305-going-back-to-030-loses-old-balances.md) | Going back to 0.3.0 loses old balances from before a gap | Open |
+| [B2306](B2306-two-takeovers-stalled-for-a-minute.md) | Two takeovers stalled for a minute | Open |
+| [B2307](B2307-a-disk-can-still-fill.md) | A disk can still fill | Open |
+| [B2308](B2308-an-honest-validator-is-not-voting.md) | An honest validator is not voting at the end of a simulation | Open |
+| [B2309](B2309-two-simulated-nodes-went-on-after-a-fork.md) | Two simulated nodes went on after a fork and a restart | Open |
+| [B2310](B2310-a-chain-paid-nothing-after-a-client-fell.md) | A chain paid nothing after a client fell behind | Open |
+| [B2311](B2311-transfers-wait-longer-while-releases-are-mixed.md) | Transfers wait longer while releases are mixed | Open |
+| [B2312](B2312-past-its-limit-of-connections-a-node-serves.md) | Past its limit of connections a node serves much less | Open |
+| [B2313](B2313-a-node-can-misjudge-why-it-is-slow.md) | A node can misjudge why it is slow | Open |
+| [B2314](B2314-a-path-that-narrows-loses-wide-shards.md) | A path that narrows loses wide shards | Open |
+| [B2315](B2315-the-units-do-not-wait-for-a-right.md) | The units do not wait for a right clock | Open |
+| [B2316](B2316-strangers-can-keep-a-node-from-its-signer.md) | Strangers can keep a node from its signer | Open |
+| [B2317](B2317-a-signers-hostile-node-can-approve-changes.md) | A signer's hostile node can approve changes | Open |
+| [B2318](B2318-a-validator-that-never-votes-is-paid.md) | A validator that never votes is paid | Open |
+| [B2319](B2319-a-burst-waits-for-over-three-slots.md) | A burst waits for over three slots | Open |
+| [B2320](B2320-an-accepted-transfer-is-unpaid-for-15-slots.md) | An accepted transfer is unpaid for 15 slots at a light load | Open |
+| [B2321](B2321-junk-can-be-aimed-at-one-wallets-lane.md) | Junk can be aimed at one wallet's lane | Open |
+| [B2322](B2322-a-leader-and-a-packer-can-pass.md) | A leader and a packer can pass a lane's limits | Open |
+| [B2323](B2323-an-incumbent-can-censor-in-blocks-that-are.md) | An incumbent can censor in blocks that are a fifth full | Open |
+| [B2324](B2324-a-simulation-gave-two-receipts-for-one-transfer.md) | A simulation gave two receipts for one transfer | Open |
+| [B2046](B2046-a-standby-found-no-peer.md) | A standby knew only the first addresses, and found no peer | Fixed |

@@ -77,6 +77,8 @@ Bugs: [B31](B31-a-lost-block-after-eight-skips.md), [B53](B53-old-strikes.md), [
 - [Listening after a reboot](86-listening-after-a-reboot.md) (86)
 - [Waiting for witnesses](330-waiting-for-witnesses.md) (330)
 - [One check before every word of an operator](410-one-check-before-every-override.md) (410)
+- [Which node the signer serves](720-which-node-the-signer-serves.md) (720)
+- [A signer's commands ask its nodes](730-a-signers-commands-ask-its-nodes.md) (730)
 
 Bugs: [B1](B01-a-third-of-old-disks.md), [B2](B02-one-old-disk.md), [B3](B03-skip-votes-leave-no-mark.md),
 [B4](B04-a-move-leaves-a-record.md), [B5](B05-killed-as-it-retires.md), [B18](B18-nodes-without-stores.md),
@@ -187,6 +189,8 @@ Bugs: [B35](B35-old-certificates-for-free.md), [B38](B38-dead-neighbours.md), [B
 - [Whose transfers are the tail among 1,200?](215-whose-transfers-are-the-tail.md) (215)
 - [Why does a backlog make blocks short?](265-a-swamped-leader.md) (265), [B520](B520-overload-that-is-not-crowded.md) and [B550](B550-an-allowance-spent-on-peers.md)
 - [When does a node refuse a transfer that it has room for?](375-refusing-early.md) (375)
+- [An outbox for each wallet](750-an-outbox-for-each-wallet.md) (750)
+- [A block takes the dearest rival](751-the-dearest-rival.md) (751)
 
 Bugs: [B50](B50-transfers-make-leaders-deaf.md), [B51](B51-forwarding-in-a-stall.md), [B73](B73-repeats-for-a-busy-leader.md),
 [B115](B115-transfers-at-a-far-validator.md), [B116](B116-a-busy-wallet-at-a-far-validator.md), [B118](B118-full-blocks-of-long-transfers.md),
@@ -243,6 +247,7 @@ Bugs: [B42](B42-a-header-that-claims-accounts.md), [B59](B59-blocks-too-large-fo
 - [Returning by balances](180-returning-by-balances.md) (180)
 - [Voting before the headers are checked](181-presuming.md) (181)
 - [A third that limps](182-a-third-that-limps.md) (182)
+- [The numbers of orders come in bundles](740-bundles-of-orders.md) (740)
 
 Bugs: [B37](B37-a-slow-start-after-a-stretch.md), [B52](B52-seven-minutes-behind.md), [B57](B57-a-snapshot-thrown-away.md),
 [B58](B58-twenty-minutes-behind.md), [B63](B63-a-crowded-return.md), [B89](B89-a-stretch-read-backwards.md),
@@ -293,6 +298,8 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [Going back on trial](360-going-back-on-trial.md) (360)
 - [One search for every body that peers do not give](390-searching-what-was-set-aside.md) (390)
 - [Nothing keeps bf61214a from opening a newer store](391-going-back-to-bf61214a.md) (391)
+- [A standby keeps its seat's eras](731-a-standby-keeps-its-seats-eras.md) (731)
+- [Room that comes back](732-room-that-comes-back.md) (732)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
@@ -367,6 +374,8 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [How is an order kept from being paid again after a fork, or by an id?](616-two-more-ways-to-pay-an-order-again.md) (616)
 - [Why do some failovers of a needed seat take over 2 s?](563-slow-failovers.md) (563)
 - [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
+- [Which doubts stop a file of payments?](700-a-doubt-stops-a-file.md) (700)
+- [What may hold a payer's orders back?](701-paying-orders-at-a-distance.md) (701)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
 [B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),
@@ -569,3 +578,4 @@ Bugs: [B30](B30-spellings-in-the-black-box.md), [B280](B280-a-drill-that-could-r
 - [Counting every word of the manual](280-counting-every-word.md) (280)
 - [The small switches](281-the-small-switches.md) (281)
 - [Details that left the manual](206-details-that-left-the-manual.md) (206)
+- [What counts as a known issue?](760-what-counts-as-a-known-issue.md) (760)

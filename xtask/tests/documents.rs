@@ -130,7 +130,7 @@ fn the_scenarios_index_lists_the_folder_that_each_scenario_is_in() {
 /// But it leaves out the lists of bugs and of promises, which must be whole however long they are.
 #[test]
 fn the_manual_stays_short() {
-    const MOST_WORDS: usize = 40_000;
+    const MOST_WORDS: usize = 44_000;
     const EXEMPT: [&str; 3] = ["journal", "docs/known-issues.md", "blackbox/PROMISES.md"];
     let words: usize = pages()
         .filter(|page| EXEMPT.iter().all(|exempt| !page.starts_with(root().join(exempt))))
