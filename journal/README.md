@@ -488,6 +488,7 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [750](750-an-outbox-for-each-wallet.md) | An outbox for each wallet | Each final block looks again at all that is held back | Yes |
 | [751](751-the-dearest-rival.md) | A block takes the dearest rival | Each dearer rival is tried first, once, and both batches are cited | Yes |
 | [760](760-what-counts-as-a-known-issue.md) | What counts as a known issue? | Whatever breaks a promise, until it is mended | Yes |
+| [741](741-trails-of-large-sets.md) | Old balances know large sets of orders by their hashes | A hash stands for the set, which is saved once | Yes |
 
 ## Bugs
 
@@ -1243,7 +1244,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2051](B2051-a-late-takeover-after-an-outage.md) | After an outage of both nodes, a takeover waited up to a minute | Fixed |
 | [B2052](B2052-a-distant-standby-suspected-a-leak.md) | A distant standby said that the key may have leaked | Fixed |
 | [B2060](B2060-a-state-with-orders-never-came.md) | Once many wallets had paid an order, a node never got the state | In part |
-| [B2061](B2061-scattered-order-numbers-slow-every-old-balance.md) | Scattered order numbers slow every old balance | Open |
 | [B2062](B2062-validators-that-return-together-vote-long-after-they.md) | Validators that return together vote long after they are level | Open |
 | [B2063](B2063-rounds-are-lost-after-an-epoch-ends.md) | Rounds are lost after an epoch ends in a partition | Open |
 | [B2064](B2064-a-brief-full-disk.md) | A disk that was nearly full for seconds cost a node the day's blocks | Fixed |
@@ -1289,3 +1289,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2323](B2323-an-incumbent-can-censor-in-blocks-that-are.md) | An incumbent can censor in blocks that are a fifth full | Open |
 | [B2324](B2324-a-simulation-gave-two-receipts-for-one-transfer.md) | A simulation gave two receipts for one transfer | Open |
 | [B2046](B2046-a-standby-found-no-peer.md) | A standby knew only the first addresses, and found no peer | Fixed |
+| [B2061](B2061-statements-repeated-every-order.md) | Scattered order numbers slowed every old balance, and were saved again and again | Fixed |

@@ -300,6 +300,7 @@ Bugs: [B6](B06-a-failed-sync.md), [B12](B12-a-torn-write.md), [B13](B13-a-stuck-
 - [Nothing keeps bf61214a from opening a newer store](391-going-back-to-bf61214a.md) (391)
 - [A standby keeps its seat's eras](731-a-standby-keeps-its-seats-eras.md) (731)
 - [Room that comes back](732-room-that-comes-back.md) (732)
+- [Old balances know large sets of orders by their hashes](741-trails-of-large-sets.md) (741)
 
 Bugs: [B9](B09-an-archive-forgets.md), [B10](B10-an-archive-passes-over-bodies.md), [B67](B67-an-archive-that-asks-for-too-much.md),
 [B106](B106-passed-bodies-that-were-not-indexed.md), [B114](B114-an-archive-that-voted-first.md), [B129](B129-archives-that-wait-for-each-other.md),
