@@ -36,9 +36,13 @@ Real processes, 400,000 accounts that have each paid an order, and relays that a
 |---|---|---|
 | A new follower is ready | 28 s, by the bodies. The snapshot never came | 4.4, 4.5 and 4.7 s, and 5.6 and 7.0 s beside another test |
 | The same from an upstream of the other release | 29 s, by the bodies | 14 s, by the bodies |
-| A needed validator that was away for a minute | 31 s with no delay, as first found | 7.1 s, and 5.0 s with no delay |
+| A needed validator that was away for a minute | 31 s with no delay, as first found | 7.1 and 8.0 s, and 5.0 s with no delay |
+| A new follower, where three accounts have 1.15 million scattered numbers | 54 s, by the bodies | 5.8 and 6.4 s |
 
-The follower has the state after 3.4 to 4.1 s. Its 50 MB take 2 s at the pace of 200 Mbit/s.
+The follower has the state after 3.4 to 4.1 s. Its 50 MB take 2 s at the pace of 200 Mbit/s. Larger states were not measured.
+With 2,000 such accounts and upstreams that prune, a follower of either release took the snapshot from the other in 25 s.
+
+In one more run, the validator that was frozen was found dead, with nothing in its log or the kernel's. It seems to have been ended by a signal, and that did not recur.
 
 ## What is left
 
