@@ -1257,7 +1257,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2101](B2101-a-tag-under-another-name.md) | A tag under another name was dropped | Fixed |
 | [B2102](B2102-stale-answers-taken-as-current.md) | A node that was cut off was believed about the present | In part |
 | [B2120](B2120-pythons-balance-gave-up-at-once.md) | Python's `balance` gave up after 0.3 s, whatever its timeout | Fixed |
-| [B2140](B2140-a-standby-knew-nothing-of-a-fork.md) | A standby did not learn that its active node had halted on a fork | Fixed |
+| [B2140](B2140-a-standby-knew-nothing-of-a-fork.md) | A standby did not learn that its active node had halted on a fork | In part |
 | [B2141](B2141-needless-changes-of-node-on-slow-links.md) | On slow links the signer changed nodes for nothing | Fixed |
 | [B2200](B2200-a-clock-set-back-froze-a-validator.md) | A validator whose clock was put right stood still for the size of the step | Fixed |
 | [B2201](B2201-a-standby-believed-a-jumped-clock.md) | Seats behind remote signers believed a clock that had jumped | Fixed |
@@ -1289,4 +1289,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2323](B2323-an-incumbent-can-censor-in-blocks-that-are.md) | An incumbent can censor in blocks that are a fifth full | Open |
 | [B2324](B2324-a-simulation-gave-two-receipts-for-one-transfer.md) | A simulation gave two receipts for one transfer | Open |
 | [B2046](B2046-a-standby-found-no-peer.md) | A standby knew only the first addresses, and found no peer | Fixed |
-| [B2061](B2061-statements-repeated-every-order.md) | Scattered order numbers slowed every old balance, and were saved again and again | Fixed |
+| [B2061](B2061-statements-repeated-every-order.md) | Scattered order numbers slowed every old balance, and were saved again and again | In part |
+| [B2205](B2205-one-slow-clock-all-but-stops-a-chain.md) | One slow clock all but stops a chain that needs it | Open |
+| [B2254](B2254-among-four-a-stolen-key-keeps-its-seat.md) | Among four a stolen key keeps its seat by convicting itself | Open |
+| [B2255](B2255-a-founder-that-leaves-never-forwards-its-pending.md) | A founder that leaves never forwards its pending transfers | Open |
+| [B2256](B2256-a-withdrawn-approval-is-used-after-a-takeover.md) | A withdrawn approval is used after a takeover | Open |
+| [B2325](B2325-a-node-that-lies-to-its-signer-costs.md) | A node that lies to its signer costs the seat its votes | Open |
+| [B2326](B2326-small-faults-of-the-status.md) | Small faults of the status | Open |
