@@ -42,6 +42,7 @@ const WITNESS_MS = 20_000;
 const LONGEST_REST_MS = 600_000;
 /** With more blocks than this read ahead, those that hold nothing of the vault's are not kept. */
 const MOST_IDLE_AHEAD = 1000;
+const TAGS_AT_ONCE = 32;
 
 /** Asked between two transactions of a long run. True once the feed has seen a fork. */
 type MustStop = () => boolean;
@@ -253,8 +254,9 @@ export async function carry(
       if (!isForked) await catchUp(header);
       leave(file, progress, left);
       const deposits = [];
+      const known = new Set(isForked ? wanted : await registeredAmong(bridge, wanted));
       for (const deposit of wanted) {
-        if (isForked || (await isRegistered(bridge, deposit))) deposits.push(deposit);
+        if (known.has(deposit)) deposits.push(deposit);
         else setAside(deposit);
       }
       if (!isForked) await showAll(deposits);
@@ -282,8 +284,17 @@ function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): 
   return deposits;
 }
 
-async function isRegistered(bridge: Bridge, { transfer }: Proof, blockTag: number | "latest" = "latest") {
-  return (await bridge.read("recipientOf", transfer.tag, { blockTag })) !== ZeroAddress;
+/** Anyone can make thousands of deposits with made-up tags, and true ones wait meanwhile. So many are asked about at once. */
+async function registeredAmong(
+  bridge: Bridge,
+  deposits: Proof[],
+  blockTag: number | "latest" = "latest",
+): Promise<Proof[]> {
+  const [tags, registered] = [[...new Set(deposits.map(({ transfer }) => transfer.tag))], new Set<unknown>()];
+  const lookUp = async (tag: unknown) =>
+    (await bridge.read("recipientOf", tag, { blockTag })) !== ZeroAddress && registered.add(tag);
+  while (tags.length > 0) await Promise.all(tags.splice(0, TAGS_AT_ONCE).map(lookUp));
+  return deposits.filter(({ transfer }) => registered.has(transfer.tag));
 }
 
 /**
@@ -300,24 +311,22 @@ async function review(
   { file, log }: RelayOptions,
   showAll: (proofs: Proof[]) => Promise<void>,
 ): Promise<void> {
-  const [kept, registered] = [[] as Proof[], [] as Proof[]];
-  for (const deposit of progress.unregistered ?? []) {
-    const { header } = deposit.finality;
+  const ageOf = ({ finality: { header } }: Proof) => {
     const chain = epochOf(header) > 0 ? client.chainOf(header) : bridge.chain.atGenesis;
-    const ageMs = 1000 * head.timestamp - chain.timeOf(header.beat).getTime();
-    if (ageMs <= (reviewed.has(deposit) ? SKEW_MS : 0)) {
-      kept.push(deposit);
-      continue;
-    }
-    reviewed.add(deposit);
-    // By its number, since the next answer may come from a node that is further behind.
-    if (await isRegistered(bridge, deposit, head.number)) registered.push(deposit);
-    else if (ageMs <= SKEW_MS) kept.push(deposit);
-    else {
-      leave(file, progress, [deposit.transfer]);
-      log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
-    }
+    return 1000 * head.timestamp - chain.timeOf(header.beat).getTime();
+  };
+  const [all, kept] = [progress.unregistered ?? [], [] as Proof[]];
+  const due = all.filter((deposit) => ageOf(deposit) > (reviewed.has(deposit) ? SKEW_MS : 0));
+  // By its number, since the next answer may come from a node that is further behind.
+  const registered = await registeredAmong(bridge, due, head.number);
+  for (const deposit of due) reviewed.add(deposit);
+  const [found, lost] = [new Set(registered), [] as Transfer[]];
+  for (const deposit of all.filter((each) => !found.has(each))) {
+    if (ageOf(deposit) <= SKEW_MS) kept.push(deposit);
+    else lost.push(deposit.transfer);
   }
+  leave(file, progress, lost);
+  for (const transfer of lost) log(`left ${transferId(transfer)} to its owner: its tag is not registered`);
   await showAll(registered);
   progress.waiting.push(...registered);
   if (kept.length > 0) progress.unregistered = kept;

@@ -169,3 +169,19 @@ test("B2014: a refund to an account that requires tags is named, and is not amon
   assert.deepEqual(rows, [rowOf(transfers[1]!)]);
   assert.ok(lines.some((line) => line.includes("requires a tag") && line.endsWith(rowOf(transfers[0]!))));
 });
+
+test("B2124: made-up tags cost a relayer few round trips", async (t) => {
+  const { scene, bridge, options } = await stage();
+  const transfers = range(101).map((at) =>
+    forge.deposit(at < 100 ? BigInt(at) : scene.tag, { nonce: String(at) }),
+  );
+  const read = bridge.read.bind(bridge);
+  let [open, trips] = [0, 0];
+  t.mock.method(bridge, "read", (name: string, ...args: unknown[]) => {
+    if (open++ === 0 && name === "recipientOf") trips++;
+    return read(name, ...args).finally(() => open--);
+  });
+  const blocks = () => [{ block: { transfers, finality: forge.receipt(transfers).finality }, cursor }];
+  await carry(bridge, { blocks } as unknown as Client, options);
+  assert.deepEqual([await bridge.read("totalSupply"), trips], [5n, 4]);
+});

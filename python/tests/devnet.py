@@ -6,11 +6,13 @@ import json
 import os
 import socket
 import subprocess
+import threading
 import time
 import urllib.request
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import tessel
@@ -67,3 +69,24 @@ def silent_node() -> Iterator[tuple[str, socket.socket]]:
     """It takes connections, and never answers."""
     with socket.create_server(("127.0.0.1", 0)) as server:
         yield f"http://127.0.0.1:{server.getsockname()[1]}", server
+
+
+def answer_to(path: str) -> bytes:
+    return bytes(urllib.request.urlopen(shared().urls[0] + path).read())
+
+
+@contextmanager
+def node_with(answer: Callable[[str], bytes]) -> Iterator[str]:
+    """It answers each GET by its path."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with suppress(OSError):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n" + answer(self.path))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()

@@ -15,12 +15,13 @@ import unittest
 import urllib.request
 from collections.abc import Callable
 from decimal import Decimal
+from functools import cache
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import tessel
-from devnet import Devnet, await_handover, command, dev, new_address, shared, silent_node
+from devnet import Devnet, answer_to, await_handover, command, dev, new_address, node_with, shared, silent_node
 from tessel import Client, Credits, Wallet
 
 net: Devnet
@@ -258,6 +259,21 @@ class Waiting(unittest.TestCase):
         began = time.monotonic()
         self.assertRaises(tessel.Unavailable, Client(net.chain, [closed]).balance, dev(0), timeout=4)
         self.assertGreater(time.monotonic() - began, 2.5)
+
+    def test_b2123_a_balance_is_not_taken_from_a_node_that_is_behind_and_quicker(self) -> None:
+        to = new_address()
+        net.send("--from", "dev:8", "--to", to, "--amount", 5)
+        old = cache(answer_to)
+        old(f"/v1/accounts/{to}/proof")
+        net.send("--from", "dev:8", "--to", to, "--amount", 2)
+
+        def slowly(path: str) -> bytes:
+            time.sleep(0.7 * path.endswith("/proof"))
+            return answer_to(path)
+
+        with node_with(slowly) as current, node_with(old) as stale:
+            client = Client(net.chain, [current, stale])
+            self.assertEqual([client.balance(to) for _ in range(2)], [7, 7])
 
     def test_a_forked_child_and_its_parent_both_go_on(self) -> None:
         deposits = net.client.deposits(dev(0), net.client.cursor_now())

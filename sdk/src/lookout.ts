@@ -3,7 +3,7 @@
 // still asked, and is not waited for until it answers again, or it could stop any feed.
 
 import type { Nodes } from "./nodes.js";
-import { afterInput } from "./steps.js";
+import { Stopwatch, afterInput } from "./steps.js";
 import type { Forked } from "./trouble.js";
 
 /** No block waits longer for one answer, however patient the client is. */
@@ -138,8 +138,9 @@ export class Lookout {
 
   async #question(node: number): Promise<void> {
     const [watch, closed, askedMs] = [this.#watches[node]!, this.#closed.signal, Date.now()];
+    const stopwatch = new Stopwatch();
     // A timer may be a little early by this clock.
-    const isOver = () => Date.now() - askedMs >= 0.99 * Math.min(this.#timeoutMs, MAX_TURN_MS);
+    const isOver = () => stopwatch.ms >= 0.99 * Math.min(this.#timeoutMs, MAX_TURN_MS);
     const insist = async <T>(question: () => Promise<T>, hasBeenFailing: boolean): Promise<T> => {
       for (const pauseMs of hasBeenFailing ? [] : RETRY_PAUSES_MS) {
         try {
@@ -162,10 +163,11 @@ export class Lookout {
       if (fork) this.close();
       watch.failure = undefined;
     } catch (trouble) {
-      if (closed.aborted) return;
+      if (closed.aborted) return stopwatch.stop();
       this.#noteFailure(node, trouble);
     }
     const uncompared = await comparing;
+    stopwatch.stop();
     // A node that is down or slow is told of once that has lasted for a turn.
     if (uncompared && (watch.failure || isOver())) watch.uncomparedDueMs ??= askedMs + 0.99 * MAX_TURN_MS;
     if (uncompared && !watch.failure) this.noteUncompared(node, uncompared.trouble);

@@ -178,7 +178,7 @@ export class Payer {
     if (!isInGenesis(own)) return false;
     const mark = addressOf(fromHex(hash("tessel/old-orders", address, own.account.address)));
     return this.#client.account(mark, { signal }).then(isInGenesis, (error) => {
-      if (error instanceof Unavailable) return false;
+      if (error instanceof Unavailable && error.code === "not_found") return false;
       throw error;
     });
   }

@@ -3,6 +3,8 @@
 
 /** How long work goes on before timers and input get a turn. */
 const SLICE_MS = 10;
+/** A pause of the process costs a node's turn two of these at most. */
+const TICK_MS = 250;
 
 export type Steps<T> = Generator<void, T, void>;
 
@@ -39,9 +41,43 @@ export async function paced<T>(steps: Steps<T>, check?: () => void): Promise<T> 
   }
 }
 
-/** A timer that lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
+/** Counts the time in which this process could have heard from a node, and not that in which it stood still. */
+export class Stopwatch {
+  #countedMs = 0;
+  #tickedMs = performance.now();
+  readonly #ticks = setInterval(() => {
+    this.#countedMs = Math.max(this.ms, this.#countedMs + TICK_MS);
+    this.#tickedMs = performance.now();
+  }, TICK_MS);
+
+  constructor() {
+    this.#ticks.unref?.();
+  }
+
+  get ms(): number {
+    return this.#countedMs + Math.min(performance.now() - this.#tickedMs, 2 * TICK_MS);
+  }
+
+  stop(): void {
+    clearInterval(this.#ticks);
+  }
+}
+
+/** A timer by a `Stopwatch`. It lets input have a turn first, since this process may have been too busy to read it. Returns what cancels it. */
 export function afterInput(ms: number, act: () => void, isBackground = false): () => void {
-  let timer = setTimeout(() => (timer = setTimeout(act)), ms);
-  if (isBackground) timer.unref?.();
-  return () => clearTimeout(timer);
+  const stopwatch = new Stopwatch();
+  let timer: ReturnType<typeof setTimeout>;
+  const wait = () => {
+    timer = setTimeout(
+      () => {
+        if (stopwatch.ms < ms) return wait();
+        stopwatch.stop();
+        timer = setTimeout(act);
+      },
+      Math.max(0, ms - stopwatch.ms),
+    );
+    if (isBackground) timer.unref?.();
+  };
+  wait();
+  return () => (stopwatch.stop(), clearTimeout(timer));
 }

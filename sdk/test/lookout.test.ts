@@ -278,3 +278,17 @@ test("B2003: a comparison that fails once is made again before any block comes",
   await feed.next();
   assert.ok(compared);
 });
+
+test("B2121: a feed whose process stands still during a question does not take the node for silent", async (t) => {
+  let asked = 0;
+  const witness = await node(t, {
+    "/v1/evidence": () => {
+      if (++asked === 1) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_500);
+      return sleep(300, fork);
+    },
+    "/": NOT_FOUND,
+  });
+  const feed = new Client(chain, [await unaware(t), witness], quiet).blocks(chain.firstCursor, bounded());
+  t.after(() => feed.return(undefined));
+  await assert.rejects(feed.next(), Forked);
+});

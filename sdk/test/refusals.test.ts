@@ -5,7 +5,8 @@ import { test } from "node:test";
 
 import { type Block, Blocked, Client, Payer, Wallet, Withdrawals, nonceOfOrder } from "../src/index.js";
 import { chain, nodes, signal } from "./devnet.js";
-import { amountsPaidBy, client, journalOf, open, quiet, to } from "./queues.js";
+import { listen } from "./node.js";
+import { amountsPaidBy, client, journalOf, open, quiet, relay, to } from "./queues.js";
 
 const strict = Wallet.dev(40).address;
 const { finality } = await new Payer(client, Wallet.dev(40)).set({ requireTag: true }, { signal });
@@ -76,4 +77,15 @@ test("B2016: sending an order that has expired ends, and says to sign it again",
     signal,
   });
   assert.deepEqual([paid.paid, (await client.send(expired, { signal })).paid], [true, true]);
+});
+
+test("B2122: orders are not allowed while the mark of old ones cannot be looked up", async (t) => {
+  const wallet = Wallet.dev(5);
+  const gateway = await listen(t, async (request, response) => {
+    if (request.url!.endsWith("/proof") && !request.url!.includes(wallet.address))
+      return response.writeHead(403).end();
+    return response.end(JSON.stringify(await relay(request)));
+  });
+  const payer = new Payer(new Client(chain, [gateway], quiet), wallet);
+  await assert.rejects(payer.set({ orders: true }, { signal }), { code: "unauthorized" });
 });

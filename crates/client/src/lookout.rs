@@ -19,6 +19,7 @@ const MIN_GRACE: Duration = Duration::from_secs(1);
 const TURN_GRACES: u32 = 2;
 /// The first answer has longer. It may need handovers, and may be all that is left of a fork that an earlier run saw.
 const FIRST_TURN_GRACES: u32 = 6;
+const TURN_TICKS: u32 = 16;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How long the nodes have to take evidence.
 pub(crate) const EVIDENCE_TIME: Duration = Duration::from_secs(5);
@@ -144,7 +145,7 @@ impl Lookout {
             // What it cannot prove is not looked into again.
             (ours.checkpoint.hash != hash).then(|| branch.hashes.clear())?;
             *uncompared = Some(Error::nonsense(format!("it names another block at height {height}")));
-            Some(timeout(TURN_GRACES * self.grace, Arc::clone(watch).prove_rival(ours)))
+            Some(listen(TURN_GRACES * self.grace, Arc::clone(watch).prove_rival(ours)))
         };
         let proofs = Vec::from_iter(self.watches.iter().filter_map(dissent));
         join_all(proofs).await.into_iter().flatten().flatten().max_by_key(|fork| fork.epoch)
@@ -173,6 +174,17 @@ impl Lookout {
     }
 }
 
+/// A timeout for a node's turn. Time in which the call was not polled, or the process stood still, costs it only one tick.
+async fn listen<T>(turn: Duration, answer: impl Future<Output = T>) -> Option<T> {
+    let mut answer = Box::pin(answer);
+    for _ in 0..TURN_TICKS {
+        if let Ok(answer) = timeout(turn / TURN_TICKS, &mut answer).await {
+            return Some(answer);
+        }
+    }
+    None
+}
+
 /// A node's verified block of a height, unless it says that it has `theirs`.
 async fn other_than(node: &Client, height: Height, theirs: Checkpoint) -> Option<Mark> {
     node.endpoint().ancestors(theirs, height - 1).await.err()?;
@@ -183,13 +195,13 @@ impl Watch {
     /// Fails only on a fork.
     async fn give_turn(&self, grace: Duration, mark: Option<Mark>) -> Result<(), Error> {
         let graces = if self.record().has_had_a_turn { TURN_GRACES } else { FIRST_TURN_GRACES };
-        let answer = timeout(graces * grace, self.insist(mark)).await;
+        let answer = listen(graces * grace, self.insist(mark)).await;
         let mut record = self.record();
-        (record.has_had_a_turn, record.is_silent) = (true, answer.is_err());
+        (record.has_had_a_turn, record.is_silent) = (true, answer.is_none());
         if record.is_silent {
             record.trouble.get_or_insert_with(|| Error::Unreachable("it is too slow".into()));
         }
-        answer.ok().flatten().map_or(Ok(()), |fork| Err(Error::Forked(fork.into())))
+        answer.flatten().map_or(Ok(()), |fork| Err(Error::Forked(fork.into())))
     }
 
     /// A node that is busy may be writing the proof, so it is asked until it answers. After any other failure it is

@@ -84,6 +84,30 @@ async fn b2003_a_node_that_knows_of_no_fork_and_does_not_show_its_branch_is_name
 }
 
 #[tokio::test]
+async fn b2121_a_reader_that_rests_during_a_question_still_waits_for_its_answer() {
+    let (asked, rested) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let (its_question, its_cue) = (Arc::clone(&asked), Arc::clone(&rested));
+    let (mut feed, cue) = feed_with(serve(move |path, stream| {
+        if path != "/v1/evidence" || !its_question.load(SeqCst) {
+            return refuse(&stream, "not_found");
+        }
+        while !its_cue.load(SeqCst) {
+            sleep(Duration::from_millis(10));
+        }
+        sleep(Duration::from_millis(300));
+        say(&stream, &proof());
+    }));
+    feed.next().await.unwrap();
+    asked.store(true, SeqCst);
+    cue.wait();
+    assert!(tokio::time::timeout(Duration::from_millis(500), feed.next()).await.is_err());
+    // For longer than a turn, which is a slot.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    rested.store(true, SeqCst);
+    assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+}
+
+#[tokio::test]
 async fn b780_a_block_waits_for_a_node_that_is_always_slow() {
     let knows = Arc::new(AtomicBool::new(false));
     let its_knowledge = Arc::clone(&knows);
