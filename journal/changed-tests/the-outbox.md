@@ -9,3 +9,6 @@
 | The two of B173 | A refused transfer must not be in the pool. One that was accepted before stays `pending` when its repeat is refused | The promise was that no look-up says 404 of a transfer that the node holds. Those are the only two cases left |
 | `b1404_a_replacement_is_dated_before_…` | It has gone with [the dating](../751-the-dearest-rival.md) | `b2033_a_cancellation_wins_a_stall_at_whichever_node` tests its promise on whole replicas |
 | The lanes' `Net::post_parcels` | Its serial numbers are in the range of fresh transfers | The lowest range now marks replacements, which these are not |
+| `b1420_…` in the ledger's `settings` | The block that replaces the key gives the old signing back | The new signings are still taken and sent, and the old one refused |
+| `blocks_pay_and_hash_as_a_plain_list_does` | Its plain list follows C2, with rivals and waiting, and not only the given order | It has the same draws, and demands the very same transfers and roots |
+| `World::build` in the ledger's `settings` | Where rivals differ in their fees, the one that lost in the given order is left out of the batch that must make the same body | Every other entry is compared as before, and the whole batch must still make a valid block |

@@ -1,5 +1,7 @@
 //! Large blocks of batches, beside a plain list of accounts that knows nothing of prefetching, places or versions.
 
+use std::cmp::Reverse;
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tessel_ledger::{Batch, Draft, Entry, State, Threads};
@@ -34,6 +36,36 @@ fn run(accounts: &mut Vec<Account>, transfer: &Transfer, fees: Fees) -> bool {
     true
 }
 
+fn nonce_of(accounts: &[Account], address: Address) -> u64 {
+    accounts.iter().find(|it| it.address == address).map_or(0, |it| it.nonce)
+}
+
+/// C2, by searching. Returns those that are paid.
+fn run_all(accounts: &mut Vec<Account>, all: &[Transfer], fees: Fees) -> Vec<Transfer> {
+    let (mut paid, mut ahead, mut was_early) = (Vec::new(), Vec::new(), vec![false; all.len()]);
+    let dearest =
+        |places: &mut dyn Iterator<Item = usize>| places.min_by_key(|&it| (Reverse(all[it].fee), it));
+    for (place, transfer) in all.iter().enumerate() {
+        if accounts.iter().all(|it| it.address != transfer.from) {
+            continue;
+        }
+        ahead.push(place);
+        let is_due = |it: usize, nonce| (all[it].nonce, all[it].from) == (nonce, transfer.from);
+        let mut nonce = nonce_of(accounts, transfer.from);
+        while let Some(next) = dearest(&mut ahead.iter().copied().filter(|&it| is_due(it, nonce))) {
+            let is_dearer = |&it: &usize| is_due(it, nonce) && all[it].fee > all[next].fee && !was_early[it];
+            let tried = dearest(&mut (0..all.len()).filter(is_dearer)).unwrap_or(next);
+            was_early[tried] |= tried != next;
+            ahead.retain(|&it| tried != next || it != next);
+            if run(accounts, &all[tried], fees) {
+                paid.push(all[tried]);
+                nonce += 1;
+            }
+        }
+    }
+    paid
+}
+
 /// A few wallets are far busier than the rest, and some have no account.
 fn wallet(wallets: u32, draw: u32) -> Address {
     address((draw % (wallets + wallets / 4 + 2)) >> (draw >> 29))
@@ -57,16 +89,18 @@ proptest! {
         let mut versions = vec![(State::new(first.clone(), 0).unwrap(), first)];
         for (choice, batch_size, draws) in blocks {
             let (parent, mut accounts) = versions[choice % versions.len()].clone();
-            let (mut signed, mut paid) = (Vec::new(), Vec::new());
+            // A transfer that cannot run leaves its nonce to a rival.
+            let (mut signed, mut in_turn) = (Vec::new(), accounts.clone());
             for (parties, amount, fee) in draws {
                 let [from, to] = parties.map(|draw| wallet(wallets, draw));
-                let nonce = accounts.iter().find(|it| it.address == from).map_or(0, |it| it.nonce);
+                let nonce = nonce_of(&in_turn, from);
                 let fee = [0, fees.least, fees.with_opening()][(fee as usize).min(2)];
                 let (last_valid_slot, tag) = (Slot(9), (amount % 5 == 0).then_some(amount));
                 let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
-                paid.extend(run(&mut accounts, &transfer, fees).then_some(transfer));
+                run(&mut in_turn, &transfer, fees);
                 signed.push(SignedTransfer::new(transfer, WalletSignature([7; 64])));
             }
+            let paid = run_all(&mut accounts, &Vec::from_iter(signed.iter().map(|it| it.transfer)), fees);
             let numbered = wallets - wallets / 8;
             let entries = Entry::all(signed.iter(), &parent, numbered);
             prop_assert!(signed.iter().map(|&it| Entry::new(it, &parent, numbered)).eq(entries.iter().cloned()));

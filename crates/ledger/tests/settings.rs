@@ -73,16 +73,27 @@ impl World {
             (built.state.summary(), built.transfers.list()),
             (checked.state.summary(), checked.transfers.list())
         );
-        let mut taken = self.draft();
-        let mut same = taken.pay(wages);
-        taken.take(&[&self.batch(transfers)], &mut same, usize::MAX);
+        let take = |transfers: &[SignedTransfer]| {
+            let mut taken = self.draft();
+            let mut body = taken.pay(wages);
+            taken.take(&[&self.batch(transfers)], &mut body, usize::MAX);
+            let checked = self.draft().apply_paying(wages, &body, &self.chain).unwrap();
+            assert_eq!(taken.finish().state.summary(), checked.state.summary());
+            body
+        };
+        take(transfers);
+        // A batch prefers the dearer of two rivals, so the one that has lost here stays out.
+        let is_contested = |SignedTransfer { transfer: one, .. }: &SignedTransfer| {
+            let mut all = transfers.iter().map(|it| it.transfer);
+            all.any(|it| (it.from, it.nonce) == (one.from, one.nonce) && it.fee != one.fee)
+        };
+        let rest = transfers.iter().zip(&held).filter(|&(it, &is_held)| is_held || !is_contested(it));
+        let same = take(&Vec::from_iter(rest.map(|(it, _)| *it)));
         // Only in a batch does a plain transfer wait for its predecessor.
         let may_wait = |(it, &is_held): (&SignedTransfer, &bool)| {
             !is_held && matches!(it.transfer.serial(), Serial::Plain(1..))
         };
         assert!(same == body || transfers.iter().zip(&held).any(may_wait), "a batch makes the same block");
-        let checked = self.draft().apply_paying(wages, &same, &self.chain).unwrap();
-        assert_eq!(taken.finish().state.summary(), checked.state.summary());
         (body, built, held)
     }
 
@@ -247,7 +258,7 @@ fn b1420_a_pool_holds_the_signing_of_a_transfer_that_can_still_be_paid() {
     assert_eq!(offer(&mut pool, stranger), refused);
 
     let (_, block, _) = world.build(&[], &[world.change(naming(3), 1, 1)]);
-    assert_eq!(pool.settle(Slot(1), &block), []);
+    assert_eq!(pool.settle(Slot(1), &block), [(old.transfer.id(), Refusal::NotSpendingKey)]);
     assert_eq!(offer(&mut pool, new), (Ok(()), vec![new]));
     assert_eq!(offer(&mut pool, old), refused);
     assert_eq!(offer(&mut pool, own), (Ok(()), vec![own]));

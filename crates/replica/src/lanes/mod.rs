@@ -16,7 +16,6 @@ pub use self::assembling::Assembling;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Output, Recipients};
-use crate::mempool::Carrier;
 use crate::message::Message;
 use crate::notice::Notice;
 use crate::work::Task;
@@ -62,18 +61,11 @@ impl LaneLink {
         self.is_slow
     }
 
-    /// What takes this node's transfers to a block. A follower has no `rules`.
-    pub fn carrier(&self, cx: &Context, round: Round, rules: Option<&Consensus>) -> Carrier {
-        match self.told.zip(rules) {
-            None => Carrier::Upstreams,
-            Some(_) if !self.has_no_lane => Carrier::Lanes,
-            Some((told, rules)) => {
-                let rounds = AWAITED_SLOTS * cx.chain.beats_per_slot() / cx.chain.long_beat();
-                Carrier::OwnBlocks {
-                    is_near: (1..=rounds).any(|ahead| rules.leader(round + ahead) == told.me),
-                }
-            }
-        }
+    /// If no lane is open to this validator, whether it leads soon enough to take transfers all the same.
+    pub fn leads_instead(&self, cx: &Context, round: Round, rules: Option<&Consensus>) -> Option<bool> {
+        let (told, rules) = self.told.zip(rules).filter(|_| self.has_no_lane)?;
+        let rounds = AWAITED_SLOTS * cx.chain.beats_per_slot() / cx.chain.long_beat();
+        Some((1..=rounds).any(|ahead| rules.leader(round + ahead) == told.me))
     }
 
     pub fn on_report(&mut self, report: &Report) {
