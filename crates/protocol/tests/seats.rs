@@ -509,6 +509,49 @@ fn b669_a_change_of_seat_moves_only_the_turns_of_the_place_that_it_fills_or_empt
     }
 }
 
+fn four_under_the_latest_rules() -> World {
+    World::under(
+        4,
+        Parameters { rules: Rules::NEWEST, ..fixture::PARAMETERS.with_seats(EPOCH_SLOTS, DEPOSIT, 4) },
+    )
+}
+
+#[test]
+fn known_b2007_a_validator_spends_its_deposit_as_a_fee_and_still_sits() {
+    let mut world = four_under_the_latest_rules();
+    world.order(0, claim(0)).unwrap();
+    let Account { balance: fee, nonce, .. } = world.escrow(0);
+    let (chain, action) = (world.chain.id(), SeatAction::Leave {});
+    let order = SeatOrder { chain, owner: owner(0), fee, nonce, last_valid_slot: Slot(9_999), action };
+    let spent = world.request(Wallet::dev(0).sign_order(order));
+    world.close(&[]);
+    assert_eq!(
+        (spent, world.escrow(0).balance, world.members()),
+        (Ok(()), 0, vec![0, 1, 2, 3]),
+        "B2007 seems to be mended"
+    );
+}
+
+#[test]
+fn known_b2204_among_four_a_stolen_key_keeps_its_seat_by_convicting_itself() {
+    let rotating = |convicts_itself: bool| {
+        let mut world = four_under_the_latest_rules();
+        order_rotation(&mut world, 0);
+        if convicts_itself {
+            world.accuse(0, 0).unwrap();
+        }
+        (0..3).for_each(|_| world.close(&[]));
+        world
+    };
+    assert!(!rotating(false).members().contains(&0));
+    let mut world = rotating(true);
+    assert_eq!(
+        (world.members(), world.order(0, rotate(10))),
+        (vec![0, 1, 2, 3], Err(SeatError::Convicted)),
+        "B2204 seems to be mended"
+    );
+}
+
 #[test]
 fn known_b817_a_stranger_blocks_a_join_by_taking_its_name() {
     let mut world = newest(4, 5);
