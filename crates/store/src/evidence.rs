@@ -30,10 +30,8 @@ impl EvidenceFile {
     /// What the store must be given to hold all that it or the file does, and the handovers that came with the file.
     pub fn join(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
         let (stored, own) = (store.cases(), Vec::from_iter(store.handovers(0)));
-        let ((filed, mut handovers), later) = (self.read(fs, chain)?, store.later_handovers()?);
-        if !stored.is_empty() && begins_with(&later, &own) && begins_with(&later, &handovers) {
-            handovers = later;
-        }
+        let (filed, handovers) = self.read(fs, chain)?;
+        let handovers = store.later_handovers_or(handovers)?;
         if filed.is_empty() || filed == stored {
             return Ok((stored.last().cloned().into_iter().collect(), handovers));
         }
@@ -112,10 +110,20 @@ impl Store {
         Draft::replace(&*folder.fs, &folder.path.join(LATER_HANDOVERS), content.repeat(2).into()).map(drop)
     }
 
-    fn later_handovers(&self) -> Result<Handovers, StoreError> {
+    /// What a start makes of a store whose file `evidence` is lost.
+    #[cfg(feature = "simulation")]
+    pub(crate) fn with_later_handovers(self) -> Result<Self, StoreError> {
+        self.show_handovers(self.later_handovers_or(Vec::new())?);
+        Ok(self)
+    }
+
+    /// Those that it saved, if they go on from both its own and `filed`.
+    fn later_handovers_or(&self, filed: Handovers) -> Result<Handovers, StoreError> {
         let (folder, version) = (&self.shared.folder, crate::guards::VERSION);
         let copies = read_copies(&*folder.fs, &folder.path.join(LATER_HANDOVERS), version, self.chain)?;
-        Ok(copies.into_iter().flatten().next().unwrap_or_default())
+        let later = copies.into_iter().flatten().next().unwrap_or_default();
+        let goes_on = begins_with(&later, &Vec::from_iter(self.handovers(0))) && begins_with(&later, &filed);
+        Ok(if goes_on && !self.cases().is_empty() { later } else { filed })
     }
 }
 

@@ -379,12 +379,12 @@ impl Store {
     /// A store with no guards, in the folder `store`, which does all its work on the caller's thread.
     pub fn new(fs: Arc<dyn Fs>, chain: ChainId) -> Result<Self, StoreError> {
         let options = Options { is_threaded: false, salt: 0, ..Options::default() };
-        Self::open_on(fs, Path::new("store"), chain, None, options)
+        Self::open_on(fs, Path::new("store"), chain, None, options)?.with_later_handovers()
     }
 
     /// The same, with the [smallest](Options::SMALL) files.
     pub fn small(fs: Arc<dyn Fs>, chain: ChainId) -> Result<Self, StoreError> {
-        Self::open_on(fs, Path::new("store"), chain, None, Options::SMALL)
+        Self::open_on(fs, Path::new("store"), chain, None, Options::SMALL)?.with_later_handovers()
     }
 
     /// How many times a header, a certificate or a body's place has been sought, whether in memory or on the disk.

@@ -76,10 +76,12 @@ impl Store {
         writer.check()?;
         let mut transaction = Transaction::new(self);
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
-        if let Some((_, file)) = writer.guards.as_ref().filter(|_| !evidence.is_empty()) {
+        if !evidence.is_empty() {
             let handovers = Vec::from_iter(self.handovers_to_show(0));
             self.save_later_handovers(&handovers)?;
-            file.save(&*self.shared.folder.fs, [self.cases(), evidence].concat(), handovers)?;
+            if let Some((_, file)) = &writer.guards {
+                file.save(&*self.shared.folder.fs, [self.cases(), evidence].concat(), handovers)?;
+            }
         }
         let (mut records, bodies) = transaction.finish();
         // It comes first, since the batch may recover some of them.

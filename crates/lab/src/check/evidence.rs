@@ -26,9 +26,8 @@ pub(super) fn check(
     let verdicts: BTreeMap<_, _> =
         distinct.into_par_iter().map(|(bytes, evidence)| (bytes, epochs.verify(evidence))).collect();
     let convinces = |evidence: &Evidence| {
-        evidence.proves_fork(chain)
-            && evidence.culprits(epochs.of_evidence(evidence).unwrap_or(chain)).count()
-                >= run.sets.accused_by(evidence).overlap()
+        let own = epochs.of_evidence(evidence).unwrap_or(chain);
+        evidence.proves_fork(own) && evidence.culprits(own).count() >= run.sets.accused_by(evidence).overlap()
     };
     for (holder, evidence) in held() {
         match &verdicts[&encode(evidence)] {

@@ -16,7 +16,7 @@ pub struct Fate<'a> {
     pub row: Row,
     /// Whether all its well-signed rows are signed by that row's key.
     pub has_one_key: bool,
-    /// The earliest receipt.
+    /// The earliest receipt. One from a liar's private branch counts only if there is no other.
     pub receipt: Option<&'a Answer>,
     /// The latest of the weightiest refusals by honest nodes.
     pub refusal: Option<&'a Answer>,
@@ -80,6 +80,12 @@ fn reason(answer: &Answer) -> Option<Reason> {
     }
 }
 
+/// A third that signed conflicting votes can finalize a branch that only they ever report, and give receipts for it.
+fn may_be_private(run: &Run, signatures: &Signatures) -> impl Fn(&Answer) -> bool {
+    let can_fork = run.sets.can_fork(|node| signatures.offenders().any(|it| it == node));
+    move |answer| matches!(answer.reply, Reply::Receipt { block, .. } if can_fork(block.round) && !run.is_honest(answer.node))
+}
+
 /// The transfers, and what was said of each.
 pub(super) struct Fates<'a> {
     pub list: Vec<Fate<'a>>,
@@ -88,7 +94,7 @@ pub(super) struct Fates<'a> {
 }
 
 impl<'a> Fates<'a> {
-    pub fn gather(run: &Run<'_, 'a>) -> Self {
+    pub fn gather(run: &Run<'_, 'a>, history: &History, signatures: &Signatures) -> Self {
         let mut numbered: Vec<(u32, Row)> = (0..).zip(run.scenario.rows(run.record.seed)).collect();
         numbered.sort_unstable_by_key(|(number, row)| (row.identity(), row.kind != Kind::Ok, *number));
         let mut transfers: Vec<_> =
@@ -115,7 +121,9 @@ impl<'a> Fates<'a> {
                 unrecorded,
             });
         }
-        run.record.answers.iter().for_each(|answer| fates.note(run, answer));
+        let may_be_private = may_be_private(run, signatures);
+        let is_aside = |answer: &Answer| matches!(answer.reply, Reply::Receipt { block, .. } if may_be_private(answer) && history.block(block).is_none());
+        run.record.answers.iter().for_each(|answer| fates.note(run, answer, is_aside));
         fates
     }
 
@@ -126,7 +134,7 @@ impl<'a> Fates<'a> {
         (kind == Kind::Ok).then_some(Fate { row: Row { key, ..fate.row }, ..fate })
     }
 
-    fn note(&mut self, run: &Run, answer: &'a Answer) {
+    fn note(&mut self, run: &Run, answer: &'a Answer, is_aside: impl Fn(&Answer) -> bool) {
         let Some(&(kind, place, _)) = self.rows.get(answer.row as usize) else { return };
         let fate = &mut self.list[place as usize];
         // What is said of a forgery is not said of the transfer that it imitates.
@@ -134,7 +142,11 @@ impl<'a> Fates<'a> {
             return;
         }
         match answer.reply {
-            Reply::Receipt { .. } if fate.receipt.is_none_or(|known| answer.at < known.at) => {
+            Reply::Receipt { .. }
+                if fate
+                    .receipt
+                    .is_none_or(|known| (is_aside(answer), answer.at) < (is_aside(known), known.at)) =>
+            {
                 fate.receipt = Some(answer);
             }
             _ if !run.is_honest(answer.node) => {}
@@ -159,13 +171,9 @@ impl<'a> Fates<'a> {
         findings: &mut Findings,
     ) {
         let expiry = chain.start_of(run.last_valid_slot(chain)) - run.slots_ms(1);
-        // A third that signed conflicting votes can finalize a branch that only they ever report.
-        let can_fork = run.sets.can_fork(|node| signatures.offenders().any(|it| it == node));
+        let may_be_private = may_be_private(run, signatures);
         for answer in &run.record.answers {
-            let may_be_private =
-                matches!(answer.reply, Reply::Receipt { block, .. } if can_fork(block.round));
-            let forked =
-                history.fork.is_some() || history.halted || (may_be_private && !run.is_honest(answer.node));
+            let forked = history.fork.is_some() || history.halted || may_be_private(answer);
             let Some(&(kind, place, _)) = self.rows.get(answer.row as usize) else { continue };
             let fate = &self.list[place as usize];
             let (promise, wrong) = (Promise::Acknowledgment, |what| {

@@ -27,6 +27,11 @@ impl Shelf {
 }
 
 impl Simulation<'_> {
+    /// Lets a test empty a file of a node's store, as rot might.
+    pub fn erase(&mut self, validator: ValidatorId, name: &str) {
+        self.node(validator.0.into()).into_iter().for_each(|node| node.disk.erase(name));
+    }
+
     pub(super) fn copy_final_block(&mut self, at: Place, header: &Header) {
         let Some(node) = self.nodes[at as usize].as_deref() else { return };
         let (me, Some(process)) = (node.instance.validator, &node.process) else { return };

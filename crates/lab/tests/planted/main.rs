@@ -313,6 +313,24 @@ fn a_slow_recovery_a_stall_and_a_straggler() {
     case.breaks(Promise::Recovery, "validator 2 is stuck");
 }
 
+/// Twins finalize a branch with validator 1, of which the record is then stripped, as if that had crashed first.
+#[test]
+fn b2210_a_receipt_from_a_private_branch_hides_no_second_place_on_the_chain() {
+    let faults = json!([{"at_s": 1, "do": "partition", "sides": [[0], [1]]}]);
+    let twins = json!([{"validators": [2, 3], "behaviour": "twins"}]);
+    let scenario = json!({"validators": 4, "duration_s": 40, "faults": faults, "byzantine": twins});
+    let mut case = Case::simulate(scenario, vec![row(30_000, 0, 5, Kind::Ok)]);
+    let (private, second) = (case.at(20), case.block(2).checkpoint);
+    let block =
+        case.reports().filter(|(at, who, _)| who.0 == 1 && **at < private).last().unwrap().2.checkpoint;
+    case.drop_reports(|entry| entry.validator.0 == 1);
+    let reply = Reply::Receipt { block, index: 0 };
+    case.record.answers.push(Answer { row: PAID, at: private, node: ValidatorId(2), reply });
+    assert!(case.keeps(Promise::AppliedOnce));
+    case.say(PAID, 39, Reply::Receipt { block: second, index: 0 });
+    case.breaks(Promise::AppliedOnce, "validator 0 named a second place");
+}
+
 #[test]
 fn a_crash() {
     let mut case = Case::good();
