@@ -21,6 +21,8 @@ pub enum Transfers {
     Lost,
     /// The node gets them, and the client never hears of it.
     Unanswered,
+    /// The node's first word is the receipt, as when it is slow to speak.
+    AnsweredOncePaid,
 }
 
 #[derive(Default)]
@@ -178,6 +180,7 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     if let Some((_, answer)) = state.lock().unwrap().old_answer.as_ref().filter(|(at, _)| at == path) {
         return write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}");
     }
+    let query = if transfers == Transfers::AnsweredOncePaid { "wait_ms=20000".into() } else { query };
     let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
     let fields = format!(
         "host: node\r\nconnection: close\r\ncontent-type: application/json\r\ncontent-length: {length}"

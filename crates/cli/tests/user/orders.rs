@@ -356,6 +356,14 @@ fn a_balancers_node_that_lags_neither_fails_an_order_nor_undoes_a_change() {
 }
 
 #[test]
+fn b2206_a_change_is_made_once_though_the_nodes_first_word_is_its_receipt() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::taking_orders();
+    gateway.state().transfers = Transfers::AnsweredOncePaid;
+    shell.ok(&format!("account set --require-tag --from dev:0 --node {}", gateway.url));
+    assert_eq!(shell.json(&scene.at("balance dev:0"))["settings"]["changes"], "2");
+}
+
+#[test]
 fn orders_for_which_the_funds_run_out_say_so_and_are_paid_after_a_top_up() {
     let scene @ Scene { shell, .. } = &Scene::on_devnet("--wallets 4 --slot-ms 1000 --opening-fee 0");
     shell.ok(&scene.at("account set --from dev:0 --orders"));

@@ -43,9 +43,13 @@ impl Payer {
         let (mut offer, mut refusals, mut short_since) = (Offer::new(&news), 0, None::<Instant>);
         // Whether a node has said that the number was free.
         let (mut last, was_new) = (None::<SignedTransfer>, AtomicBool::new(false));
+        let began = news.present(nodes.chain());
         let paid = |receipt: Receipt, last: Option<SignedTransfer>, offer: Offer| {
             offer.close(market);
-            let is_own = was_new.load(Relaxed) && last.is_some_and(|it| it.transfer == receipt.transfer);
+            // A node's first word may be the receipt. Another call has hardly drawn the same last slot just now.
+            let is_recent = nodes.home().slot_of(&receipt.finality.header).is_ok_and(|it| it + 1 >= began);
+            let is_new = was_new.load(Relaxed) || (draft.last_valid_slot > Slot(0) && is_recent);
+            let is_own = is_new && last.is_some_and(|it| it.transfer == receipt.transfer);
             Paid { receipt, is_repeat: !is_own }
         };
         loop {
