@@ -12,6 +12,8 @@
 The pool also took a rival for doubtful until the next block, and sent no such thing into crowded lanes. After a split, the first leader has only its own side's batches.
 
 **Fix, of the first two.** [A block takes the dearest rival](751-the-dearest-rival.md) that its leader holds, and no batch is dated back. The pool sends a replacement at once, and a full lane has room for it.
+The first fix still sent it within the pool's pace, which a backlog uses up. Another independent test lost 20 of 20 that way, whenever the wallet had an earlier nonce pending or the backlog paid as much.
+So one that outbids a transfer which has gone is now outside every brake of the pool. Each packer's allowance for a node bounds how many go ahead there.
 A rival that a stranger has signed, with a higher fee, no longer harms the true cancellation either.
 
 **Open:** the third. The same can happen when the first leader after a stall has just returned. [The decision](751-the-dearest-rival.md#what-is-left) has what a mend would need.

@@ -32,7 +32,9 @@ impl Pool {
         self.take_from_ration(number, account.nonce, &transfer, now)?;
         let rivals = || self.entries.range(Key::rivals(number, transfer.nonce));
         let running = rivals().find(|(_, it)| it.runnable).map(|(_, it)| it.signed.transfer);
-        let is_replacement = rivals().any(|(_, it)| it.signed.transfer.fee < transfer.fee);
+        let outbid = || rivals().map(|(_, it)| it).filter(|it| it.signed.transfer.fee < transfer.fee);
+        let is_replacement = outbid().next().is_some();
+        let is_chasing = outbid().any(|it| it.stage == Stage::Sent || it.is_again);
         let displaced =
             if rivals().count() < MAX_RIVALS { None } else { self.displaced_rival(number, &transfer)? };
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
@@ -84,6 +86,7 @@ impl Pool {
         displaced.into_iter().for_each(|(rival, refusal)| self.evict(rival, refusal));
         if let Some((entry, sender)) = self.entries.get_mut(&key).zip(self.senders.get_mut(&number)) {
             self.release.queue(key, entry, &mut sender.outbox);
+            self.release.chasing.extend(is_chasing.then_some(key));
         }
         Ok(())
     }

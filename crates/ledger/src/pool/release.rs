@@ -6,6 +6,8 @@
 //! ahead of the others that have the same wallet. But if the last block had room, it is processors that are short, and it
 //! waits until it can run.
 //!
+//! None of that holds back one that outbids a transfer which has gone, since the first block would then pay the other.
+//!
 //! A transfer that was packed goes again once its batch has expired or a block with room has left it out, if it can run or
 //! its sender's nonce has moved since.
 
@@ -84,6 +86,8 @@ pub(super) struct Release {
     /// Each with whether it has been in a batch.
     due: BinaryHeap<Reverse<(Rank, Key, bool)>>,
     doubtful: BinaryHeap<Reverse<(Rank, Key, bool)>>,
+    /// Those that outbid a rival which a lane may have. They are also in a heap.
+    pub chasing: VecDeque<Key>,
     /// How many are on their way, by [`class`].
     carried: BTreeMap<Option<u64>, usize>,
     /// When tickets lately came back, and how many.
@@ -214,9 +218,11 @@ impl Pool {
         SENDERS_PART as u64 * 1_000 * ms / self.spacing_us.max(1)
     }
 
-    /// The best that can run, for a block of this size that this node leads. They stay as they are.
-    pub fn best(&self, most_bytes: usize) -> Batch {
+    /// The best that can run and have waited for so many slots, for a block of this size that this node leads.
+    /// They stay as they are.
+    pub fn best(&self, most_bytes: usize, slots: u64) -> Batch {
         let entries = self.room.runnable.iter().filter_map(|(_, key)| self.entries.get(key));
+        let entries = entries.filter(|it| it.came_ms + slots * self.chain.slot_ms() <= self.progress_ms);
         Batch::of(entries.take(most_bytes / compact::MIN_BYTES).map(|entry| (&entry.signed, entry.id)))
     }
 
@@ -236,23 +242,27 @@ impl Pool {
                     is_again && senders.get(&{ key.sender }).is_some_and(|it| it.account.nonce == key.nonce);
                 is_awaited || release.has_room(bid_of(rank), most)
             });
-            let next = match best {
-                Some(false) => None,
-                Some(true) => release.due.pop(),
-                None if (is_wary && release.is_crowded) || !release.has_room(None, most) => None,
-                None => release.doubtful.pop(),
-            };
-            let Some(Reverse((_, key, _))) = next else { break };
+            let chasing = release.chasing.pop_front();
+            let next = chasing.or_else(|| {
+                let popped = match best {
+                    Some(false) => None,
+                    Some(true) => release.due.pop(),
+                    None if (is_wary && release.is_crowded) || !release.has_room(None, most) => None,
+                    None => release.doubtful.pop(),
+                };
+                popped.map(|Reverse((_, key, _))| key)
+            });
+            let Some(key) = next else { break };
             let Some(entry) = entries.get_mut(&key).filter(|it| it.stage == Stage::Queued) else { continue };
             let Some(sender) = senders.get_mut(&{ key.sender }) else { continue };
             let is_plain = !is_numbered(key.nonce);
             let is_behind_gap = is_plain && key.nonce > sender.account.nonce.max(sender.outbox.front);
             let keeps_to_stride = is_behind_gap
                 && (is_wary || (!entry.runnable && (entry.is_again || !sender.outbox.is_empty())));
-            if !sender.allows(key, entry, limits)
+            let must_wait = !sender.allows(key, entry, limits)
                 || (keeps_to_stride
-                    && (is_short_of_checks || key.nonce - sender.account.nonce > sender.stride(limits)))
-            {
+                    && (is_short_of_checks || key.nonce - sender.account.nonce > sender.stride(limits)));
+            if must_wait && chasing.is_none() {
                 sender.outbox.move_to(key, entry, Stage::Waiting);
                 continue;
             }
@@ -378,6 +388,7 @@ impl Pool {
             }
         }
         release.is_reviewed = true;
+        release.chasing.retain(|key| entries.contains_key(key));
         if release.due.len() > 2 * entries.len() {
             release.due.retain(|Reverse((_, key, _))| entries.contains_key(key));
         }

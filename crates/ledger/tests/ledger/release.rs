@@ -275,6 +275,24 @@ fn b2033_a_cancellation_goes_in_a_stall_though_the_lanes_are_crowded() {
 }
 
 #[test]
+fn b2033_a_cancellation_passes_a_backlog_that_pays_more_and_that_no_lane_takes() {
+    let mut node = Node::new(200, RICH_BALANCE);
+    submit_all(&mut node, 1, 0..2, 1);
+    node.drain();
+    node.pool.on_packed(node.now, &[], true);
+    (2..200).for_each(|wallet| submit_all(&mut node, wallet, 0..1, 100));
+    assert!(node.pool.release(node.now).len() < 100);
+    let rivals = [0, 1].map(|nonce| Transfer { fee: 2, ..node.transfer(1, 1, 0, nonce) });
+    rivals.into_iter().for_each(|it| node.admit(it).unwrap());
+    assert_eq!(transfers(node.pool.release(node.now)), rivals);
+
+    // Raising the fee of one that is still here is no way past the others.
+    node.submit(1, 2).unwrap();
+    node.admit(Transfer { fee: 2, ..node.transfer(1, 1, 0, 2) }).unwrap();
+    assert!(node.pool.release(node.now).is_empty());
+}
+
+#[test]
 fn a_transfer_goes_again_once_the_rival_that_outbid_it_turns_out_to_be_an_overdraft() {
     let mut node = Node::new(2, 100);
     node.submit(1, 1).unwrap();

@@ -35,3 +35,21 @@ fn b2066_a_validator_with_no_lane_pays_what_it_accepts_and_says_busy_while_its_t
         }
     }
 }
+
+/// It has a lane, but the other leaders take nothing from it.
+#[test]
+fn b2207_among_leaders_without_lanes_a_validator_pays_a_payroll_in_its_own_turns() {
+    let parameters = Parameters::paced(4_000, Some(1), None).with_seats(1_000, 1, 40);
+    let mut cluster = Cluster::under(16, Parameters { rules: Rules::V7, ..parameters });
+    cluster.link = Box::new(|_, _, message| !matches!(message, Message::Lane(_)));
+    let slot_ms = cluster.chain.slot_ms();
+    cluster.run(10 * slot_ms);
+    for me in 0..3 {
+        cluster.pay_within(me, 3_000, 200);
+        assert_eq!(cluster.nodes[me].verdicts, [Ok(()); 3_000]);
+        cluster.run(3 * slot_ms);
+        let before = cluster.status(me).pending;
+        assert!(cluster.run_until(60 * slot_ms, |it| before == 0 || it.status(me).pending < before));
+        assert_eq!(cluster.status(me).pending, 0);
+    }
+}
