@@ -144,10 +144,12 @@ impl Answer {
         if let Self::Final(proof) = self { proof.finality.descendants.len() } else { 0 }
     }
 
-    /// Whether this is a refusal after which a later block may hold the transfer all the same.
+    /// Whether this is a refusal after which a later block may hold the transfer all the same. An id names no signer,
+    /// and settings and fees change, so that is true of most.
     pub fn may_be_overtaken(&self) -> bool {
+        use Refusal::{Expired, Halted, HistoryUnavailable, NonceUsed, Overflow, WeakAddress, WrongChain};
         matches!(self, Self::Rejected(Rejection::Refused(refusal))
-            if refusal.retry() && *refusal != Refusal::HistoryUnavailable)
+            if !matches!(refusal, NonceUsed | Expired | WrongChain | Overflow | WeakAddress | Halted | HistoryUnavailable))
     }
 
     /// A word for the metrics.

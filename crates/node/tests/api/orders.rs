@@ -132,3 +132,26 @@ fn an_expired_signing_proves_nothing_of_its_order_but_an_expired_change_has_fail
         stage.client.failure(change, None).await.unwrap();
     });
 }
+
+#[test]
+fn b2238_a_look_up_waits_past_a_refusal_that_another_signer_may_overcome() {
+    let stage = taking_orders();
+    let by_owner = stage.payment(0, 1);
+    let by_key = Wallet::dev(1).sign_for(by_owner.transfer);
+    assert_eq!(word(stage.run(stage.client.submit(&by_key, NOW))), "pending");
+    let change = Choice::default().transfer(stage.chain.id(), Wallet::dev(0).address(), 1, 900, Slot(1_000));
+    pay(&stage, Wallet::dev(0).sign(change.unwrap()));
+    let path = format!("/v1/transfers/{}", by_owner.transfer.id());
+    stage.run(async {
+        until(async || json(&raw(&stage, &path, None).await.1)["code"] == "not_spending_key").await;
+        let pay_both = async {
+            until_waiting(&stage, 1).await;
+            [stage.payment(0, 0), by_owner].into_iter().for_each(|it| pay(&stage, it));
+            std::future::pending().await
+        };
+        let path = format!("{path}?wait_ms=60000");
+        let (status, _) =
+            tokio::select! { answer = raw(&stage, &path, None) => answer, never = pay_both => never };
+        assert_eq!(status, 200);
+    });
+}
