@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use tessel_client::{Credits, Error, Nodes, Verifier};
-use tessel_protocol::{self as protocol, AccountProof, Address, Cursor, Height, json};
+use tessel_client::{Credits, Nodes, Verifier};
+use tessel_protocol::{self as protocol, Address, Cursor, json};
 use tokio::time::sleep_until;
 
 use crate::chain::Chain;
@@ -56,9 +56,7 @@ impl Client {
         let proof = wait(py, async {
             loop {
                 let next_try = Instant::now() + RETRY_AFTER;
-                // This leaves a node that is behind the others.
-                let (_, latest) = nodes.freshest_first(address, deadline).await;
-                match nodes.ask(deadline, |client| proof_since(client, address, latest)).await {
+                match nodes.latest_proof(address, deadline).await {
                     Err(error) if error.is_passing() && next_try < deadline => {
                         sleep_until(next_try.into()).await
                     }
@@ -101,19 +99,6 @@ impl Client {
     }
 }
 
-/// A node that is behind may answer first, and a bare number would not show its age.
-async fn proof_since(
-    node: &tessel_client::Client,
-    address: Address,
-    least: Option<Height>,
-) -> Result<Option<AccountProof>, Error> {
-    let proof = node.account_proof(address).await?;
-    match proof.as_ref().map(|it| it.finality.header.height) >= least {
-        true => Ok(proof),
-        false => Err(Error::Unreachable("it is behind another node".into())),
-    }
-}
-
 #[pyclass(frozen, module = "tessel")]
 pub struct Deposits {
     client: Py<Client>,
@@ -134,7 +119,7 @@ struct Reader {
 }
 
 impl Reader {
-    async fn peek(&mut self, deadline: Instant) -> Result<Credits, Error> {
+    async fn peek(&mut self, deadline: Instant) -> Result<Credits, tessel_client::Error> {
         match &self.held {
             Some(held) => Ok(held.clone()),
             None => Ok(self.held.insert(self.deposits.next(deadline).await?).clone()),

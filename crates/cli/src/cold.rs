@@ -185,7 +185,14 @@ impl Build {
         if self.order.is_none() && nonce > payer.nonce {
             text += &format!("\nIt cannot be paid before the nonces from {} are.", payer.nonce);
         }
-        if cost > payer.balance {
+        if let Some(number) = self.order
+            && let Ok(Some(used)) = client.order(from, number).await
+        {
+            text += &format!(
+                "\nIt will pay nothing: order {number} is used already, by transfer {}.",
+                used.transfer.id()
+            );
+        } else if cost > payer.balance {
             text += &format!("\nIt cannot be paid yet: the payer holds only {}.", payer.balance);
         }
         Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })))

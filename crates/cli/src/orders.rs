@@ -5,9 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Subcommand, builder::RangedU64ValueParser};
 use serde_json::json;
-use tessel_client::{
-    Cancellation, Client, Nodes, Order, Paid, PayError, Payer, check_current, is_cancellation,
-};
+use tessel_client::{Cancellation, Client, Nodes, Order, Paid, PayError, Payer, is_cancellation};
 use tessel_protocol::{Receipt, Serial};
 
 use crate::explain;
@@ -122,7 +120,9 @@ impl Show {
             // Asked first, so that the node cannot catch up between the two.
             let latest = node.proved_slot(account).await?;
             let Some(receipt) = node.order(account, self.number).await? else {
-                latest.map_or(Ok(()), |slot| check_current(node.chain(), slot))?;
+                if let Some(slot) = latest {
+                    node.check_current(slot).await?;
+                }
                 bail!(
                     "the node says that this order is not paid; it still may be, until `tessel order cancel` has ended it"
                 )

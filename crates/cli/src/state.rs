@@ -111,17 +111,22 @@ impl Arguments {
     }
 }
 
-/// Rows with no money, by which clients learn that an account's orders could be paid again on the new chain.
+/// Rows with no money, by which clients learn that an account's orders or ids could be paid again on the new chain.
 fn marks(state: &State) -> String {
-    let payers = state.records().within(0..state.summary().accounts);
-    let payers = payers.filter(|(_, record)| record.settings().orders > 0);
-    let marks = payers.filter_map(|(number, _)| Some(mark_of_old_orders(state.get(number)?.address)));
+    let marks = state.records().within(0..state.summary().accounts).filter_map(|(number, record)| {
+        let (account, settings) = (state.get(number)?, record.settings());
+        let of_orders = (settings.orders > 0).then(|| mark_of_old_orders(account.address));
+        Some(of_orders.into_iter().chain(crate::old_ids::mark(&account, &settings)))
+    });
+    let marks = marks.flatten();
     // The marks of earlier forks are accounts already.
     let rows = String::from_iter(marks.filter(|it| state.find(it).is_none()).map(|it| format!("{it},0\n")));
     if rows.is_empty() {
         rows
     } else {
-        format!("# Keep these. They mark the accounts that have paid orders.\n{rows}")
+        format!(
+            "# Keep these. They mark the accounts that have paid orders, or paid with spending keys.\n{rows}"
+        )
     }
 }
 

@@ -37,6 +37,7 @@ mod payer;
 mod payment_request;
 mod pipeline;
 mod reader;
+mod recency;
 mod resolver;
 mod resumable;
 mod runs;
@@ -53,7 +54,7 @@ pub use endpoint::{Endpoint, http_client};
 pub use error::Error;
 pub use failover::{BEHIND, Failover, Heard, Patience, Roster, is_choosy};
 pub use feed::Feed;
-pub use nodes::{Nodes, Settlement, check_current};
+pub use nodes::{Nodes, Settlement};
 pub use payer::{
     Cancellation, ORDERS_PER_RECORD, Order, Paid, PayError, Payer, default_max_fee, is_cancellation,
 };

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, SelectAll, Stream, StreamExt};
-use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, Serial, SignedTransfer, Slot, Time};
+use tessel_protocol::{
+    AccountProof, Address, Chain, Cursor, FailureProof, Height, Serial, SignedTransfer, Slot, Time,
+};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::lookout::EVIDENCE_TIME;
@@ -30,8 +32,6 @@ const SECOND_OPINION: Duration = Duration::from_secs(4);
 const FIRST_WORD: Duration = Duration::from_secs(4);
 /// Besides one for each node, so many calls may fail on the way before a question does. A proxy may drop any one.
 const SPARE_CALLS: usize = 4;
-/// A chain makes blocks even when it is idle.
-const STALE: Duration = Duration::from_secs(30);
 
 /// The nodes that one wallet or exchange knows. Clones share what they learn of them.
 ///
@@ -63,8 +63,10 @@ pub(crate) enum Worth {
 }
 
 pub(crate) type Word<T> = (Worth, Result<T, Error>);
-/// A wallet's nonce, and the slot and height of its proof. There is none if the node says that the wallet was never paid.
-type Proved = (u64, Option<Slot>, Option<Height>);
+/// A wallet's nonce, and the slot of its proof. There is none if the node says that the wallet was never paid.
+type Proved = (u64, Option<Slot>);
+/// Each node's answer, if it gave one, and the latest proof among them.
+type Survey = (Vec<Option<Proved>>, Option<AccountProof>);
 
 impl Nodes {
     /// The first is called first.
@@ -147,10 +149,9 @@ impl Nodes {
     ///
     /// Ask for the fee after either. They leave a node that is behind, and bring the handovers that set the present fees.
     pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<(u64, Option<Slot>), Error> {
-        let first = self.ask(deadline, |client| proved(client, wallet)).await?;
-        let (nonce, slot, _) =
-            self.survey(wallet, second_opinion(deadline)).await.into_iter().flatten().fold(first, Ord::max);
-        Ok((nonce, slot))
+        let (first, _) = self.ask(deadline, |client| proved(client, wallet)).await?;
+        let (all, _) = self.survey(wallet, second_opinion(deadline)).await;
+        Ok(all.into_iter().flatten().fold(first, Ord::max))
     }
 
     /// The nodes in the order in which to ask them about a wallet: those that are up to date, those that are behind, and
@@ -158,24 +159,37 @@ impl Nodes {
     ///
     /// With them comes the greatest height at which any has proved the wallet.
     pub async fn freshest_first(&self, wallet: Address, deadline: Instant) -> (Vec<&Client>, Option<Height>) {
+        let (answers, latest) = self.survey_in_one_epoch(wallet, deadline).await;
+        (rank(&answers).into_iter().map(|node| &self.clients[node]).collect(), latest.as_ref().map(height_of))
+    }
+
+    /// The latest proof of a wallet that any node gives within 4 s. `None` if all that answer say that it was never paid.
+    pub async fn latest_proof(
+        &self,
+        wallet: Address,
+        deadline: Instant,
+    ) -> Result<Option<AccountProof>, Error> {
+        let (_, surveyed) = self.survey_in_one_epoch(wallet, deadline).await;
+        let asked = self.ask(deadline, |client| client.account_proof(wallet)).await?;
+        Ok(surveyed.into_iter().chain(asked).max_by_key(height_of))
+    }
+
+    async fn survey_in_one_epoch(&self, wallet: Address, deadline: Instant) -> Survey {
         // Every proof waits for this, so within the survey one silent node would make all look silent.
         _ = timeout(deadline.saturating_duration_since(Instant::now()), self.home().agree()).await;
         let epoch = || self.home().verifier().latest().epoch().number;
-        let (known, mut answers) = (epoch(), self.survey(wallet, second_opinion(deadline)).await);
+        let (known, survey) = (epoch(), self.survey(wallet, second_opinion(deadline)).await);
         // A handover that the survey has brought to light begins that wait anew.
-        if epoch() > known && answers.iter().any(Option::is_none) {
-            answers = self.survey(wallet, second_opinion(deadline)).await;
+        if epoch() > known && survey.0.iter().any(Option::is_none) {
+            return self.survey(wallet, second_opinion(deadline)).await;
         }
-        (
-            rank(&answers).into_iter().map(|node| &self.clients[node]).collect(),
-            answers.iter().flatten().filter_map(|(.., height)| *height).max(),
-        )
+        survey
     }
 
     /// What each of several nodes proves within `wait`. If the home is behind another, that takes its place.
-    async fn survey(&self, wallet: Address, wait: Duration) -> Vec<Option<Proved>> {
+    async fn survey(&self, wallet: Address, wait: Duration) -> Survey {
         if self.clients.len() == 1 {
-            return vec![None];
+            return (vec![None], None);
         }
         let is_current = AtomicBool::new(false);
         // A node that fails may be the only one that is not behind. So it is asked once more, and then until one is current.
@@ -188,7 +202,7 @@ impl Nodes {
                     answer => {
                         let now = self.chain().slot_at(Utc::now().0);
                         is_current.fetch_or(
-                            answer.as_ref().is_ok_and(|(_, slot, _)| *slot >= Some(now - 1)),
+                            answer.as_ref().is_ok_and(|((_, slot), _)| *slot >= Some(now - 1)),
                             Relaxed,
                         );
                         return answer;
@@ -199,12 +213,13 @@ impl Nodes {
             }
         };
         let answers = join_all(self.clients.iter().map(|client| timeout(wait, insist(client)))).await;
-        let answers = Vec::from_iter(answers.into_iter().map(|answer| answer.ok()?.ok()));
+        let (answers, proofs): (Vec<_>, Vec<_>) =
+            answers.into_iter().map(|it| it.ok().and_then(Result::ok).unzip()).unzip();
         let mut roster = self.roster();
-        if answers[roster.home()].is_some_and(|(_, slot, _)| slot < up_to_date(&answers)) {
+        if answers[roster.home()].is_some_and(|(_, slot)| slot < up_to_date(&answers)) {
             roster.move_to(rank(&answers)[0]);
         }
-        answers
+        (answers, proofs.into_iter().flatten().flatten().max_by_key(height_of))
     }
 
     /// The latest slot in which a node proves the wallet. A transfer that is dated without it may have expired already, so
@@ -220,8 +235,8 @@ impl Nodes {
             }
         };
         let first = timeout(left / 2, persist).await.ok().flatten();
-        let all = self.survey(wallet, SECOND_OPINION.min(left / 8)).await;
-        all.into_iter().flatten().map(|(_, slot, _)| slot).fold(first, Option::max)
+        let (all, _) = self.survey(wallet, SECOND_OPINION.min(left / 8)).await;
+        all.into_iter().flatten().map(|(_, slot)| slot).fold(first, Option::max)
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,
@@ -330,25 +345,13 @@ impl Nodes {
     }
 }
 
-/// Fails if a node whose latest block is of this slot cannot speak for the present, by this machine's clock.
-pub fn check_current(chain: &Chain, latest: Slot) -> Result<(), Error> {
-    let time = chain.start_of(latest);
-    if time + (STALE.max(3 * chain.slot_duration()) + chain.slot_duration()) >= Utc::now().0 {
-        return Ok(());
-    }
-    Err(Error::Undecided(format!(
-        "the node's last block is from {}, so its answer may be out of date; ask another node, or check this machine's clock",
-        Utc(time)
-    )))
+async fn proved(client: &Client, wallet: Address) -> Result<(Proved, Option<AccountProof>), Error> {
+    let Some(proof) = client.account_proof(wallet).await? else { return Ok(((0, None), None)) };
+    Ok(((proof.account.nonce, Some(client.slot_of(&proof.finality.header)?)), Some(proof)))
 }
 
-async fn proved(client: &Client, wallet: Address) -> Result<Proved, Error> {
-    let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None, None)) };
-    Ok((
-        proof.account.nonce,
-        Some(client.slot_of(&proof.finality.header)?),
-        Some(proof.finality.header.height),
-    ))
+fn height_of(proof: &AccountProof) -> Height {
+    proof.finality.header.height
 }
 
 /// A frozen node must leave time for what the opinion is wanted for.
@@ -358,14 +361,14 @@ fn second_opinion(deadline: Instant) -> Duration {
 
 /// The slot from which a proof counts as new. Nodes that are all well may answer on either side of a slot's start.
 fn up_to_date(answers: &[Option<Proved>]) -> Option<Slot> {
-    answers.iter().flatten().filter_map(|(_, slot, _)| *slot).max().map(|latest| latest - 1)
+    answers.iter().flatten().filter_map(|(_, slot)| *slot).max().map(|latest| latest - 1)
 }
 
 fn rank(answers: &[Option<Proved>]) -> Vec<usize> {
     let new = up_to_date(answers);
-    let denies = |node: usize| new.is_some() && answers[node].is_some_and(|(_, slot, _)| slot.is_none());
+    let denies = |node: usize| new.is_some() && answers[node].is_some_and(|(_, slot)| slot.is_none());
     let mut nodes = Vec::from_iter((0..answers.len()).filter(|&node| !denies(node)));
-    nodes.sort_by_key(|&node| Reverse(answers[node].map(|(_, slot, _)| slot.min(new))));
+    nodes.sort_by_key(|&node| Reverse(answers[node].map(|(_, slot)| slot.min(new))));
     nodes
 }
 
@@ -383,8 +386,10 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
         // An order has no proof of that, since a later transfer may still use its number.
         Outcome::Expired => (Worth::Refusal, !matches!(signed.transfer.serial(), Serial::Order(_))),
         Outcome::Refused(problem) => match &*problem.code {
-            // Funds may come, and so may the payee's account, but not by waiting here.
-            "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),
+            // Funds may come, and so may the payee's account or an order's record, but not by waiting here.
+            "insufficient_funds" | "reserve" | "opening_fee_missing" | "record_fee_missing" => {
+                (Worth::Refusal, false)
+            }
             "nonce_used" => (Worth::Refusal, true),
             // The nonce is used, and the node may have fetched the block that says by what.
             "history_unavailable" => (Worth::NotYet, true),

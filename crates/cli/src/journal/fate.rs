@@ -5,7 +5,7 @@ use tessel_client::{Outcome, Settlement};
 use tessel_protocol::{FailureReason, Receipt, Transfer};
 
 use super::spent::{Purpose, Spender};
-use super::{Journal, Owner, Terms, Try};
+use super::{Journal, Owner, Terms, Try, is_plain};
 
 pub enum Fate {
     Paid(Box<Receipt>),
@@ -53,6 +53,10 @@ impl Journal {
                 } else {
                     Fate::Failed
                 }
+            }
+            // An order's transfer has no proof of that.
+            (Outcome::Expired, None) if tries.iter().all(|it| !is_plain(it.signed.transfer.nonce)) => {
+                Fate::Failed
             }
             (Outcome::Pending, None) => Fate::Unknown,
             (Outcome::Refused(_) | Outcome::Expired, None) => Fate::Refused,

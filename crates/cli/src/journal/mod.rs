@@ -8,6 +8,7 @@
 //! ids/HASH.receipt         its receipt, for ever
 //! batches/, paid/          the same for `tessel pay`, many to a file, for ever
 //! spent/                   what each nonce has paid, for ever
+//! earlier-chains           empty: it lacks no ids from before a fork, or its user has dealt with them
 //! ```
 //!
 //! Any other file is made whole or not at all, and its content never changes. So the journal's [`places`] are read as one, and
@@ -38,7 +39,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tessel_client::Order;
 use tessel_node::files;
-use tessel_protocol::{Address, Hash, Payee, Transfer, decimal};
+use tessel_protocol::{Address, Hash, Payee, Serial, Transfer, decimal};
 
 use crate::home;
 pub use audit::{Findings, outside_advice};
@@ -50,6 +51,8 @@ pub use places::{Places, parents};
 pub use running::{Bid, Running};
 pub use spent::Spenders;
 pub use tries::{Owner, Try};
+
+const EARLIER_CHAINS: &str = "earlier-chains";
 
 /// What makes two payments from one wallet equal.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -157,6 +160,14 @@ impl Journal {
         self.folders.first()?.parent()
     }
 
+    pub fn knows_earlier_chains(&self) -> bool {
+        self.paths(Path::new(EARLIER_CHAINS)).any(|it| it.exists())
+    }
+
+    pub fn note_earlier_chains(&self) -> Result<()> {
+        self.add_bytes(Path::new(EARLIER_CHAINS), &[]).map(drop)
+    }
+
     fn paths(&self, name: &Path) -> impl Iterator<Item = PathBuf> {
         self.folders.iter().map(move |folder| folder.join(name))
     }
@@ -198,6 +209,12 @@ impl Journal {
     fn unless_optional<T: Default>(&self, result: Result<T>) -> Result<T> {
         result.or_else(|error| if self.is_optional { Ok(T::default()) } else { Err(error) })
     }
+}
+
+/// Release 0.4.0 let `send` sign with the nonce of an order or of a change of settings. Such a nonce counts no payments,
+/// and the wallet's next one says nothing of it.
+pub fn is_plain(nonce: u64) -> bool {
+    matches!(Serial::of(nonce), Serial::Plain(_))
 }
 
 /// Leaves out the drafts of commands that were killed.

@@ -20,7 +20,7 @@ use rangemap::RangeSet;
 use tessel_protocol::{Hash, Transfer};
 
 use super::batches::{Start, read, start_of};
-use super::{Journal, Owner, Terms, kind_of};
+use super::{Journal, Owner, Terms, is_plain, kind_of};
 
 const SPENT: &str = "spent";
 /// Where an earlier release kept the transfers that were signed elsewhere.
@@ -85,7 +85,8 @@ impl Journal {
 
     /// The nonce after the last that is known to be paid, and a time by which that was known.
     pub fn least_unpaid_nonce(&self) -> Result<Option<(u64, SystemTime)>> {
-        let last = self.unless_optional(self.spent_files())?.into_iter().max_by_key(|(nonces, _)| nonces.end);
+        let last = self.unless_optional(self.spent_files())?.into_iter();
+        let last = last.filter(|(nonces, _)| is_plain(nonces.start)).max_by_key(|(nonces, _)| nonces.end);
         // Another command may have joined the file to a new one meanwhile.
         let written =
             |path: PathBuf| path.metadata().and_then(|it| it.modified()).unwrap_or(SystemTime::now());

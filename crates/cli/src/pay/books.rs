@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tessel_client::{Client, Error, Nodes, Outcome, Settlement};
-use tessel_protocol::Transfer;
+use tessel_client::{Client, Nodes, Outcome, Settlement};
+use tessel_protocol::{Address, Transfer};
 
 use super::payroll::Payroll;
 use super::plan::Proved;
-use crate::explain;
-use crate::journal::{Fate, Findings, Owner, Terms, outside_advice};
+use crate::crossings;
+use crate::journal::{Findings, Owner, Terms, outside_advice};
 
 /// Closes the rows that an audit has found paid, and fails if any other may be.
 pub async fn heed(
@@ -55,6 +55,23 @@ fn check_outside(payroll: &Payroll, outside: &[Transfer]) -> Result<()> {
     )
 }
 
+/// Fails if a row that an earlier command left unpaid has been paid as an order since.
+pub async fn check_resumed(
+    payroll: &Payroll<'_>,
+    nodes: &Nodes,
+    account: Address,
+    patience: Duration,
+) -> Result<()> {
+    let resumed = payroll.unpaid().filter_map(|(row, tries)| {
+        let (row, open_until) =
+            (&payroll.orders[row], tries.iter().map(|it| it.signed.transfer.last_valid_slot).max());
+        Some((row.terms.as_order(row.unchecked_number?), (row.line, open_until)))
+    });
+    let (orders, places): (Vec<_>, Vec<_>) = resumed.unzip();
+    let at = |index: usize| (format!("line {}", places[index].0), places[index].1);
+    crossings::check_ids(&orders, nodes, account, patience, at).await
+}
+
 /// Fails if a row that is left is equal to a `send` with no id, which has not failed and whose end nobody has seen.
 pub async fn check_unnamed(
     payroll: &Payroll<'_>,
@@ -67,27 +84,10 @@ pub async fn check_unnamed(
         let (transfer, terms) = (one.signed.transfer, Terms::of(&one.signed.transfer));
         let equal = payroll.unpaid().map(|(row, _)| &payroll.orders[row]).find(|it| it.terms == terms);
         let Some(order) = equal.filter(|_| transfer.nonce >= reconciled) else { continue };
-        let fate = match node.failure(transfer, None).await {
-            Ok(proof) => {
-                let answer = Settlement { outcome: Outcome::Expired, failure: Some(proof) };
-                journal.fate(&answer, terms, &[one], &Owner::Id(order.id))?
-            }
-            Err(Error::Node(_)) => Fate::Unknown,
-            Err(error) => return Err(error.into()),
-        };
-        if matches!(fate, Fate::Failed | Fate::Outrun) {
-            journal.settle(&transfer)?;
-            continue;
+        let failure = node.failure(transfer, None).await;
+        if let Some(doubt) = crossings::doubt_about(journal, one, failure, payer.account.nonce)? {
+            bail!("line {} {doubt}. If that pays this row, delete the row", order.line);
         }
-        let otherwise = match transfer.nonce < payer.account.nonce {
-            true => format!("if it was for something else, give --reconciled {}", transfer.nonce + 1),
-            false => "finish that command".into(),
-        };
-        bail!(
-            "line {} is equal to a `tessel send` that never learnt its end: {}. If that pays this row, delete the row",
-            order.line,
-            explain::undecided(&transfer, journal.parent(), &otherwise)
-        );
     }
     Ok(())
 }

@@ -8,15 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
-use tessel_client::{Client, Error, Nodes, ORDERS_PER_RECORD, Order, check_current};
+use tessel_client::{Client, Error, Nodes, ORDERS_PER_RECORD, Order};
 use tessel_protocol::{AccountProof, Fees, Hash, Policy, Serial, Settings};
-use tokio::time::sleep;
 
 use super::numbered::Rows;
 use super::payees::Payees;
 use super::plan::check_funds;
 use crate::crossings::terms_of;
-use crate::remote::RETRY_AFTER;
+use crate::patience::{latest_proof, persist};
 use crate::wallet::Signer;
 
 const PAYEES_AT_ONCE: usize = 1_600;
@@ -101,13 +100,14 @@ impl<'a> Funds<'a> {
     /// A node that is behind may not have seen a top-up, so a verdict needs a second opinion.
     async fn wallet(self, asks_all: bool) -> Result<Option<Wallet>> {
         let Self { nodes, signer, .. } = self;
-        if asks_all {
-            nodes.freshest_first(signer.account, self.deadline()).await;
-        }
-        let proof = self.ask(|node| node.account_proof(signer.account)).await?;
+        let proof = match asks_all {
+            true => latest_proof(nodes, signer.account, self.patience).await?,
+            false => self.ask(|node| node.account_proof(signer.account)).await?,
+        };
         let Some(AccountProof { account, settings, finality, .. }) = proof else { return Ok(None) };
         let chain = nodes.home().verifier().chain_in(finality.header.epoch())?;
-        let (fees, recency) = (chain.fees(), check_current(&chain, chain.slot_of(finality.header.beat)));
+        let (fees, recency) =
+            (chain.fees(), nodes.home().check_current(chain.slot_of(finality.header.beat)).await);
         let reserve = signer.spending_key().map(|_| fees.reserve());
         let none = Settings {
             policy: Policy::default(),
@@ -206,20 +206,12 @@ impl<'a> Funds<'a> {
         Ok(used)
     }
 
-    /// Waits for nodes that are down, as paying does.
     async fn ask<T, F: Future<Output = Result<T, Error>>>(
         self,
         question: impl Fn(&'a Client) -> F,
     ) -> Result<T, Error> {
         let deadline = self.deadline();
-        loop {
-            match self.nodes.ask(deadline, &question).await {
-                Err(error) if error.is_passing() && !error.is_refusal() && Instant::now() < deadline => {
-                    sleep(RETRY_AFTER).await
-                }
-                answer => return answer,
-            }
-        }
+        persist(deadline, || self.nodes.ask(deadline, &question)).await
     }
 
     fn deadline(self) -> Instant {

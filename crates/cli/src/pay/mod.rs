@@ -96,8 +96,18 @@ impl Arguments {
                 let (all, at) = (Vec::from_iter(rows.iter().map(|it| it.1)), |row: usize| {
                     orders::at(&self.file, rows[row].0)
                 });
-                crossings::check_orders(&all, places, from.file(), self.books.journal.as_deref(), at)
-                    .context(UNSENT)?;
+                let journal = Journal::existing(places, from.file(), self.books.journal.as_deref());
+                crossings::check_orders(
+                    &all,
+                    journal,
+                    self.books.reconciled,
+                    &nodes,
+                    payer.account,
+                    patience,
+                    at,
+                )
+                .await
+                .context(UNSENT)?;
                 if let Some(row) = rounded {
                     crossings::check_round_order(all[row], &nodes, payer.account, patience)
                         .await
@@ -106,11 +116,11 @@ impl Arguments {
                 return Ok(self.pay_numbered(rows, payer, &nodes, format).await?.on(chain));
             }
         };
+        let apart = &self.books.apart_from;
         let prepare = async {
             let mut journal = Journal::open(places, from.file(), self.books.journal.as_deref(), false)?;
             journal.take_turn(Instant::now() + patience).await?;
             journal.take_all_ids(Instant::now() + patience).await?;
-            let apart = &self.books.apart_from;
             let orders =
                 orders::identify(entries, &self.file, &journal, apart, &nodes, payer.account, patience);
             anyhow::Ok((orders.await?, journal))
@@ -130,7 +140,17 @@ impl Arguments {
         }
         let progress = Progress::new(earlier, orders.len(), if only_checks { Format::Json } else { format });
         let (signer, reconciled) = (journal.batch_signer().context(UNSENT)?, self.books.reconciled);
-        let mut sender = Sender { payroll, planner, signer, payer, progress, reconciled, only_checks };
+        let mut sender = Sender {
+            payroll,
+            planner,
+            signer,
+            payer,
+            progress,
+            reconciled,
+            only_checks,
+            apart,
+            has_checked_ids: false,
+        };
         let ended = sender.run(&nodes, patience).await;
         let Sender { mut payroll, progress, .. } = sender;
         drop(progress);

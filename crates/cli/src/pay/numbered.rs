@@ -1,6 +1,6 @@
 //! Paying a file of numbered orders. The chain knows which are paid, so this keeps nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{BufWriter, Write};
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -44,13 +44,14 @@ impl Arguments {
         let draft = self.receipts.as_deref().map(begin_receipts).transpose()?;
         let mut file = draft.as_ref().map(|it| BufWriter::new(it.file()));
         let mut progress = Progress::new(0, rows.len(), format);
-        let (mut paid, mut earlier, mut failures) = (0, 0, BTreeMap::new());
+        let (mut paid, mut earlier, mut failures) = (HashSet::new(), 0, BTreeMap::new());
         let mut ends = pin!(payer.pay_all(rows.iter().map(|(_, order)| *order), patience));
         while let Some((order, end)) = ends.next().await {
             match end {
                 Ok(Paid { receipt, is_repeat }) => {
-                    (paid, earlier) = (paid + 1, earlier + usize::from(is_repeat));
-                    progress.show(paid);
+                    paid.insert(order.number);
+                    earlier += usize::from(is_repeat);
+                    progress.show(paid.len());
                     let Some(file) = &mut file else { continue };
                     let handovers = nodes.home().verifier().handovers(receipt.finality.header.epoch());
                     let line = json!({ "order": order.number.to_string(), "receipt": Receipt { handovers, ..receipt } });
@@ -81,7 +82,7 @@ impl Arguments {
         file.map(|mut it| it.flush())
             .transpose()
             .context("cannot write --receipts; run this command again")?;
-        if paid == rows.len() {
+        if paid.len() == rows.len() {
             draft
                 .map(|it| it.create())
                 .transpose()
@@ -90,20 +91,25 @@ impl Arguments {
 
         let failed =
             rows.iter().filter_map(|(line, order)| Some((line, order.number, failures.get(&order.number)?)));
-        let mut text = name_some(
-            failed.clone().map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}")),
-        );
+        let mut text =
+            name_some(failed.map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}")));
         let ended = failures
             .values()
             .filter(|it| matches!(it, PayError::OtherTerms(_) | PayError::Cancelled(_)))
             .count();
-        if let open @ 1.. = rows.len() - paid - ended {
+        if let open @ 1.. = rows.len() - paid.len() - ended {
             text += &format!(
                 "\n{open} rows have no proved end, and may be paid; run this command again, which pays none twice."
             );
         }
-        let unpaid = failed.map(|(_, number, why)| json!({ "order": number.to_string(), "status": status_of(why), "error": why.to_string() }));
-        let tally = Tally { rows: rows.len(), amount: total, paid, earlier };
+        let unheard = PayError::Undecided(Error::Undecided(
+            "the command gave up first, and it may still be paid".into(),
+        ));
+        let unpaid = rows.iter().map(|(_, it)| it.number).filter(|it| !paid.contains(it)).map(|number| {
+            let why = failures.get(&number).unwrap_or(&unheard);
+            json!({ "order": number.to_string(), "status": status_of(why), "error": why.to_string() })
+        });
+        let tally = Tally { rows: rows.len(), amount: total, paid: paid.len(), earlier };
         Ok(tally.report(began.elapsed(), &text, [("unpaid", unpaid.collect())]))
     }
 }

@@ -20,6 +20,7 @@ use super::numbered;
 use crate::crossings;
 use crate::journal::{self, Journal, Terms, Wanted};
 use crate::orders::read_number;
+use crate::patience::latest_proof;
 use crate::table::{
     self, AS_TEXT, Comma, PLAIN_DIGITS, Source, Table, has_exponent, may_name_a_wallet, whole_number,
 };
@@ -46,14 +47,14 @@ pub struct Order<Id = Hash> {
     pub name: String,
     pub id: Id,
     pub terms: Terms,
+    /// The order that its id spells, unless that has just been looked up.
+    pub unchecked_number: Option<u64>,
 }
 
 pub struct Entries {
     orders: Vec<Order<()>>,
     /// The rows that are paid only if the journal has their ids already, and why.
     doubts: Vec<(usize, String)>,
-    /// For each row, the order that its id spells.
-    numbers: Vec<Option<u64>>,
     has_header: bool,
 }
 
@@ -136,13 +137,12 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
         ensure!(loss != Loss::Name, "{}: {doubt}", at(path, rows[row].line));
         doubts.push((row, doubt));
     }
-    let numbers = rows.iter().map(|it| it.number).collect_vec();
     // A spreadsheet turns each digit after the 15th into a zero. One is that by chance a tenth of the time, and two seldom.
     let mut long = rows.iter().positions(|it| is_numbered && it.name.len() > table::SPREADSHEET_DIGITS);
     let zeros: usize = long.clone().map(|row| rows[row].name.len() - table::SPREADSHEET_DIGITS).sum();
     let rounded = long.clone().all(|row| rows[row].may_be_rounded).then(|| long.next()).flatten();
     doubts.extend(rounded.filter(|_| zeros > 1).map(|row| (row, ROUNDED.into())));
-    let order = |Row { line, name, from, to, amount, tag, .. }: Row| {
+    let order = |Row { line, name, number, from, to, amount, tag, .. }: Row| {
         ensure!(
             from.and_then(|it| it.address().ok()).is_none_or(|it| it == payer),
             "{}: its column `from` names another wallet than --from; give each wallet its own file, or rename that column",
@@ -155,25 +155,23 @@ pub fn read(path: &Path, total: Option<u128>, chain: &Chain, payer: Address) -> 
             "{}: anyone can sign for this address, which is a key of low order",
             at(path, line)
         );
-        Ok(Order { line, id: (), name, terms: Terms { to, amount, tag } })
+        Ok(Order { line, id: (), name, terms: Terms { to, amount, tag }, unchecked_number: number })
     };
     let orders: Vec<_> = rows.into_par_iter().map(order).collect::<Vec<_>>().into_iter().try_collect()?;
     if !is_numbered {
-        return Ok(File::Named(Entries { orders, doubts, numbers, has_header: columns.is_some() }));
+        return Ok(File::Named(Entries { orders, doubts, has_header: columns.is_some() }));
     }
     if let Some((row, doubt)) = doubts.first() {
         bail!("{}: {doubt}", at(path, orders[*row].line));
     }
-    let numbered = |(it, number): (Order<()>, _)| (it.line, it.terms.as_order(number));
-    Ok(File::Numbered(
-        orders.into_iter().zip_eq(numbers.into_iter().flatten()).map(numbered).collect(),
-        rounded,
-    ))
+    let numbered =
+        |it: Order<()>| (it.line, it.terms.as_order(it.unchecked_number.expect("each order has a number")));
+    Ok(File::Numbered(orders.into_iter().map(numbered).collect(), rounded))
 }
 
 /// An id that the journal has is never refused for its form, since under another it would be paid again.
 pub async fn identify(
-    Entries { orders, doubts, numbers, has_header }: Entries,
+    Entries { orders, doubts, has_header }: Entries,
     path: &Path,
     journal: &Journal,
     apart: &[String],
@@ -190,9 +188,9 @@ pub async fn identify(
     if let Some(&row) = doubts.keys().find(|&&row| !ids[row].1) {
         bail!(place(row));
     }
-    let may_be_numbered = !has_header && numbers.iter().all(Option::is_some);
+    let may_be_numbered = !has_header && orders.iter().all(|it| it.unchecked_number.is_some());
     let has_orders = async {
-        let proof = nodes.ask(Instant::now() + patience, |node| node.account_proof(account)).await?;
+        let proof = latest_proof(nodes, account, patience).await?;
         if proof.and_then(|it| it.settings).is_some_and(|it| it.policy.takes_orders || it.orders > 0) {
             return Ok(true);
         }
@@ -211,9 +209,15 @@ pub async fn identify(
     );
     let new = (0..orders.len()).filter(|&row| !ids[row].1);
     let (rows, new): (Vec<_>, Vec<_>) =
-        new.filter_map(|row| Some((row, orders[row].terms.as_order(numbers[row]?)))).unzip();
-    crossings::check_new_ids(&new, nodes, account, patience, |index| place(rows[index])).await?;
-    let order = |(Order { line, name, terms, .. }, (id, _))| Order { line, name, id, terms };
+        new.filter_map(|row| Some((row, orders[row].terms.as_order(orders[row].unchecked_number?)))).unzip();
+    crossings::check_ids(&new, nodes, account, patience, |index| (place(rows[index]), None)).await?;
+    let order = |(Order { line, name, terms, unchecked_number, .. }, (id, is_known))| Order {
+        line,
+        name,
+        id,
+        terms,
+        unchecked_number: unchecked_number.filter(|_| is_known),
+    };
     Ok(orders.into_iter().zip(ids).map(order).collect())
 }
 

@@ -11,7 +11,7 @@ use tessel_client::{Nodes, Settlement};
 use tessel_protocol::{Beat, Hash, Receipt, SignedTransfer, Slot, Transfer};
 
 use super::orders::Order;
-use crate::journal::{Fate, Journal, Owner, Terms, Try};
+use crate::journal::{Fate, Journal, Owner, Terms, Try, is_plain};
 
 /// Receipts are noted this many at a time. Those that a kill loses are fetched again.
 const RECEIPTS_PER_FILE: usize = 2_000;
@@ -40,6 +40,11 @@ fn payment(receipt: &Receipt) -> Option<(u32, Beat, Reverse<u64>)> {
     Some((header.epoch(), header.beat, Reverse(receipt.transfer.fee)))
 }
 
+/// What a receipt shows the payer's next nonce to be, at least.
+fn nonce_after(Receipt { transfer, .. }: &Receipt) -> u64 {
+    if is_plain(transfer.nonce) { transfer.nonce + 1 } else { 0 }
+}
+
 enum State {
     /// With the tries that are not known to have failed.
     Unpaid(Vec<Try>),
@@ -65,7 +70,7 @@ impl<'a> Payroll<'a> {
         }
         let (mut next_nonce, mut last_paid) = (0, None);
         journal.batched_receipts(&ids, |id, receipt| {
-            next_nonce = next_nonce.max(receipt.transfer.nonce + 1);
+            next_nonce = next_nonce.max(nonce_after(&receipt));
             last_paid = last_paid.max(payment(&receipt));
             paid.insert(id);
             agree(&id, Terms::of(&receipt.transfer))
@@ -179,7 +184,7 @@ impl<'a> Payroll<'a> {
         };
         match fate {
             Fate::Paid(receipt) => {
-                self.next_nonce = self.next_nonce.max(receipt.transfer.nonce + 1);
+                self.next_nonce = self.next_nonce.max(nonce_after(&receipt));
                 self.last_paid = self.last_paid.max(payment(&receipt));
                 if self.singles.contains(id) {
                     self.journal.keep(&receipt, &Owner::Id(*id))?;

@@ -17,7 +17,8 @@ use super::books;
 use super::payroll::Payroll;
 use super::plan::{Plan, Planner, Proved, Step};
 use super::progress::Progress;
-use crate::journal::{BatchSigner, Terms};
+use crate::journal::{BatchSigner, Terms, is_plain};
+use crate::old_ids;
 use crate::send::present_slot;
 use crate::wallet::Signer;
 
@@ -39,8 +40,10 @@ pub struct Sender<'a> {
     pub payer: Signer,
     pub progress: Progress,
     pub reconciled: u64,
+    pub apart: &'a [String],
     /// Whether to stop once it is known what the rest costs.
     pub only_checks: bool,
+    pub has_checked_ids: bool,
 }
 
 /// What is left to pay.
@@ -104,8 +107,9 @@ impl Sender<'_> {
             return Err(not_yet("the node is behind").into());
         }
         self.payroll.next_nonce = payer.account.nonce;
+        let may_be_used = |nonce| nonce < payer.account.nonce || !is_plain(nonce);
         let (used, unused): (Vec<_>, Vec<_>) =
-            self.payroll.tries().into_iter().partition(|(_, it)| it.transfer.nonce < payer.account.nonce);
+            self.payroll.tries().into_iter().partition(|(_, it)| may_be_used(it.transfer.nonce));
         for (row, signed) in unused.iter().filter(|(_, it)| it.transfer.last_valid_slot <= payer.closed) {
             self.payroll.fail(*row, &signed.transfer)?;
         }
@@ -123,6 +127,11 @@ impl Sender<'_> {
         }
         if self.payroll.unpaid().next().is_none() {
             return Ok(Rest::default());
+        }
+        if !self.has_checked_ids {
+            old_ids::check(journal, self.apart, all, self.payer.account, patience).await?;
+            books::check_resumed(&self.payroll, all, self.payer.account, patience).await?;
+            self.has_checked_ids = true;
         }
         let deadline = deadline(self);
         let left = || deadline.saturating_duration_since(Instant::now());

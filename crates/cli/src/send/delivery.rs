@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel_client::{Client, Error, Nodes, Outcome, Problem, Settlement, Verifier};
-use tessel_protocol::{FailureProof, Receipt, SignedTransfer, Transfer};
+use tessel_protocol::{FailureProof, Receipt, Serial, SignedTransfer, Transfer};
 
 use crate::explain;
 use crate::printout::{Format, Printout};
@@ -35,8 +35,15 @@ pub struct Sent {
 impl Sent {
     pub async fn to(nodes: &Nodes, signed: &SignedTransfer, deadline: Instant, format: Format) -> Self {
         let (transfer, began) = (signed.transfer, Instant::now());
+        let kind = match transfer.serial() {
+            Serial::Plain(_) => String::new(),
+            Serial::Order(number) => format!(" for order {number},"),
+            Serial::Settings(_) => " for a change of settings,".into(),
+        };
         let (id, nonce) = (transfer.id(), transfer.nonce);
-        format.progress(&format!("Sending transfer {id} with nonce {nonce}, and waiting for finality..."));
+        format.progress(&format!(
+            "Sending transfer {id}{kind} with nonce {nonce}, and waiting for finality..."
+        ));
         Self { transfer, answer: nodes.send(signed, deadline).await, waited: began.elapsed() }
     }
 
@@ -84,7 +91,11 @@ impl Delivery {
             return Ok(explain::outcome(text, json, &outcome).on(chain));
         }
         let unproved = match outcome.clone() {
-            Outcome::Finalized { receipt } => return self.paid(*receipt, verifier, Some(waited)),
+            Outcome::Finalized { receipt } => {
+                // Another signing of its order may have paid it.
+                let waited = (receipt.transfer == transfer).then_some(waited);
+                return self.paid(*receipt, verifier, waited);
+            }
             Outcome::Pending => "Not final in time".into(),
             Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
             Outcome::Expired => "Expired, says the node".into(),

@@ -9,17 +9,17 @@ mod turn;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tessel_node::now;
-use tessel_protocol::{Chain, Slot};
+use tessel_protocol::{Chain, Serial, Slot};
 
 use crate::journal::{self, Journal, Places, Terms};
 use crate::keyfile::KeyFile;
 use crate::orders::{self, Fees};
 use crate::printout::{Format, Printout};
-use crate::remote::Remote;
+use crate::remote::{Remote, diagnose};
 use crate::wallet::{self, Named, Signer, Source};
-use crate::{crossings, fees, request};
+use crate::{crossings, fees, old_ids, request};
 pub use delivery::{Delivery, Sent, show};
 use payment::Payment;
 
@@ -63,7 +63,7 @@ pub struct Arguments {
     /// The payment's number among the account's orders. A repeat gets the first payment's receipt, and one with another
     /// payee, amount or tag is refused.
     #[arg(long, value_name = "N", value_parser = orders::number())]
-    #[arg(conflicts_with_all = ["id", "again", "nonce", "reconciled", "apart_from", "valid_for", "failure"])]
+    #[arg(conflicts_with_all = ["id", "again", "nonce", "apart_from", "valid_for", "failure"])]
     order: Option<u64>,
     /// Your name for this payment. The wallet pays once for it.
     #[arg(long, value_name = "NAME", value_parser = payment_name)]
@@ -76,7 +76,7 @@ pub struct Arguments {
     #[command(flatten)]
     books: Books,
     /// [default: the payer's next]
-    #[arg(long)]
+    #[arg(long, value_parser = plain_nonce)]
     nonce: Option<u64>,
     /// For how many slots the transfer stays valid. [default: 150 to 450]
     // By chance, so that commands which share nothing are unlikely to sign one transfer, and both show its receipt.
@@ -140,12 +140,14 @@ impl Arguments {
             wallet::check_payee(to, chain)
         };
         check().context("nothing was sent")?;
-        let places = Places { chain: chain.id(), wallet };
+        let (places, patience) =
+            (Places { chain: chain.id(), wallet }, Duration::from_secs(self.delivery.timeout.into()));
         if let Some(order) = self.order.map(|it| terms.as_order(it)) {
-            crossings::check_orders(&[order], places, from.file(), self.books.journal.as_deref(), |_| {
-                "--order".into()
-            })
-            .context("nothing was sent")?;
+            let journal = Journal::existing(places, from.file(), self.books.journal.as_deref());
+            let at = |_| "--order".into();
+            crossings::check_orders(&[order], journal, self.books.reconciled, &nodes, wallet, patience, at)
+                .await
+                .context("nothing was sent")?;
             return orders::send(self.fees.apply(payer.payer(&nodes)), order, &nodes, &self.delivery, format)
                 .await;
         }
@@ -161,28 +163,31 @@ impl Arguments {
             let is_optional = self.id.is_none() && self.nonce.is_some();
             let mut journal = Journal::open(places, from.file(), self.books.journal.as_deref(), is_optional)?;
             intent.abandoned.retain(|it| it.signed.transfer.chain == chain.id());
-            if let Some(name) = &self.id
-                && let Ok(number) = orders::read_number(&journal::plain(name))
-                && journal
-                    .first_equal(&[name], |it| (terms, [(*it).clone(), journal::plain(it)].into_iter()))?
-                    .is_none()
-            {
-                let patience = Duration::from_secs(self.delivery.timeout.into());
-                crossings::check_new_ids(&[terms.as_order(number)], &nodes, wallet, patience, |_| {
-                    "--id".into()
-                })
-                .await?;
+            let mut order = None;
+            if let Some(name) = &self.id {
+                order = orders::read_number(&journal::plain(name)).ok().map(|it| terms.as_order(it));
+                let names = |it: &&String| (terms, [(*it).clone(), journal::plain(it)].into_iter());
+                // A new id is checked before it is tied to its terms, and any other only if something is to be sent for it.
+                if (order.is_some() || !journal.knows_earlier_chains())
+                    && journal.first_equal(&[name], names)?.is_none()
+                {
+                    old_ids::check(&journal, &self.books.apart_from, &nodes, wallet, patience).await?;
+                    let at = |_| ("--id".into(), None);
+                    crossings::check_ids(order.take().as_slice(), &nodes, wallet, patience, at).await?;
+                }
             }
             let turn = self.take_turn(&mut journal, terms, deadline, format).await?;
-            anyhow::Ok((journal, turn))
+            anyhow::Ok((journal, order, turn))
         };
-        let (journal, turn::Turn { owner, resumed, is_held }) = prepare.await.context("nothing was sent")?;
+        let (journal, order, turn::Turn { owner, resumed, is_held }) =
+            diagnose(prepare.await, nodes.home()).await.context("nothing was sent")?;
         let payment = Payment {
             arguments: &self,
             payer,
             terms,
             owner,
             resumed,
+            order,
             intent,
             rivals: Vec::new(),
             has_turn: is_held,
@@ -191,7 +196,7 @@ impl Arguments {
             deadline,
             format,
         };
-        crate::remote::diagnose(payment.make().await, nodes.home()).await
+        diagnose(payment.make().await, nodes.home()).await
     }
 }
 
@@ -200,6 +205,16 @@ fn payment_name(text: &str) -> Result<String> {
     let name = crate::table::trim(text);
     ensure!(!journal::plain(name).is_empty(), "it is empty");
     Ok(name.into())
+}
+
+fn plain_nonce(text: &str) -> Result<u64> {
+    match Serial::of(text.parse()?) {
+        Serial::Plain(nonce) => Ok(nonce),
+        Serial::Order(number) => bail!("that is the nonce of an order; give --order {number} in its place"),
+        Serial::Settings(_) => {
+            bail!("that is the nonce of a change of settings, which `tessel account set` makes")
+        }
+    }
 }
 
 /// The slot from which a new transfer's life is counted. The chain may be ahead of the clock, as a proof then shows.

@@ -6,16 +6,16 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use tessel_client::Nodes;
+use tessel_client::{Nodes, Order};
 use tessel_protocol::{Receipt, Slot, Transfer};
 
 use super::delivery::Sent;
 use super::intent::Intent;
 use super::{Arguments, present_slot};
-use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, outside_advice};
+use crate::journal::{Fate, Findings, Journal, Owner, Spenders, Terms, Try, is_plain, outside_advice};
 use crate::printout::{Format, Printout};
 use crate::wallet::Signer;
-use crate::{explain, fees};
+use crate::{crossings, explain, fees};
 
 pub const AGAIN: &str = "to pay once more, give --again";
 /// A block that is this much later than the journal's note of a payment must have that payment behind it.
@@ -27,6 +27,8 @@ pub struct Payment<'a> {
     pub terms: Terms,
     pub owner: Owner,
     pub resumed: Vec<Try>,
+    /// The order that its id spells, if that may have been paid since an earlier command looked.
+    pub order: Option<Order>,
     pub intent: Intent,
     /// Equal transfers with no id that are not paid yet. This one takes their nonce, so that the chain pays only one.
     pub rivals: Vec<Transfer>,
@@ -46,8 +48,9 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Or may be.
     pub fn is_used(&self, one: &Try) -> bool {
-        one.signed.transfer.nonce < self.next_nonce
+        one.signed.transfer.nonce < self.next_nonce || !is_plain(one.signed.transfer.nonce)
     }
 
     /// Whether sending it could get it paid.
@@ -55,11 +58,11 @@ impl Standing {
         !self.is_used(one) && self.fate_of(one).is_none()
     }
 
-    pub fn fate_of(&self, Try { signed, owner, .. }: &Try) -> Option<Fate> {
+    pub fn fate_of(&self, one @ Try { signed, owner, .. }: &Try) -> Option<Fate> {
         let Transfer { nonce, last_valid_slot, .. } = signed.transfer;
         match self.spenders.get(&nonce) {
             Some(spender) => spender.fate_of(&signed.transfer, owner),
-            None => (nonce >= self.next_nonce && Some(last_valid_slot) < self.slot).then_some(Fate::Failed),
+            None => (!self.is_used(one) && Some(last_valid_slot) < self.slot).then_some(Fate::Failed),
         }
     }
 }
@@ -211,6 +214,17 @@ impl Payment<'_> {
             let receipt = journal.fetch_receipts(nodes, paid.into_keys(), *deadline).await?.remove(0);
             return Terms::of(&receipt.transfer).check_same(*terms, "--id").map(|()| Some(receipt));
         }
+        let is_open = |it: &&Transfer| {
+            it.nonce >= next_nonce && it.last_valid_slot >= present_slot(nodes.chain(), None)
+        };
+        let open_until =
+            own.iter().map(|it| &it.signed.transfer).filter(is_open).map(|it| it.last_valid_slot).max();
+        let patience = deadline.saturating_duration_since(Instant::now());
+        crossings::check_ids(self.order.as_slice(), nodes, self.payer.account, patience, |_| {
+            ("--id".into(), open_until)
+        })
+        .await
+        .context("nothing new was sent")?;
         // --again is the answer about one that took a try's nonce.
         equal.retain(|it| {
             !self.arguments.again || own.iter().all(|own| own.signed.transfer.nonce != it.nonce)

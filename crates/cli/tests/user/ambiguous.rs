@@ -61,6 +61,8 @@ fn b610_a_file_that_is_cut_short_or_whose_numbers_were_changed_is_refused() {
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31", "line 3: it has no end"),
         ("id,to,amount,tag\na,dev:1,25,7\nb,dev:1,3100,", "line 3: it has no end"),
         ("a,dev:1,25\nb,dev:1,31", "line 2: it has no end"),
+        ("g1,dev:1,5", "line 1: it has no end"),
+        ("id,to,amount\ne1,dev:1,5\ne2,dev:1,5", "line 3: it has no end"),
         ("a,dev:1,25,4001\nb,dev:1,31,40", "line 2: it has no end"),
         ("id,to,amount,tag\nb,dev:1,31", "line 2: it has no end"),
         ("a,dev:1,25,7\nb,dev:1,31", "line 2: it has no end"),
@@ -92,6 +94,7 @@ fn b832_a_file_that_is_cut_anywhere_orders_no_payment_that_the_whole_one_does_no
     };
     for text in [
         "id,to,amount,tag\na,dev:1,25,7\nb,dev:1,31,4017\n",
+        "\"a\",\"dev:1\",\"25\",\"7\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
         "\"a\",\"dev:1\",\"25\"\n\"b\",\"dev:1\",\"31\",\"4017\"\n",
         "to;amount;id;tag;note\ndev:1;31;ab;4017;gift\n",
     ] {
@@ -162,6 +165,8 @@ fn b832_with_a_total_no_cut_changes_an_amount_or_leaves_a_row_out() {
 fn known_b832_a_total_does_not_see_that_a_file_with_no_header_has_lost_its_only_tag() {
     let scene = &Scene::with_wallets(2);
     scene.shell.ok(&(scene.pay_file("a,dev:1,25\nb,dev:1,31") + " --total 56"));
+    scene.refuses(&[("id,to,amount,tag\nb,dev:1,31,4017\n", "line 2: this id is for another payment")]);
+    assert_eq!(scene.paid(), [(25, 1), (31, 1)].into());
 }
 
 /// More rows followed.
@@ -625,6 +630,7 @@ fn b1431_an_id_whose_last_digit_was_cut_off_is_not_taken_for_the_first_of_its_ow
             .pay_file(&String::from_iter((1..=3).map(|it| format!("202701100000000{it},dev:1,{it}\n")))));
     scene.refuses(&[("2027011000000000,dev:1,3\n", "may be \"2027011000000003\"")]);
     shell.fails(&scene.line("send --to dev:1 --amount 3 --id 2027011000000000"), "this id may be");
+    scene.refuses(&[("2027011000000000,dev:1,4\n", "this id may be")]);
     shell.ok(&scene.pay_file("2027011000000000,dev:0,4\n"));
     assert_eq!(scene.paid(), [(1, 1), (2, 1), (3, 1), (4, 1)].into());
 }

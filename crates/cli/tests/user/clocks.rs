@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tessel_node::devnet::{Devnet, Plan};
 use tessel_node::{Hooks, Node, now};
-use tessel_protocol::Transfer;
+use tessel_protocol::{Parameters, Rules, Time, Transfer};
 
 use crate::shell::{Shell, until};
 
@@ -48,4 +48,29 @@ fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
     });
     let dates = Vec::from_iter(dates);
     assert!(dates.iter().all(|&slot| slot > 86_400_000 / 500), "{dates:?}");
+}
+
+#[test]
+fn b2239_a_payer_whose_clock_is_fast_gets_true_refusals_and_pays_new_ids() {
+    let (shell, behind) = (Shell::new(), || Time(now().0 - 600_000));
+    let plan = Plan {
+        seed: 1,
+        validators: 1,
+        wallets: 2,
+        start: behind(),
+        slot_ms: 1_000,
+        parameters: Parameters { rules: Rules::V9, ..tessel_protocol::fixture::PARAMETERS },
+    };
+    let config = Devnet::derive(plan).unwrap().write_local(&shell.path("net")).unwrap().remove(0);
+    let node = Node::start(config, Hooks { clock: Arc::new(behind), ..Hooks::default() }).unwrap();
+    until(|| shell.status(&node.url()).0 == 0);
+
+    let at =
+        |command: &str| format!("{command} --from dev:0 --node {} --genesis net/genesis.json", node.url());
+    shell.fails(&at("send --to dev:1 --amount 5 --order 1"), "no_orders");
+    shell.ok(&at("account set --orders"));
+    shell.ok(&at("send --to dev:1 --amount 5 --order 1"));
+    shell.fails(&at("order show 2"), "is not paid");
+    shell.fails(&at("send --to dev:1 --amount 5 --id 1"), "may be order 1");
+    shell.ok(&at("send --to dev:1 --amount 5 --id 2"));
 }

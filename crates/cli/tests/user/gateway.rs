@@ -45,6 +45,8 @@ pub struct State {
     pub old_answer: Option<(String, String)>,
     /// Whether it is to say of each account that it was never paid.
     pub denies_accounts: bool,
+    /// Whether it is to say of each order that it is not paid.
+    pub denies_orders: bool,
     /// Paths, and for how long the answers there and below are held back.
     pub held: (Vec<String>, Duration),
     /// A request is lost if it makes `heads` this long.
@@ -161,7 +163,8 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             return write!(client, "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\n{problem}");
         }
     }
-    if path.starts_with("/v1/accounts/") && state.lock().unwrap().denies_accounts {
+    let denies_order = path.contains("/orders/") && state.lock().unwrap().denies_orders;
+    if denies_order || path.starts_with("/v1/accounts/") && state.lock().unwrap().denies_accounts {
         let problem = serde_json::json!(Problem::new("not_found", "there is none", false));
         return write!(client, "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n{problem}");
     }

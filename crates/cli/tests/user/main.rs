@@ -5,6 +5,7 @@ mod backups;
 mod chains;
 mod clocks;
 mod cold;
+mod crossings;
 mod devnet;
 mod epochs;
 mod failover;

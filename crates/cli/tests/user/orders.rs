@@ -11,21 +11,21 @@ use tessel_protocol::{Choice, Payee, Wallet, mark_of_old_orders};
 
 use crate::devnet;
 use crate::gateway::{Gateway, Scene, Transfers};
-use crate::shell::{Shell, until};
+use crate::shell::{Background, Shell, until};
 
 impl Scene {
-    fn taking_orders() -> Self {
+    pub fn taking_orders() -> Self {
         let scene = Self::with_wallets(4);
         scene.shell.ok(&scene.at("account set --from dev:0 --orders"));
         scene
     }
 
-    fn at(&self, command: &str) -> String {
+    pub fn at(&self, command: &str) -> String {
         format!("{command} --node {}", self.node)
     }
 
     /// The order and the amount of each line of dev:0's statement that has an order.
-    fn orders(&self) -> Vec<(u64, u64)> {
+    pub fn orders(&self) -> Vec<(u64, u64)> {
         let lines = self.shell.ok(&self.at("history dev:0 --csv"));
         let cells = lines.lines().skip(1).map(|line| Vec::from_iter(line.split(',')));
         let mut all =
@@ -35,7 +35,7 @@ impl Scene {
     }
 
     #[track_caller]
-    fn failure(&self, command: &str) -> Value {
+    pub fn failure(&self, command: &str) -> Value {
         serde_json::from_str(&self.shell.exits(1, &format!("{} --json", self.at(command)))).unwrap()
     }
 }
@@ -133,16 +133,9 @@ fn b2002_an_id_is_not_paid_again_as_an_order_however_its_number_was_spelt() {
     assert_eq!(scene.orders(), [(24, 5)]);
 }
 
-#[test]
-fn b1563_after_a_fork_an_account_that_paid_orders_takes_none_until_its_owner_has_closed_them() {
-    let (shell, address) = (Shell::new(), free_addresses(1).unwrap()[0]);
-    let (devnet, old) = devnet::start(&shell, "--validators 1 --wallets 3 --slot-ms 400");
-    for payer in 0..2 {
-        shell.ok(&format!("account set --from dev:{payer} --orders --node {}", old[0]));
-    }
-    shell.ok(&format!("send --from dev:0 --to dev:2 --amount 5 --order 1 --node {}", old[0]));
-    // The store applies a block a little after it is final.
-    shell.ok(&format!("send --from dev:2 --to dev:2 --amount 1 --node {}", old[0]));
+/// Stops a devnet, and starts a chain from its balances, whose genesis is in the folder `anew`.
+pub fn successor(shell: &Shell, devnet: Background) -> (Background, String) {
+    let address = free_addresses(1).unwrap()[0];
     devnet.stop(Signal::SIGTERM);
     shell.ok("state --home net/validator-0 --balances after.csv");
     shell.ok(&format!("keys new --home v0 --name v0 --address {address}"));
@@ -157,6 +150,20 @@ fn b1563_after_a_fork_an_account_that_paid_orders_takes_none_until_its_owner_has
     }
     let (mut node, url) = (shell.start("node --home v0"), format!("http://{address}"));
     node.wait_until(|| shell.answers(&url) && shell.status(&url).1["height"].as_u64() > Some(0));
+    (node, url)
+}
+
+#[test]
+fn b1563_after_a_fork_an_account_that_paid_orders_takes_none_until_its_owner_has_closed_them() {
+    let shell = Shell::new();
+    let (devnet, old) = devnet::start(&shell, "--validators 1 --wallets 3 --slot-ms 400");
+    for payer in 0..2 {
+        shell.ok(&format!("account set --from dev:{payer} --orders --node {}", old[0]));
+    }
+    shell.ok(&format!("send --from dev:0 --to dev:2 --amount 5 --order 1 --node {}", old[0]));
+    // The store applies a block a little after it is final.
+    shell.ok(&format!("send --from dev:2 --to dev:2 --amount 1 --node {}", old[0]));
+    let (_node, url) = successor(&shell, devnet);
 
     let set =
         |options: &str| format!("account set --orders {options} --node {url} --genesis anew/genesis.json");
@@ -227,7 +234,10 @@ fn a_file_of_orders_is_finished_from_another_home_and_no_row_holds_up_another() 
         "each repeat was asked for"
     );
 
-    shell.write("more.csv", "to;amount;order\ndev:1;2000000000;601\ndev:1;9;0005\ndev:1;602;602.0\n");
+    let more = "to;amount;order\ndev:1;2000000000;601\ndev:1;9;0005\ndev:1;602;602.0";
+    shell.write("more.csv", more);
+    shell.fails(&scene.at("pay more.csv --from dev:0"), "line 4: it has no end");
+    shell.write("more.csv", format!("{more}\n"));
     let ends = scene.failure("pay more.csv --from dev:0");
     let unpaid = Vec::from_iter(
         ends["unpaid"].as_array().unwrap().iter().map(|it| json!([it["order"], it["status"]])),
@@ -265,6 +275,8 @@ fn a_file_whose_numbers_may_have_changed_pays_nothing() {
         shell.write("bad.csv", format!("order,to,amount\n{rows}\n"));
         shell.fails(&scene.at("pay bad.csv --from dev:0"), words);
     }
+    shell.write("both.csv", "order,id,to,amount\n1,a,dev:1,5\n");
+    shell.fails(&scene.line("pay both.csv"), "line 2: it has both");
     shell.write("long.csv", "order,to,amount\n2027011000000009,dev:1,5\n2027011000000010,dev:1,5\n");
     shell.ok(&scene.at("pay long.csv --from dev:0"));
     assert_eq!(scene.orders(), [(2027011000000009, 5), (2027011000000010, 5)]);
@@ -382,8 +394,13 @@ fn orders_for_which_the_funds_run_out_say_so_and_are_paid_after_a_top_up() {
         matches!(&ends[..], [Ok(_), Err(PayError::Refused(it))] if it.code == "insufficient_funds"),
         "{ends:?}"
     );
-    shell.ok(&scene.at("send --from dev:2 --to dev:0 --amount 600000000"));
     shell.write("all.csv", "order,to,amount\n1,dev:1,600000000\n2,dev:1,600000000\n");
+    let short = scene.failure("pay all.csv --from dev:0 --timeout 25");
+    assert!(
+        short["paid"] == 1 && short["unpaid"][0]["error"].to_string().contains("insufficient_funds"),
+        "{short}"
+    );
+    shell.ok(&scene.at("send --from dev:2 --to dev:0 --amount 600000000"));
     shell.ok(&scene.at("pay all.csv --from dev:0"));
     assert_eq!(scene.orders(), [(1, 600_000_000), (2, 600_000_000)]);
 }
@@ -512,4 +529,57 @@ fn an_earlier_releases_node_does_not_make_an_order_seem_badly_signed() {
         &format!("send --from dev:0 --to dev:1 --amount 5 --order 1 --node {}", gateway.url),
         "version 9",
     );
+}
+
+#[test]
+fn b2236_a_file_of_orders_that_gives_up_lists_each_unpaid_row() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let rows = |count| {
+        format!("order,to,amount\n{}", String::from_iter((0..count).map(|it| format!("{it},dev:1,5\n"))))
+    };
+    shell.write("rows.csv", rows(2));
+    shell.ok(&scene.at("pay rows.csv --from dev:0"));
+    shell.ok(&scene.at("account set --from dev:0 --no-orders"));
+    shell.write("rows.csv", rows(40));
+    let ends = scene.failure("pay rows.csv --from dev:0");
+    let listed = Vec::from_iter(ends["unpaid"].as_array().unwrap().iter().map(|it| it["order"].clone()));
+    assert!((2..40).all(|it| listed.contains(&it.to_string().into())), "{ends}");
+    assert_eq!(ends["paid"], 40 - listed.len());
+}
+
+#[test]
+fn b2237_a_check_leaves_a_spending_key_its_reserve() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    let key = shell.ok("wallet new till.key");
+    shell.ok(&scene.at(&format!("account set --from dev:0 --spending-key {key}")));
+    let balance: u64 = shell.json(&scene.at("balance dev:0"))["balance"].as_str().unwrap().parse().unwrap();
+    shell.write("rows.csv", format!("id,to,amount\na,dev:1,{}\n", balance - 2));
+    shell.ok(&scene.at("pay rows.csv --check --from dev:0"));
+    shell.fails(
+        &scene.at("pay rows.csv --check --from till.key --account dev:0"),
+        "a spending key must leave",
+    );
+}
+
+#[test]
+fn b2240_a_cold_order_is_told_at_once_that_it_lacks_a_fee_or_that_its_number_is_used() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::taking_orders();
+    let sign = |name: &str, options: &str| {
+        let build = format!(
+            "transfer build --from dev:0 --to dev:1 --amount 5 --order 1 --out {name}.json {options}"
+        );
+        let built = shell.ok(&scene.at(&build));
+        shell.ok(&format!(
+            "transfer sign {name}.json --key dev:0 --genesis net/genesis.json --yes --out {name}"
+        ));
+        built
+    };
+    sign("cheap", "--fee 1");
+    shell.fails(&format!("transfer submit cheap --timeout 20 --node {}", gateway.url), "record_fee_missing");
+    assert_eq!(gateway.state().heads.iter().filter(|it| it.starts_with("POST /v1/transfers")).count(), 1);
+
+    assert!(!sign("first", "").contains("is used already"));
+    assert_eq!(shell.json(&scene.at("transfer submit first"))["earlier"], false);
+    assert!(sign("second", "--fee 77").contains("order 1 is used already"));
+    assert_eq!(shell.json(&scene.at("transfer submit second"))["earlier"], true);
 }

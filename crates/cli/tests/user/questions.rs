@@ -21,7 +21,7 @@ fn follower(Scene { shell, gateway, .. }: &Scene) -> (Background, String) {
 }
 
 /// The same, once it has been cut off for long enough to say so.
-fn stale_follower(scene: &Scene) -> (Background, String) {
+pub fn stale_follower(scene: &Scene) -> (Background, String) {
     let (mut follower, url) = follower(scene);
     scene.gateway.state().node.clear();
     follower.wait_until(|| scene.shell.status(&url).0 != 0);

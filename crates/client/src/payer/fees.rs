@@ -13,7 +13,8 @@ use tokio::time::timeout_at;
 
 use super::purchases::{Purchase, Purchases, Turn};
 use super::{PayError, refusal};
-use crate::{Client, Error, Nodes, Utc, check_current};
+use crate::recency::{check_current, live_slot};
+use crate::{Client, Error, Nodes, Utc};
 
 /// The numbers of so many orders share one record.
 pub const ORDERS_PER_RECORD: u64 = 256;
@@ -35,6 +36,7 @@ pub enum Extra {
 pub struct News {
     heard: Instant,
     fee_now: u64,
+    live: Option<Slot>,
     /// The slot of the latest proof of the account, and its balance and policy then.
     proved: Option<(Slot, u64, Policy)>,
 }
@@ -74,7 +76,7 @@ impl News {
 
     /// Fails if no node has proved the account lately. What they say of it may then be long out of date.
     pub fn check_current(&self, chain: &Chain) -> Result<(), Error> {
-        self.proved.map_or(Ok(()), |(slot, ..)| check_current(chain, slot))
+        self.proved.map_or(Ok(()), |(slot, ..)| check_current(chain, slot, self.live))
     }
 }
 
@@ -107,11 +109,12 @@ impl Market {
                     it.settings.map(|it| it.policy).unwrap_or_default(),
                 ))
             });
-            Ok::<_, Error>((status.fee_now, proved))
+            Ok::<_, Error>((status.fee_now, live_slot(node.chain(), &status), proved))
         };
-        let (fee_now, proved) = nodes.ask(deadline.min(Instant::now() + slot), ask).await.unwrap_or_default();
+        let (fee_now, live, proved) =
+            nodes.ask(deadline.min(Instant::now() + slot), ask).await.unwrap_or_default();
         let proved = news.and_then(|it| it.proved).into_iter().chain(proved).max_by_key(|(slot, ..)| *slot);
-        *news.insert(News { heard: Instant::now(), fee_now, proved })
+        *news.insert(News { heard: Instant::now(), fee_now, live, proved })
     }
 }
 
