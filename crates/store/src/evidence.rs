@@ -2,16 +2,20 @@
 //!
 //! The file and the store may each have been lost, or put back from a copy of any age. A start joins the two, epoch by
 //! epoch, so that neither erases a charge or a halt that the other has.
+//!
+//! Operators may have given up blocks since the file was written. A handover among those would contradict the chain that
+//! goes on, so a start takes only the handovers that the evidence needs, and none that the store was rewound to give up.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tessel_protocol::{Chain, Evidence, Handover, Verified};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tessel_protocol::{Chain, Checkpoint, Evidence, Handover, Hash, Height, Verified};
 
 use crate::epochs::Epochs;
-use crate::files::LATER_HANDOVERS;
+use crate::files::{GIVEN_UP, LATER_HANDOVERS};
 use crate::fs::{Draft, Fs};
 use crate::twice::{half, read_copies};
 use crate::{Store, StoreError};
@@ -29,6 +33,43 @@ impl EvidenceFile {
 
     /// What the store must be given to hold all that it or the file does, and the handovers that came with the file.
     pub fn join(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
+        self.set_aside_given_up(fs, store, chain)?;
+        let (news, mut handovers) = self.merge(fs, store, chain)?;
+        if handovers.len() > store.handovers(0).count() {
+            // Whether a fork halts depends on every later handover. Any other case needs only those that lead to it.
+            let cases = [store.cases(), news.clone()].concat();
+            if follow(chain, &handovers).is_ok_and(|end| !cases.iter().any(|it| it.proves_fork(&end))) {
+                handovers.truncate(cases.iter().map(|it| it.epoch_number() as usize).max().unwrap_or(0));
+            }
+        }
+        Ok((news, handovers))
+    }
+
+    /// Leaves the file with no handover that was given up, and no case of an epoch after one. A halt is never given up.
+    fn set_aside_given_up(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(), StoreError> {
+        let mut given_up = store.given_up()?;
+        given_up.retain(|&block| !store.handovers(0).any(|it| it.finality.header.checkpoint() == block));
+        if given_up.is_empty() {
+            return Ok(());
+        }
+        let (mut cases, mut handovers) = self.read(fs, chain)?;
+        let Some(kept) = handovers.iter().position(|it| given_up.contains(&it.finality.header.checkpoint()))
+        else {
+            return Ok(());
+        };
+        let end = follow(chain, &handovers)?;
+        if cases.iter().any(|it| it.halts(&end)) {
+            return Ok(());
+        }
+        // Named by its content, so that it replaces no other.
+        let name = format!("given-up-{}", Hash::of("tessel/given-up-evidence", &(&cases, &handovers)));
+        Self(self.0.with_extension(name)).save(fs, cases.clone(), handovers.clone())?;
+        cases.retain(|it| it.epoch_number() as usize <= kept);
+        handovers.truncate(kept);
+        Ok(if cases.is_empty() { fs.remove(&self.0) } else { self.save(fs, cases, handovers) }?)
+    }
+
+    fn merge(&self, fs: &dyn Fs, store: &Store, chain: &Chain) -> Result<(Cases, Handovers), StoreError> {
         let (stored, own) = (store.cases(), Vec::from_iter(store.handovers(0)));
         let (filed, handovers) = self.read(fs, chain)?;
         let handovers = store.later_handovers_or(handovers)?;
@@ -106,8 +147,7 @@ impl Store {
         if handovers.len() <= self.recent().manifest.epochs.handovers.len() {
             return Ok(());
         }
-        let (folder, content) = (&self.shared.folder, half(crate::guards::VERSION, self.chain, handovers));
-        Draft::replace(&*folder.fs, &folder.path.join(LATER_HANDOVERS), content.repeat(2).into()).map(drop)
+        self.save_list(LATER_HANDOVERS, handovers)
     }
 
     /// What a start makes of a store whose file `evidence` is lost.
@@ -119,11 +159,41 @@ impl Store {
 
     /// Those that it saved, if they go on from both its own and `filed`.
     fn later_handovers_or(&self, filed: Handovers) -> Result<Handovers, StoreError> {
-        let (folder, version) = (&self.shared.folder, crate::guards::VERSION);
-        let copies = read_copies(&*folder.fs, &folder.path.join(LATER_HANDOVERS), version, self.chain)?;
-        let later = copies.into_iter().flatten().next().unwrap_or_default();
+        let later = self.list(LATER_HANDOVERS)?;
         let goes_on = begins_with(&later, &Vec::from_iter(self.handovers(0))) && begins_with(&later, &filed);
         Ok(if goes_on && !self.cases().is_empty() { later } else { filed })
+    }
+
+    /// Notes that this store gives up what follows a height in `old`, and in the evidence in the folder `beside`.
+    pub fn give_up_after(
+        &self,
+        end: Height,
+        old: &Self,
+        beside: &Path,
+        chain: &Chain,
+    ) -> Result<(), StoreError> {
+        let (_, filed) = EvidenceFile::at(beside).read(&*old.shared.folder.fs, chain)?;
+        let mut given_up = old.given_up()?;
+        for handovers in [old.handovers(0).collect(), old.list(LATER_HANDOVERS)?, filed] {
+            let first = handovers.iter().map(|it| &it.finality.header).find(|it| it.height > end);
+            given_up.extend(first.map(|it| it.checkpoint()).filter(|it| !given_up.contains(it)));
+        }
+        Ok(if given_up.is_empty() { Ok(()) } else { self.save_list(GIVEN_UP, &given_up) }?)
+    }
+
+    fn given_up(&self) -> Result<Vec<Checkpoint>, StoreError> {
+        self.list(GIVEN_UP)
+    }
+
+    fn save_list(&self, name: &str, list: &[impl BorshSerialize]) -> io::Result<()> {
+        let (folder, content) = (&self.shared.folder, half(crate::guards::VERSION, self.chain, &list));
+        Draft::replace(&*folder.fs, &folder.path.join(name), content.repeat(2).into()).map(drop)
+    }
+
+    fn list<T: BorshDeserialize>(&self, name: &str) -> Result<Vec<T>, StoreError> {
+        let (folder, version) = (&self.shared.folder, crate::guards::VERSION);
+        let copies = read_copies(&*folder.fs, &folder.path.join(name), version, self.chain)?;
+        Ok(copies.into_iter().flatten().next().unwrap_or_default())
     }
 }
 

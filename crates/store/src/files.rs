@@ -20,6 +20,8 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const OLD_EVIDENCE: &str = "old-evidence";
 /// The handovers that the evidence is judged by, if they went beyond the store's own when it was written.
 pub(crate) const LATER_HANDOVERS: &str = "later-handovers";
+/// The closing blocks that a rewind has given up.
+pub(crate) const GIVEN_UP: &str = "given-up";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PACKS: &str = "headers";
 pub(crate) const ERAS: &str = "eras";

@@ -501,6 +501,79 @@ fn evidence_of_a_later_epoch_keeps_its_handovers_when_the_store_is_lost() {
     }
 }
 
+impl Data {
+    /// Closes the first epoch, has a case for each of these epochs, and starts again, which saves the handover beside them.
+    fn with_cases_of(epochs: &[u32]) -> (Self, Vec<Evidence>) {
+        let data = Self::with(0);
+        let (chain, mut block) = (&data.world.chain, data.world.block(None, 1, 0));
+        let handover = fixture::handover(chain, Header::clone(&block.header), chain.next_terms(), 0);
+        block.header = handover.finality.header.clone().into();
+        let (store, next) = (data.open().unwrap(), chain.after(&handover).unwrap());
+        write(&store, |batch| {
+            block.store(batch);
+            data.world.finalize(&block, batch);
+            batch.handover(handover.clone().into());
+        })
+        .unwrap();
+        let cases = Vec::from_iter(epochs.iter().map(|&it| Evidence::new(&next.in_epoch(it).unwrap())));
+        cases.iter().for_each(|it| write(&store, |batch| batch.evidence(it.clone().into())).unwrap());
+        drop(store);
+        data.open().unwrap();
+        (data, cases)
+    }
+
+    /// Puts in a store that gives up every block.
+    fn rewind(&self) {
+        let (chain, options) = (&self.world.chain, Options { is_threaded: false, ..Options::default() });
+        let new = Store::open_on(self.disk.clone(), "new".as_ref(), chain.id(), None, options).unwrap();
+        new.give_up_after(Height(0), &self.open().unwrap(), "data".as_ref(), chain).unwrap();
+        self.remove_store();
+        self.disk.remove(CONFIRMED.as_ref()).unwrap();
+        self.open_without_guards();
+        let note = content(&self.disk, "new/given-up".as_ref());
+        self.put(vec![("data/store/given-up".into(), note)]);
+    }
+
+    fn open_without_guards(&self) -> Store {
+        let options = Options { is_threaded: false, ..Options::default() };
+        Store::open_on(self.disk.clone(), STORE.as_ref(), self.world.chain.id(), None, options).unwrap()
+    }
+}
+
+#[test]
+fn b2250_evidence_that_proves_no_fork_brings_back_no_later_handover() {
+    let (data, cases) = Data::with_cases_of(&[0]);
+    data.remove_store();
+    let store = data.open().unwrap();
+    assert_eq!((store.handovers_to_show(0).count(), store.evidence().unwrap().as_ref()), (0, cases.first()));
+}
+
+#[test]
+fn b2250_a_rewind_sets_aside_the_evidence_of_an_epoch_that_it_gives_up() {
+    for epochs in [&[0, 1][..], &[1]] {
+        let (data, cases) = Data::with_cases_of(epochs);
+        let whole = content(&data.disk, EVIDENCE.as_ref());
+        data.rewind();
+        for _ in 0..2 {
+            let store = data.open().unwrap();
+            assert_eq!(store.handovers_to_show(0).count(), 0);
+            assert!(store.cases().iter().map(|it| &**it).eq(&cases[..cases.len() - 1]));
+            drop(store);
+            data.remove_store();
+        }
+        assert!(data.contents("data").iter().any(|(_, content)| *content == whole), "evidence is lost");
+    }
+}
+
+#[test]
+fn b2250_a_rewind_gives_up_no_halt() {
+    let (data, _) = Data::with_cases_of(&[]);
+    write(&data.open().unwrap(), |batch| batch.evidence(data.fork(9).into())).unwrap();
+    data.rewind();
+    let store = data.open().unwrap();
+    assert_eq!((store.handovers_to_show(0).count(), store.evidence().unwrap()), (1, Some(data.fork(9))));
+}
+
 #[test]
 fn an_older_file_of_evidence_does_not_hide_what_the_store_holds() {
     let data = Data::with(0);

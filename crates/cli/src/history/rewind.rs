@@ -63,6 +63,7 @@ impl Stopped {
             new.batch.block(block.header, block.body, block.transfers);
         }
         new.write()?;
+        new.store.give_up_after(end, &self.store, &self.config.data, &self.chain)?;
         let held = new.store.held()?;
         drop(new);
         self.config.copy_store_notes(&draft)?;
