@@ -18,11 +18,15 @@ use super::{Connection, NodeKey, Response};
 use crate::checkup::Timing;
 use crate::handle::Handle;
 
-/// The core thread waits for this long beyond twice an errand's usual time. It then goes on without that signature, and
-/// waits for no other until the signer has answered.
+/// The core thread waits for this long beyond a pulse in front and twice an errand's usual time. It then goes on without that
+/// signature, and waits for no other until the signer has answered.
 const PATIENCE: Duration = Duration::from_millis(100);
 const LONGEST_USUAL: Duration = Duration::from_millis(400);
-/// By then the signer has given a waiting node the session. Were this one still heard, peers of an earlier release would refuse to move.
+/// Errands that follow each other put off a pulse for at most so many round trips.
+const TRIPS_BETWEEN_PULSES: u32 = 4;
+/// The most handovers that are sent before a reply is read. The replies must fit in the socket's buffer.
+const HANDOVERS_AT_ONCE: usize = 256;
+/// By then, and a round trip, the signer has given a waiting node the session. Were this one still heard, peers of an earlier release would refuse to move.
 const QUIET_AFTER: Duration = Duration::from_millis(800);
 const REDIAL_GAP: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -51,6 +55,8 @@ struct State {
     answered: Instant,
     /// A moving mean of the errands' times.
     usual: Duration,
+    /// The times of the last two pulses.
+    pulses: [Option<Duration>; 2],
     /// Whether an errand that the core thread has given up on is still under way.
     is_overdue: bool,
     /// The last session that the node has quit.
@@ -59,6 +65,17 @@ struct State {
     granted_at: Instant,
     /// The signer's count of votes on the present connection, and when that was last seen to rise.
     votes: Option<(u64, Option<Instant>)>,
+}
+
+impl State {
+    /// The shorter of two, so that one stall does not pass for distance. A standby knows it too, before any errand.
+    fn round_trip(&self) -> Duration {
+        self.pulses.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE + self.round_trip() + 2 * self.usual.max(self.round_trip())
+    }
 }
 
 pub struct SignerLine {
@@ -88,6 +105,7 @@ impl SignerLine {
             followed: None,
             answered,
             usual,
+            pulses: [None; 2],
             is_overdue: false,
             quit: None,
             granted_at: answered,
@@ -177,7 +195,8 @@ impl SignerLine {
     }
 
     fn is_answered(&self) -> bool {
-        self.state.lock().answered.elapsed() < QUIET_AFTER
+        let state = self.state.lock();
+        state.answered.elapsed() < QUIET_AFTER + state.round_trip()
     }
 }
 
@@ -187,8 +206,7 @@ impl Line for SignerLine {
     }
 
     fn run(&self, errand: Errand) -> Option<Served> {
-        let patience =
-            Some(self.state.lock()).filter(|it| !it.is_overdue).map(|it| PATIENCE + 2 * it.usual)?;
+        let patience = Some(self.state.lock()).filter(|it| !it.is_overdue).map(|it| it.patience())?;
         let (reply, replied) = mpsc::sync_channel(1);
         self.tasks.send(Task::Run(errand.into(), reply)).ok()?;
         replied.recv_timeout(patience).ok().or_else(|| {
@@ -218,19 +236,26 @@ struct Caller {
 impl Caller {
     fn keep_up(&mut self, queue: &Receiver<Task>, wake: impl Fn()) {
         let (mut pulse_at, mut warn_at, mut said, mut woken) = (Instant::now(), Instant::now(), None, None);
+        let mut pulse_by = pulse_at;
         loop {
             // The pulse comes first, or errands that keep coming would hide from the signer that this node is ailing.
             let is_announcing = self.line.granted() != self.line.session();
             let pause = pulse_at.checked_duration_since(Instant::now());
             let pause = pause.map(|it| if is_announcing { it.min(LOOK_GAP) } else { it });
             let done = match pause.map_or(Err(RecvTimeoutError::Timeout), |it| queue.recv_timeout(it)) {
-                Ok(Task::Run(errand, reply)) => self.run(errand, reply),
+                Ok(Task::Run(errand, reply)) => {
+                    let done = self.run(errand, reply);
+                    // The next errand often follows at once, and a pulse in between would double its time.
+                    pulse_at = pulse_at.max(pulse_by.min(Instant::now() + PULSE_GAP));
+                    done
+                }
                 Ok(Task::Prove(proof)) => self.call(&Call::Prove(proof)).map(drop),
                 Ok(Task::Stop) | Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) if Instant::now() < pulse_at => Ok(()),
                 Err(RecvTimeoutError::Timeout) => {
                     let done = self.pulse();
                     pulse_at = Instant::now() + if done.is_ok() { PULSE_GAP } else { REDIAL_GAP };
+                    pulse_by = pulse_at + TRIPS_BETWEEN_PULSES * self.line.state.lock().round_trip();
                     done
                 }
             };
@@ -296,13 +321,21 @@ impl Caller {
         } else {
             Call::Pulse(self.reporter.shorten(&report))
         };
-        let (mut reply, mut shown) = (self.call(&call)?, None);
+        let began = Instant::now();
+        let (mut reply, mut shown, mut at_once) = (self.call(&call)?, None, 1);
+        let mut state = self.line.state.lock();
+        state.pulses = [Some(began.elapsed()), state.pulses[0]];
+        drop(state);
         while let Some(Notice { session: None, epoch: closed, .. }) = reply.notice()
             && closed < epoch
             && shown.replace(closed) != Some(closed)
-            && let Some(handover) = self.node.store().handover(closed)
         {
-            reply = self.call(&Call::Follow(Handover::clone(&handover).into()))?;
+            let page = self.node.store().handovers(closed).take(at_once.min((epoch - closed) as usize));
+            let page = Vec::from_iter(page.map(|it| Call::Follow(Handover::clone(&it).into())));
+            page.iter().try_for_each(|call| self.send(call))?;
+            reply = page.iter().try_fold(reply, |_, _| self.receive())?;
+            // It takes none while another node has the session, so many are sent only once it has taken one.
+            at_once = HANDOVERS_AT_ONCE;
         }
         // A signer that was behind has yet to offer the session to anyone.
         self.was_active = self.line.granted().is_some() || (was_active && shown.is_some());
@@ -311,8 +344,19 @@ impl Caller {
 
     /// Any failure closes the connection, so that no reply is ever taken for another call's.
     fn call(&mut self, call: &Call) -> Result<Reply> {
-        let link = self.connection.as_mut().context("the connection has closed")?;
-        let response = link.send(call).and_then(|()| link.receive());
+        self.send(call).and_then(|()| self.receive())
+    }
+
+    fn link(&mut self) -> Result<&mut Connection> {
+        self.connection.as_mut().context("the connection has closed")
+    }
+
+    fn send(&mut self, call: &Call) -> Result<()> {
+        self.link()?.send(call).inspect_err(|_| self.hang_up())
+    }
+
+    fn receive(&mut self) -> Result<Reply> {
+        let response = self.link()?.receive();
         let Response { reply, takeover } = response.inspect_err(|_| self.hang_up())?;
         if let Reply::Briefing(briefing) = &reply {
             self.reporter.on_briefing(briefing);

@@ -17,6 +17,9 @@ pub trait Line: Send + Sync {
     fn quit(&self, session: Session);
 }
 
+/// More than a validator repeats in one round.
+const MOST_REMEMBERED: usize = 8;
+
 pub(crate) struct Client {
     line: Arc<dyn Line>,
     /// The one that it has taken up.
@@ -26,11 +29,14 @@ pub(crate) struct Client {
     /// The highest round that it has seen end in this session and epoch, and the certificate until that is sent.
     ended: Round,
     ending: Option<Ending>,
+    /// The votes that were granted since the view last changed. In a stall they are repeated, and a round trip for each
+    /// would leave a distant node no time to hear its peers.
+    granted: Vec<(Request, Answer)>,
 }
 
 impl Client {
     pub fn new(line: Arc<dyn Line>) -> Self {
-        Self { line, session: None, epoch: 0, ended: Round(0), ending: None }
+        Self { line, session: None, epoch: 0, ended: Round(0), ending: None, granted: Vec::new() }
     }
 
     pub fn is_in_session(&self) -> bool {
@@ -74,6 +80,7 @@ impl Client {
         order: Order,
         view: &mut RecordView,
     ) -> Result<Answer, SignerError> {
+        let (before, granted) = (*view, std::mem::take(&mut self.granted));
         // Within a session, a view can lack only what this node has asked for. The signer refuses whatever that rules out.
         let Some(served) = self.run(chain, self.ending.clone(), order) else {
             *view = if self.is_in_session() { *view } else { RecordView::default() };
@@ -87,6 +94,9 @@ impl Client {
                 RecordView { witness: served.view.witness, is_ahead, ..RecordView::default() }
             }
         };
+        if *view == before {
+            self.granted = granted;
+        }
         served.answer.map_err(SignerError::Refused)
     }
 
@@ -102,8 +112,30 @@ impl Client {
                 Ok(Answer::Done)
             }
             _ if request.rests_on_the_nodes_run() => Err(SignerError::NoAnswer),
+            Request::SignVote(_)
+            | Request::SignKeep(_)
+            | Request::SignSkip(_)
+            | Request::SignEntry(_)
+            | Request::NoteSkip(_) => self.ask_once(chain, request, view),
             _ => self.order(chain, Order::Ask(request), view),
         }
+    }
+
+    fn ask_once(
+        &mut self,
+        chain: &Chain,
+        request: Request,
+        view: &mut RecordView,
+    ) -> Result<Answer, SignerError> {
+        if let Some((_, answer)) =
+            self.granted.iter().find(|it| it.0 == request).filter(|_| self.is_in_session())
+        {
+            return Ok(answer.clone());
+        }
+        let answer = self.order(chain, Order::Ask(request), view)?;
+        self.granted.insert(0, (request, answer.clone()));
+        self.granted.truncate(MOST_REMEMBERED);
+        Ok(answer)
     }
 
     /// If this fails, the view shows no record.
@@ -114,7 +146,7 @@ impl Client {
         handover: impl Fn(u32) -> Option<Arc<Handover>>,
         view: &mut RecordView,
     ) {
-        (self.ended, self.ending) = (Round(0), None);
+        (self.ended, self.ending, self.granted) = (Round(0), None, Vec::new());
         for closed in self.epoch..chain.epoch().number {
             let Some(handover) = handover(closed) else { break };
             self.look_or_quit(chain, Order::Follow(Handover::clone(&handover).into()), view);

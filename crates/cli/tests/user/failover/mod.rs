@@ -1,6 +1,7 @@
 //! A seat with a remote signer and two nodes, on real processes.
 
 mod cables;
+mod distance;
 mod drill;
 mod seat;
 
