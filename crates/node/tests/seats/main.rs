@@ -390,6 +390,21 @@ fn known_b673_it_stays_behind_if_those_are_switched_off() {
     assert!(network.detail(3).contains("may have left while it was away"), "{}", network.detail(3));
 }
 
+/// As when a backup is put in place of its store.
+#[test]
+fn known_b2252_it_stays_behind_though_its_own_checkpoint_knows_their_heirs() {
+    let mut network = with_a_stranded_founder();
+    let store = network.nodes[&4].handle().store().clone();
+    evidence::run(network.await_epoch(4, store.epoch() + 1));
+    let checkpoint = evidence::run(until("a block is final", async || store.checkpoint().unwrap()));
+    std::fs::write(network.configs[3].data.join("checkpoint.json"), serde_json::to_vec(&checkpoint).unwrap())
+        .unwrap();
+    (0..3).for_each(|founder| drop(network.nodes.remove(&founder)));
+    network.start(3);
+    evidence::run(network.await_epoch(4, store.epoch() + 2));
+    assert_ne!(network.nodes[&3].handle().status().phase, Phase::Running, "B2252 seems to be mended");
+}
+
 #[test]
 fn b1063_a_leaver_that_was_no_founder_is_still_called_after_a_restart() {
     let mut network = Network::found();
