@@ -13,7 +13,7 @@ impl Starter {
     /// The messages that an action leads to.
     fn sent_for(&mut self, action: Action) -> Vec<(Recipients, Message)> {
         self.validator
-            .act(&mut self.bench.cx, &self.bench.blocks, |_| Default::default(), |_| None, action)
+            .act(&mut self.bench.cx, &self.bench.blocks, |_| Default::default(), |_, _| None, action)
             .unwrap();
         self.bench.effects().sent().into_iter().map(|(to, message)| (to.clone(), message.clone())).collect()
     }

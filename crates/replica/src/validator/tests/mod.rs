@@ -119,7 +119,7 @@ impl Starter {
             let Bench { cx, blocks, .. } = &mut self.bench;
             match notice {
                 Notice::Decided(action) => {
-                    self.validator.act(cx, blocks, |_| Default::default(), |_| None, action).unwrap()
+                    self.validator.act(cx, blocks, |_| Default::default(), |_, _| None, action).unwrap()
                 }
                 Notice::Certified(certificate) => self.validator.on_certified(cx, &certificate),
                 Notice::CertifiedSkip(certificate) => self.validator.on_skipped(cx, &certificate),
