@@ -64,8 +64,9 @@ impl Mempool {
         let (mut results, mut rest) = (Vec::with_capacity(transfers.len()), transfers.into_iter());
         while rest.len() > 0 {
             self.pool.prefetch(rest.as_slice().iter().take(PREFETCHED_TRANSFERS).map(|it| &**it));
-            let verdict = |transfer| phase.refusal().map_or_else(|| self.pool.admit(transfer, cx.now), Err);
-            results.extend(rest.by_ref().take(PREFETCHED_TRANSFERS).map(verdict));
+            for transfer in rest.by_ref().take(PREFETCHED_TRANSFERS) {
+                results.push(phase.refusal().map_or_else(|| self.pool.admit(transfer, cx.now), Err));
+            }
         }
         cx.output(Output::Admitted { ticket, results });
         tell_of_failures(cx, self.pool.take_evicted());
