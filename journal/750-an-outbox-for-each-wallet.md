@@ -44,3 +44,15 @@ These are simulated, with 16 to 40 validators on `world`, and **one seed each.**
 | `stuff_lane`: Mbit/s sent | 30.8 | 30.8 |
 
 No run broke a promise that the checker judges.
+
+## What it costs on a healthy chain
+
+Nothing that shows. This and [the dearest rival](751-the-dearest-rival.md), at c6a112ee, took turns with 2bfb3b77 on a virtual machine of 32 cores (AMD EPYC).
+Each run was `tessel-lab drill` with seed 1: 16 validators with worldwide delays, 400,000 wallets, and 30,000 transfers a second for 15 s.
+
+| Commit | Median wait, ms | p99, ms | Cores for each validator |
+|---|---|---|---|
+| 2bfb3b77 | 628, 1,284, 639 | 926, 1,803, 932 | 0.81, 0.87, 0.81 |
+| c6a112ee | 836, 629, 612 | 1,243, 934, 939 | 0.87, 0.83, 0.81 |
+
+In each commit's slow run, the machine's cores waited for their host for 180 s or more, against at most 35 s in the others.

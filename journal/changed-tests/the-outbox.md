@@ -12,3 +12,5 @@
 | `b1420_…` in the ledger's `settings` | The block that replaces the key gives the old signing back | The new signings are still taken and sent, and the old one refused |
 | `blocks_pay_and_hash_as_a_plain_list_does` | Its plain list follows C2, with rivals and waiting, and not only the given order | It has the same draws, and demands the very same transfers and roots |
 | `World::build` in the ledger's `settings` | Where rivals differ in their fees, the one that lost in the given order is left out of the batch that must make the same body | Every other entry is compared as before, and the whole batch must still make a valid block |
+
+**Read again** by an independent test, by a model, which found six of the first seven rows as strict as before. The API's test of B173 had lost its look-up while the node is catching up, and has it again.

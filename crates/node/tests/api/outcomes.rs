@@ -251,6 +251,7 @@ fn b173_a_transfer_that_was_accepted_stays_pending_though_a_repeat_is_refused_by
         assert_eq!(stage.client.submit(&signed, NOW).await, Ok(Outcome::Pending));
         stage.core().enter(Phase::CatchingUp);
         assert_eq!(word(stage.client.submit(&signed, NOW).await), "catching_up");
+        assert_eq!(look_up().await, Ok(Some(Outcome::Pending)));
         stage.core().enter(Phase::Running);
         assert_eq!(look_up().await, Ok(Some(Outcome::Pending)));
         stage.core().finalize();
