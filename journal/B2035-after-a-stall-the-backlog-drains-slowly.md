@@ -7,3 +7,5 @@
 **Cause.** Each pace follows what was lately done, which after a stall is nothing. Clients also scatter their nonces over nodes.
 
 **Open.** [A wider window](B2034-empty-blocks-beside-a-backlog.md) cut the drain from 6.7 and 9.6 s to 5.4 s, among 40 simulated validators with one seed each. A pool's pace still follows what was lately packed.
+
+**Test.** `known_b2035_…`, in the lab's `slowness`.

@@ -7,3 +7,5 @@
 **Cause.** A pool that holds every eighth nonce never finds one that can run. It then releases only twice what the wallet lately paid, which after a gap is four nonces. Late transfers go to more nodes, and new gaps open.
 
 **Open.** [The outbox](750-an-outbox-for-each-wallet.md#figures) brought the median only to 9.8 s. One lane for each wallet, whose packer holds what cannot run, is not built.
+
+**Test.** `known_b2036_…`, in the lab's `slowness`.

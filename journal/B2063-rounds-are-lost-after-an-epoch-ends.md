@@ -7,3 +7,5 @@
 **Cause.** It is not traced.
 
 **Open.** No mend is named.
+
+**Test.** `known_b2063_…`, in the lab's `slowness`.

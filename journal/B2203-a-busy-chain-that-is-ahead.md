@@ -7,3 +7,5 @@
 **Cause.** By reading: such a chain waits for a beat and 500 ms between blocks. That was a beat and a half when a beat took 1 s, and it now takes 200 ms.
 
 **Open.** Wait half a beat in place of 500 ms, in the code and the specification.
+
+**Test.** `known_b2203_…`, in the lab's `slowness`.

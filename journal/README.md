@@ -127,6 +127,7 @@ These record each test whose expectations were changed, and who checked the chan
 - [Tests that changed when doubts began to stop a file](changed-tests/doubts-in-files.md)
 - [A test that changed when `pay` began to check the funds for orders](changed-tests/funds-before-orders.md)
 - [Tests that changed with the outbox](changed-tests/the-outbox.md)
+- [A checker that judges backlogs and new blocks](changed-tests/checks-that-can-fail.md)
 
 </details>
 
@@ -489,6 +490,8 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 | [751](751-the-dearest-rival.md) | A block takes the dearest rival | Each dearer rival is tried first, once, and both batches are cited | Yes |
 | [760](760-what-counts-as-a-known-issue.md) | What counts as a known issue? | Whatever breaks a promise, until it is mended | Yes |
 | [741](741-trails-of-large-sets.md) | Old balances know large sets of orders by their hashes | A hash stands for the set, which is saved once | Yes |
+| [702](702-whose-word-counts-about-the-present.md) | Whose word counts about the present | A node's own timers say whether it is current | Yes |
+| [721](721-handovers-beside-evidence.md) | Which handovers beside the evidence count | Only those that its cases need, and none that a rewind has given up | Yes |
 
 ## Bugs
 
@@ -1272,7 +1275,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2306](B2306-two-takeovers-stalled-for-a-minute.md) | Two takeovers stalled for a minute | Open |
 | [B2307](B2307-a-disk-can-still-fill.md) | A disk can still fill | Open |
 | [B2308](B2308-an-honest-validator-is-not-voting.md) | An honest validator is not voting at the end of a simulation | Open |
-| [B2309](B2309-two-simulated-nodes-went-on-after-a-fork.md) | Two simulated nodes went on after a fork and a restart | Open |
 | [B2310](B2310-a-chain-paid-nothing-after-a-client-fell.md) | A chain paid nothing after a client fell behind | Open |
 | [B2311](B2311-transfers-wait-longer-while-releases-are-mixed.md) | Transfers wait longer while releases are mixed | Open |
 | [B2312](B2312-past-its-limit-of-connections-a-node-serves.md) | Past its limit of connections a node serves much less | Open |
@@ -1287,12 +1289,39 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2321](B2321-junk-can-be-aimed-at-one-wallets-lane.md) | Junk can be aimed at one wallet's lane | Open |
 | [B2322](B2322-a-leader-and-a-packer-can-pass.md) | A leader and a packer can pass a lane's limits | Open |
 | [B2323](B2323-an-incumbent-can-censor-in-blocks-that-are.md) | An incumbent can censor in blocks that are a fifth full | Open |
-| [B2324](B2324-a-simulation-gave-two-receipts-for-one-transfer.md) | A simulation gave two receipts for one transfer | Open |
 | [B2046](B2046-a-standby-found-no-peer.md) | A standby knew only the first addresses, and found no peer | Fixed |
 | [B2061](B2061-statements-repeated-every-order.md) | Scattered order numbers slowed every old balance, and were saved again and again | In part |
 | [B2205](B2205-one-slow-clock-all-but-stops-a-chain.md) | One slow clock all but stops a chain that needs it | Open |
-| [B2254](B2254-among-four-a-stolen-key-keeps-its-seat.md) | Among four a stolen key keeps its seat by convicting itself | Open |
+| [B2204](B2204-among-four-a-stolen-key-keeps-its-seat.md) | Among four a stolen key keeps its seat by convicting itself | Open |
 | [B2255](B2255-a-founder-that-leaves-never-forwards-its-pending.md) | A founder that leaves never forwards its pending transfers | Open |
 | [B2256](B2256-a-withdrawn-approval-is-used-after-a-takeover.md) | A withdrawn approval is used after a takeover | Open |
 | [B2325](B2325-a-node-that-lies-to-its-signer-costs.md) | A node that lies to its signer costs the seat its votes | Open |
 | [B2326](B2326-small-faults-of-the-status.md) | Small faults of the status | Open |
+| [B2121](B2121-a-paused-reader-missed-a-fork.md) | A pause of the reader made its feed credit a deposit after a fork | Fixed |
+| [B2122](B2122-the-guard-against-old-orders-failed-open.md) | The SDK's guard against old orders failed open | In part |
+| [B2123](B2123-pythons-balance-came-from-a-stale-node.md) | Python's `balance` gave a stale node's answer, after it had verified a later one | In part |
+| [B2124](B2124-made-up-tags-stopped-the-relayer.md) | Deposits with made-up tags stopped the relayer | Fixed |
+| [B2206](B2206-a-change-of-settings-was-made-twice.md) | A change of settings was made twice | Fixed |
+| [B2207](B2207-a-payroll-crawled-at-an-upgraded-validator.md) | A payroll crawled at an upgraded validator | In part |
+| [B2208](B2208-a-node-that-wakes-answers-from-its-old-state.md) | A node that wakes from a pause answers from its old state | Open |
+| [B2210](B2210-a-private-receipt-was-taken-for-the-first-place.md) | The checker took a liar's receipt for a transfer's true place | Fixed |
+| [B2211](B2211-simulated-stores-forgot-the-way-to-a-fork.md) | Simulated nodes forgot the way to a fork, and the checker missed their halt | Fixed |
+| [B2212](B2212-a-node-passed-a-fork-that-it-held.md) | A node could come to a fork whose proof it held, and go on | In part |
+| [B2230](B2230-an-order-paid-again-at-a-lagging-node.md) | A final order was paid again as an id if the first node lagged | In part |
+| [B2231](B2231-a-retried-id-beside-an-order.md) | An id whose first try had failed was paid beside a final order | Fixed |
+| [B2232](B2232-an-unseen-send-paid-again-as-an-order.md) | A `send` whose end nobody saw was paid again as an order | Fixed |
+| [B2233](B2233-an-id-of-a-spending-key-after-a-fork.md) | After a fork, an id that a spending key had paid was paid again | In part |
+| [B2234](B2234-send-with-an-orders-nonce.md) | `send --nonce` signed orders and changes of settings | Fixed |
+| [B2235](B2235-the-latest-proof-was-thrown-away.md) | The latest proof was found, and then thrown away | Fixed |
+| [B2236](B2236-one-unpaid-order-of-eighty.md) | `pay --json` listed one unpaid order of eighty | Fixed |
+| [B2237](B2237-a-check-that-ignored-the-reserve.md) | `pay --check` ignored a spending key's reserve | Fixed |
+| [B2238](B2238-an-old-refusal-ended-a-wait.md) | A look-up with `wait_ms` gave an old refusal at once | Fixed |
+| [B2239](B2239-a-fast-clock-hid-refusals.md) | A client whose clock was fast got no true refusal | Fixed |
+| [B2240](B2240-a-cold-order-that-moved-nothing.md) | `transfer submit` did not say that an order was paid earlier, or ended late | Fixed |
+| [B2250](B2250-a-rewound-node-showed-the-handover.md) | A rewound node showed the handover that was given up | In part |
+| [B2251](B2251-a-node-far-from-its-signer-quit.md) | A node that was far from its signer quit its session again and again | In part |
+| [B2252](B2252-a-backup-strands-a-founder.md) | A backup strands a founder that an empty store would not | Open |
+| [B2253](B2253-a-signers-restart-grew-with-the-chain.md) | A signer's restart took a round trip for each epoch of the chain | In part |
+| [B2007](B2007-a-validator-can-spend-its-deposit.md) | A validator can spend its deposit as a fee | Open |
+| [B2327](B2327-small-faults-of-the-clients.md) | Small faults of the clients | Open |
+| [B2328](B2328-a-plain-vouch-ignores-the-stores.md) | A plain vouch ignores the stores of the seat's nodes | Open |

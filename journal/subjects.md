@@ -11,6 +11,7 @@
 - [What can be held against a steward](47-old-news.md) (47)
 - [A fork that only a client sees](50-a-fork-that-only-a-client-sees.md) (50)
 - [What a Rust feed asks its other nodes, and how long it waits](320-asking-the-other-nodes.md) (320)
+- [Which handovers beside the evidence count](721-handovers-beside-evidence.md) (721)
 
 Bugs: [B7](B07-a-halt-is-forgotten.md), [B20](B20-a-stray-block-hides-a-fork.md), [B132](B132-evidence-denied-after-a-restart.md),
 [B156](B156-true-blocks-hid-a-forked-one.md), [B160](B160-an-offence-that-stopped-spreading.md), [B241](B241-evidence-without-its-handovers.md),
@@ -377,6 +378,7 @@ Bugs: [B8](B08-paid-is-denied.md), [B34](B34-evidence-that-takes-memory.md), [B3
 - [Does what is paid equal what was ordered, under faults?](371-what-was-paid-and-what-was-ordered.md) (371)
 - [Which doubts stop a file of payments?](700-a-doubt-stops-a-file.md) (700)
 - [What may hold a payer's orders back?](701-paying-orders-at-a-distance.md) (701)
+- [Whose word counts about the present](702-whose-word-counts-about-the-present.md) (702)
 
 Bugs: [B11](B11-saving-replaces-a-key.md), [B27](B27-a-wrong-url.md), [B43](B43-send-on-a-pruned-node.md),
 [B45](B45-a-made-up-nonce.md), [B46](B46-send-spins.md), [B96](B96-a-deadline-before-the-first-word.md),

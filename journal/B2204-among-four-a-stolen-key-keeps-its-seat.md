@@ -1,4 +1,4 @@
-# B2254. Among four a stolen key keeps its seat by convicting itself
+# B2204. Among four a stolen key keeps its seat by convicting itself
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -7,3 +7,5 @@
 **Cause.** By reading: a conviction empties the owner's queue, a convicted seat's orders are refused, and no handover leaves under four.
 
 **Open.** It needs a new version of the rules: while a convicted seat cannot be spared, allow its rotation, and let the heir inherit the conviction.
+
+**Test.** `known_b2204_…`, in the protocol's `seats`.
