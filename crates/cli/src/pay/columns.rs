@@ -7,8 +7,20 @@ use crate::table::{self, DELIMITERS, may_name_a_wallet, whole_number};
 
 const REMARKS: [&str; 4] = ["note", "comment", "remark", "description"];
 /// What some exchanges call a tag, and books call other numbers.
-const REFERENCES: [&str; 7] =
-    ["reference", "ref", "referenceid", "referencenumber", "paymentreference", "paymentid", "extraid"];
+const REFERENCES: [&str; 12] = [
+    "reference",
+    "ref",
+    "refno",
+    "refnumber",
+    "referenceid",
+    "referenceno",
+    "referencenumber",
+    "paymentreference",
+    "paymentid",
+    "extraid",
+    "dt",
+    "dtno",
+];
 
 /// A header may put them in any order, among others.
 #[derive(Clone, Copy, PartialEq)]
@@ -126,8 +138,8 @@ impl Columns {
     }
 }
 
-/// As in `Destination Tag`, `memo_id` or `DT`, and not in `percentage`.
+/// As in `Destination Tag`, `destTagId`, `memo_id` or `DT`, and not in `percentage`.
 fn is_a_tags_name(name: &str) -> bool {
-    let is_tag = |word: &str| word.starts_with("tag") || word.trim_end_matches('s').ends_with("tag");
+    let is_tag = |word: &str| word.trim_end_matches('s').trim_end_matches("tage").contains("tag");
     name == "dt" || name.contains("memo") || name.split(|it: char| !it.is_alphabetic()).any(is_tag)
 }

@@ -3,6 +3,7 @@
 //! Only the chain knows which rows are paid already. So they are looked up, but no more of them than the verdict needs.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -10,18 +11,21 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tessel_client::{Client, Error, Nodes, ORDERS_PER_RECORD, Order};
 use tessel_protocol::{AccountProof, Fees, Hash, Policy, Serial, Settings};
+use tokio::time::timeout_at;
 
 use super::numbered::Rows;
-use super::payees::Payees;
+use super::payees::{Payees, TAG_MISSING};
 use super::plan::check_funds;
 use crate::crossings::terms_of;
-use crate::patience::{latest_proof, persist};
+use crate::patience::persist;
 use crate::wallet::Signer;
 
 const PAYEES_AT_ONCE: usize = 1_600;
 const LOOK_UPS_AT_ONCE: usize = 64;
 /// A block that has paid so many of those is fetched whole.
 const HITS: usize = 4;
+/// A file that is paid in part is held up for no more than this part of the patience.
+const RERUNS_SHARE: u32 = 6;
 
 #[derive(Clone, Copy)]
 pub struct Funds<'a> {
@@ -35,8 +39,8 @@ pub struct Verdict {
     /// Of the rows that are not known to be paid.
     pub cost: u128,
     pub balance: u64,
-    /// The unpaid rows that lack a tag which their payees require.
-    pub untagged: Rows,
+    /// The unpaid rows that would be refused, each with its line, its number and the reason.
+    pub refused: Vec<(usize, u64, &'static str)>,
 }
 
 /// The wallet, as a node has proved it.
@@ -45,41 +49,45 @@ struct Wallet {
     reserve: Option<u64>,
     settings: Settings,
     fees: Fees,
-    /// An error if the proof is too old to refuse anything by.
-    recency: Result<(), Error>,
 }
 
 impl<'a> Funds<'a> {
     /// Counts a record for each page of numbers, though the wallet may have it already.
-    pub async fn check(self) -> Result<Verdict> {
-        let wallet = self.wallet(true).await?.context("the node says that the wallet was never paid")?;
+    pub async fn check(self, max_fee: Option<u64>) -> Result<Verdict> {
+        let wallet = self.wallet().await?.context("the node says that the wallet was never paid")?;
         let Wallet { settings, fees, .. } = wallet;
-        if !settings.policy.takes_orders {
-            wallet.recency.clone()?;
-        }
         ensure!(settings.policy.takes_orders, tessel_ledger::Refusal::NoOrders);
+        check_key(self.signer, settings.policy)?;
         let payees = self.payees().await?;
-        let lacks_tag = |it: &Order| payees.lacks_tag(self.signer.account, terms_of(it));
+        let refusal = |it: &Order| {
+            let fee = if payees.is_open(it.to.address) { fees.least } else { fees.with_opening() };
+            let is_dear = max_fee.is_some_and(|most| fee > most);
+            let lacks_tag = payees.lacks_tag(self.signer.account, terms_of(it));
+            lacks_tag.then_some(TAG_MISSING).or(is_dear.then_some("it needs a fee above --max-fee"))
+        };
         let spare = fees.pieces_paid_by(settings.fees).saturating_sub(settings.pieces);
         let mut pages = HashSet::new();
-        let mut costs = self.costs(&payees, fees, |it| !lacks_tag(it));
+        let mut costs = self.costs(&payees, fees, |it| refusal(it).is_none());
         for (order, cost) in &mut costs {
             let buys = pages.insert(order.number / ORDERS_PER_RECORD) && pages.len() as u64 > spare;
             *cost += if buys { fees.record().into() } else { 0 };
         }
-        let cost = self.check_rest(&wallet, &payees, costs).await?;
-        let mut untagged = Rows::from_iter(self.rows.iter().copied().filter(|(_, it)| lacks_tag(it)));
+        let cost = self.check_rest(&wallet, costs, None).await?.expect("the search had no limit");
+        let mut refused =
+            Vec::from_iter(self.rows.iter().filter_map(|(line, it)| Some((*line, it.number, refusal(it)?))));
         let mut used = HashSet::new();
-        for some in untagged.chunks(LOOK_UPS_AT_ONCE).filter(|_| settings.orders > 0) {
-            used.extend(self.used(some.iter().map(|(_, it)| it.number)).await?);
+        for some in refused.chunks(LOOK_UPS_AT_ONCE).filter(|_| settings.orders > 0) {
+            used.extend(self.used(some.iter().map(|(_, number, _)| *number)).await?);
         }
-        untagged.retain(|(_, it)| !used.contains(&it.number));
-        Ok(Verdict { cost, balance: wallet.balance, untagged })
+        refused.retain(|(_, number, _)| !used.contains(number));
+        Ok(Verdict { cost, balance: wallet.balance, refused })
     }
 
     /// Fails only if the funds are surely short. A row that nodes refuse takes nothing from the others, so it is left
     /// out, as is one that alone is more than the wallet holds.
-    pub async fn check_roughly(self) -> Result<()> {
+    ///
+    /// Returns `false` if some rows are paid already, and there was no time to learn which.
+    pub async fn check_roughly(self) -> Result<bool> {
         let is_in_doubt = |it: &Wallet| {
             let most = self
                 .rows
@@ -87,27 +95,29 @@ impl<'a> Funds<'a> {
                 .map(|(_, order)| u128::from(order.amount) + u128::from(it.fees.with_opening()));
             it.settings.policy.takes_orders && !it.covers(most.sum())
         };
-        if self.wallet(false).await?.filter(is_in_doubt).is_none() {
-            return Ok(());
-        }
-        let Some(wallet) = self.wallet(true).await?.filter(is_in_doubt) else { return Ok(()) };
+        let Some(wallet) = self.wallet().await?.filter(is_in_doubt) else { return Ok(true) };
         let payees = self.payees().await?;
         let may_be_paid =
             |it: &Order| it.amount < wallet.balance && !payees.lacks_tag(self.signer.account, terms_of(it));
-        self.check_rest(&wallet, &payees, self.costs(&payees, wallet.fees, may_be_paid)).await.map(drop)
+        let (costs, limit) = (self.costs(&payees, wallet.fees, may_be_paid), self.patience / RERUNS_SHARE);
+        Ok(self.check_rest(&wallet, costs, Some(Instant::now() + limit)).await?.is_some())
     }
 
-    /// A node that is behind may not have seen a top-up, so a verdict needs a second opinion.
-    async fn wallet(self, asks_all: bool) -> Result<Option<Wallet>> {
-        let Self { nodes, signer, .. } = self;
-        let proof = match asks_all {
-            true => latest_proof(nodes, signer.account, self.patience).await?,
-            false => self.ask(|node| node.account_proof(signer.account)).await?,
+    /// A node that is behind may have missed a top-up or a payment. So all are asked, until the best is seen to keep up.
+    async fn wallet(self) -> Result<Option<Wallet>> {
+        let (Self { nodes, signer, .. }, deadline, first) = (self, self.deadline(), OnceLock::new());
+        let current = || async {
+            let Some(proof) = nodes.latest_proof(signer.account, deadline).await? else { return Ok(None) };
+            let header = &proof.finality.header;
+            let chain = nodes.home().verifier().chain_in(header.epoch())?;
+            if header.height <= *first.get_or_init(|| header.height) {
+                nodes.home().check_current(chain.slot_of(header.beat)).await?;
+            }
+            Ok(Some((proof, chain.fees())))
         };
-        let Some(AccountProof { account, settings, finality, .. }) = proof else { return Ok(None) };
-        let chain = nodes.home().verifier().chain_in(finality.header.epoch())?;
-        let (fees, recency) =
-            (chain.fees(), nodes.home().check_current(chain.slot_of(finality.header.beat)).await);
+        let Some((AccountProof { account, settings, .. }, fees)) = persist(deadline, current).await? else {
+            return Ok(None);
+        };
         let reserve = signer.spending_key().map(|_| fees.reserve());
         let none = Settings {
             policy: Policy::default(),
@@ -117,13 +127,7 @@ impl<'a> Funds<'a> {
             pieces: 0,
             used: Hash::ZERO,
         };
-        Ok(Some(Wallet {
-            balance: account.balance,
-            reserve,
-            settings: settings.unwrap_or(none),
-            fees,
-            recency,
-        }))
+        Ok(Some(Wallet { balance: account.balance, reserve, settings: settings.unwrap_or(none), fees }))
     }
 
     async fn payees(self) -> Result<Payees> {
@@ -154,28 +158,38 @@ impl<'a> Funds<'a> {
     }
 
     /// Returns the cost of the rows that are not known to be paid, once the wallet covers that.
-    async fn check_rest(self, wallet: &Wallet, payees: &Payees, costs: Vec<(Order, u128)>) -> Result<u128> {
-        let mut rest: u128 = costs.iter().map(|(_, cost)| cost).sum();
-        // A payee with no account has been paid nothing.
-        let may_be_paid = Vec::from_iter(costs.iter().filter(|(it, _)| payees.is_open(it.to.address)));
-        let mut unknown =
-            HashMap::<u64, u128>::from_iter(may_be_paid.iter().map(|(it, cost)| (it.number, *cost)));
-        let (mut numbers, mut found) = (may_be_paid.iter().map(|(it, _)| it.number), 0);
-        let mut unpaid = rest - unknown.values().sum::<u128>();
+    ///
+    /// Once one is known to be paid, it is too late for all or none, and the search gives up at `limit`.
+    async fn check_rest(
+        self,
+        wallet: &Wallet,
+        costs: Vec<(Order, u128)>,
+        limit: Option<Instant>,
+    ) -> Result<Option<u128>> {
+        let mut unknown = HashMap::<u64, u128>::from_iter(costs.iter().map(|(it, cost)| (it.number, *cost)));
+        // From all over the file, and few at first, so that any part that is paid is met soon.
+        let mut numbers =
+            (0..costs.len()).sorted_by_key(|row| row.reverse_bits()).map(|row| costs[row].0.number);
+        let (mut rest, mut unpaid, mut found, mut at_once) = (unknown.values().sum::<u128>(), 0, 0, HITS);
         while !wallet.covers(rest) && wallet.covers(unpaid) && found < wallet.settings.orders {
-            let some =
-                numbers.by_ref().filter(|it| unknown.contains_key(it)).take(LOOK_UPS_AT_ONCE).collect_vec();
-            for cost in self.used(some.iter().copied()).await?.iter().filter_map(|it| unknown.remove(it)) {
+            let some = numbers.by_ref().filter(|it| unknown.contains_key(it)).take(at_once).collect_vec();
+            let look_up = self.used(some.iter().copied());
+            let used = match limit.filter(|_| found > 0) {
+                Some(limit) => match timeout_at(limit.into(), look_up).await {
+                    Ok(used) => used?,
+                    Err(_) => return Ok(None),
+                },
+                None => look_up.await?,
+            };
+            for cost in used.iter().filter_map(|it| unknown.remove(it)) {
                 (rest, found) = (rest - cost, found + 1);
             }
             unpaid += some.iter().filter_map(|it| unknown.remove(it)).sum::<u128>();
-        }
-        if !wallet.covers(rest) {
-            wallet.recency.clone()?;
+            at_once = LOOK_UPS_AT_ONCE.min(2 * at_once);
         }
         // The search ends early only if what it has found to be unpaid is too much already.
         let is_whole = unknown.is_empty() || found >= wallet.settings.orders;
-        let checked = check_funds(rest, wallet.balance, wallet.reserve).map(|()| rest);
+        let checked = check_funds(rest, wallet.balance, wallet.reserve).map(|()| Some(rest));
         if is_whole {
             checked
         } else {
@@ -217,6 +231,12 @@ impl<'a> Funds<'a> {
     fn deadline(self) -> Instant {
         Instant::now() + self.patience
     }
+}
+
+pub fn check_key(signer: &Signer, policy: Policy) -> Result<()> {
+    let is_allowed = signer.spending_key().is_none_or(|key| policy.spending_key == Some(key));
+    ensure!(is_allowed, tessel_ledger::Refusal::NotSpendingKey);
+    Ok(())
 }
 
 impl Wallet {

@@ -24,6 +24,7 @@ use tessel_protocol::Receipt;
 
 use crate::crossings;
 use crate::journal::{Journal, Places};
+use crate::patience::latest_proof;
 use crate::printout::{Format, Printout};
 use crate::remote::{Remote, diagnose};
 use crate::send::Books;
@@ -65,7 +66,8 @@ pub struct Arguments {
     // sum. Give it in every script. See journal/561.
     #[arg(long, value_name = "UNITS")]
     total: Option<u128>,
-    /// Only check the file, its payees and the funds, and say what would be paid. Exits 1 if any row would not be.
+    /// Only check the file, its payees and the funds, and say what would be paid. Exits 1 if the funds are short, or a
+    /// row's tag, its fee or the key would be refused. It does not look for orders that are cancelled or paid with other terms.
     // It gains a look at the total before any money moves. Off, since the command is there to pay. Give it first for
     // each new file. See journal/151.
     #[arg(long, conflicts_with = "receipts")]
@@ -152,12 +154,18 @@ impl Arguments {
             has_checked_ids: false,
         };
         let ended = sender.run(&nodes, patience).await;
-        let Sender { mut payroll, progress, .. } = sender;
+        let Sender { mut payroll, progress, payer, .. } = sender;
         drop(progress);
         let noted = payroll.note_receipts();
         let ended = diagnose(ended.and_then(|rest| noted.map(|()| rest)), nodes.home()).await;
         if only_checks {
-            return Ok(report_check(&payroll, ended?).on(chain));
+            let rest = ended?;
+            if payer.spending_key().is_some() && payroll.paid() < orders.len() {
+                let settings =
+                    latest_proof(&nodes, payer.account, patience).await?.and_then(|it| it.settings);
+                funds::check_key(&payer, settings.map(|it| it.policy).unwrap_or_default())?;
+            }
+            return Ok(report_check(&payroll, rest).on(chain));
         }
         ended.with_context(|| {
             let (paid, rows, open) = (payroll.paid(), orders.len(), payroll.unpaid().filter(|(_, tries)| !tries.is_empty()).count());

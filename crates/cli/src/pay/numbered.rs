@@ -12,7 +12,6 @@ use tessel_client::{Error, Nodes, Order, Paid, PayError};
 use tessel_protocol::Receipt;
 
 use super::funds::{Funds, Verdict};
-use super::payees::TAG_MISSING;
 use super::progress::Progress;
 use super::{Arguments, Tally, begin_receipts, name_some};
 use crate::orders::{Fees, status_of};
@@ -36,9 +35,13 @@ impl Arguments {
         let about = format!("Rows in the file: {}, for {total} units.", rows.len());
         let funds = Funds { rows: &rows, signer: &signer, nodes, patience };
         if self.check {
-            return check(funds, &about, total).await;
+            return check(funds, self.max_fee, &about, total).await;
         }
-        diagnose(funds.check_roughly().await, nodes.home()).await.context("nothing was sent")?;
+        if !diagnose(funds.check_roughly().await, nodes.home()).await.context("nothing was sent")? {
+            format.progress(
+                "Some rows are paid already. The nodes are too slow to say whether the funds cover the rest.",
+            );
+        }
         let payer = Fees { fee: None, max_fee: self.max_fee }.apply(signer.payer(nodes));
         format.progress(&format!("{about} Paying those that are not paid yet..."));
         let draft = self.receipts.as_deref().map(begin_receipts).transpose()?;
@@ -114,17 +117,16 @@ impl Arguments {
     }
 }
 
-async fn check(funds: Funds<'_>, about: &str, total: u128) -> Result<Printout> {
-    let Verdict { cost, balance, untagged } = diagnose(funds.check().await, funds.nodes.home()).await?;
+async fn check(funds: Funds<'_>, max_fee: Option<u64>, about: &str, total: u128) -> Result<Printout> {
+    let Verdict { cost, balance, refused } = diagnose(funds.check(max_fee).await, funds.nodes.home()).await?;
     let orders = funds.rows.iter().map(|(_, Order { number, to, amount })| {
         json!({ "order": number.to_string(), "to": to.address, "amount": amount.to_string(), "tag": to.tag.map(|it| it.to_string()) })
     });
-    let named = name_some(
-        untagged.iter().map(|(line, it)| format!("\nLine {line}, order {}: {TAG_MISSING}.", it.number)),
-    );
-    let unpaid = untagged
+    let named =
+        name_some(refused.iter().map(|(line, number, why)| format!("\nLine {line}, order {number}: {why}.")));
+    let unpaid = refused
         .iter()
-        .map(|(_, it)| json!({ "order": it.number.to_string(), "status": "refused", "error": TAG_MISSING }));
+        .map(|(_, number, why)| json!({ "order": number.to_string(), "status": "refused", "error": why }));
     let json = json!({
         "orders": Vec::from_iter(orders), "amount": total.to_string(), "cost": cost.to_string(),
         "balance": balance.to_string(), "unpaid": Vec::from_iter(unpaid),
@@ -132,5 +134,5 @@ async fn check(funds: Funds<'_>, about: &str, total: u128) -> Result<Printout> {
     let text = format!(
         "{about} With today's least fees, those that are not paid yet cost up to {cost}, of the wallet's {balance}. Nothing was sent.{named}"
     );
-    Ok(Printout::new(text, json).exit_with((!untagged.is_empty()).into()))
+    Ok(Printout::new(text, json).exit_with((!refused.is_empty()).into()))
 }

@@ -687,3 +687,19 @@ fn b2101_a_tag_under_another_name_is_not_dropped() {
         assert_eq!(scene.reads(text), "5");
     }
 }
+
+#[test]
+fn b2260_a_tag_is_not_dropped_whatever_is_joined_to_its_name() {
+    let scene = &Scene::with_wallets(2);
+    let file = |name| format!("id,to,amount,{name}\na,dev:1,5,40417\n");
+    for name in ["DestinationTagNumber", "destTagId", "DESTTAGID", "addressTagExt", "tag_percentage"] {
+        scene.refuses(&[(&file(name), "may hold tags")]);
+    }
+    for name in ["Ref No", "dt no", "D.T.", "tag,payeeTagNo"] {
+        let text = file(name).replace(",40417", if name.contains(',') { ",,40417" } else { ",40417" });
+        scene.refuses(&[(&text, "has a number that would not be sent")]);
+    }
+    for name in ["Stage", "postage due", "percentages"] {
+        assert_eq!(scene.reads(&file(name)), "5");
+    }
+}

@@ -583,3 +583,61 @@ fn b2240_a_cold_order_is_told_at_once_that_it_lacks_a_fee_or_that_its_number_is_
     assert!(sign("second", "--fee 77").contains("order 1 is used already"));
     assert_eq!(shell.json(&scene.at("transfer submit second"))["earlier"], true);
 }
+
+#[test]
+fn b2261_an_old_proof_of_the_funds_lets_no_order_through() {
+    let scene @ Scene { shell, gateway, node, .. } = &Scene::taking_orders();
+    shell.ok(&scene.at("balance dev:0 --proof proof.json"));
+    let path = format!("/v1/accounts/{}/proof", Wallet::dev(0).address());
+    let mut as_served = shell.read_json("proof.json");
+    as_served.as_object_mut().unwrap().remove("handovers");
+    gateway.state().old_answer = Some((path, as_served.to_string()));
+    shell.ok(&scene.at("send --from dev:0 --to dev:1 --amount 500000000 --order 1"));
+    shell.write("rows.csv", "order,to,amount\n2,dev:2,300000000\n3,dev:3,300000000\n");
+    shell.fails(
+        &format!("pay rows.csv --from dev:0 --node {}/a,{node}", gateway.url),
+        "the wallet holds 4999",
+    );
+    assert_eq!(scene.orders(), [(1, 500_000_000)]);
+}
+
+#[test]
+fn b2262_a_file_that_is_paid_in_part_is_finished_though_look_ups_are_slow() {
+    let scene @ Scene { shell, gateway, .. } = &Scene::taking_orders();
+    let pay = |rows: std::ops::Range<u64>, node: &str| {
+        let rows = String::from_iter(rows.map(|it| format!("{it},dev:1,999000\n")));
+        shell.write("rows.csv", format!("order,to,amount\n{rows}"));
+        gateway.state().heads.clear();
+        shell.ok(&format!("pay rows.csv --from dev:0 --timeout 60 --node {node}"));
+    };
+    pay(500..1_000, &scene.node);
+    let orders = format!("/v1/accounts/{}/orders", Wallet::dev(0).address());
+    gateway.state().held = (vec![orders.clone()], Duration::from_secs(3));
+    pay(0..1_000, &format!("{}/a", gateway.url));
+    let look_ups = gateway.state().heads.iter().filter(|it| it.contains(&orders)).count();
+    assert!((1..250).contains(&look_ups), "{look_ups}");
+}
+
+#[test]
+fn b2264_a_check_fails_for_a_fee_over_the_most_and_for_a_key_that_is_not_the_accounts() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    shell.write("rows.csv", "order,to,amount\n1,dev:1,5\n2,dev:77,5\n");
+    let unpaid = scene.failure("pay rows.csv --from dev:0 --check --max-fee 2")["unpaid"].take();
+    assert_eq!((&unpaid[0]["order"], &unpaid[1]), (&"2".into(), &Value::Null));
+    shell.ok(&scene.at(&format!("account set --from dev:0 --spending-key {}", Wallet::dev(2).address())));
+    for text in ["order,to,amount\n1,dev:1,5\n", "id,to,amount\nrent,dev:1,5\n"] {
+        shell.write("rows.csv", text);
+        let check = |key| scene.at(&format!("pay rows.csv --from dev:{key} --account dev:0 --check"));
+        shell.fails(&check(3), "not the account's spending key");
+        shell.ok(&check(2));
+    }
+}
+
+#[test]
+fn b2265_a_cancelled_row_takes_no_funds_from_the_others() {
+    let scene @ Scene { shell, .. } = &Scene::taking_orders();
+    shell.ok(&scene.at("order cancel 20 --from dev:0"));
+    shell.write("rows.csv", "order,to,amount\n20,dev:77,600000000\n21,dev:1,600000000\n");
+    assert!(shell.exits(1, &scene.at("pay rows.csv --from dev:0")).contains("was cancelled"));
+    assert_eq!(scene.orders(), [(20, 0), (21, 600_000_000)]);
+}
