@@ -177,7 +177,8 @@ export async function carry(
   let [unserved, isForked, forkCursor] = [0, false, undefined as Cursor | undefined];
   const feed = new ReadAhead(read());
   const mustStop = () => (feed.readOn(), isForked);
-  const showAll = (proofs: Proof[]) => startDelays(bridge, client, proofs, mustStop);
+  const showAll = (proofs: Proof[]) =>
+    isForked ? Promise.resolve() : startDelays(bridge, client, proofs, mustStop);
   const serveLine = async () => {
     for (
       let at = 0, hasTried = false, next;
@@ -245,7 +246,7 @@ export async function carry(
     const head = progress.unregistered && startMs >= reviewMs && (await bridge.provider.getBlock("latest"));
     if (head) {
       reviewMs = afterRest(startMs);
-      await review(bridge, client, progress, head, reviewed, options, showAll);
+      await review(bridge, client, progress, head, reviewed, options, showAll, mustStop);
     }
   };
 
@@ -254,12 +255,12 @@ export async function carry(
       if (!isForked) await catchUp(header);
       leave(file, progress, left);
       const deposits = [];
-      const known = new Set(isForked ? wanted : await registeredAmong(bridge, wanted));
+      const known = new Set(isForked ? wanted : await registeredAmong(bridge, wanted, mustStop));
       for (const deposit of wanted) {
         if (known.has(deposit)) deposits.push(deposit);
         else setAside(deposit);
       }
-      if (!isForked) await showAll(deposits);
+      await showAll(deposits);
       progress.waiting.push(...deposits);
       await serveLine();
       progress.cursor = cursor;
@@ -284,16 +285,22 @@ function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): 
   return deposits;
 }
 
-/** Anyone can make thousands of deposits with made-up tags, and true ones wait meanwhile. So many are asked about at once. */
+/**
+ * Anyone can make thousands of deposits with made-up tags, and true ones wait meanwhile. So many are asked about at once.
+ * After a fork the rest count as registered, so that none is given up unasked.
+ */
 async function registeredAmong(
   bridge: Bridge,
   deposits: Proof[],
+  mustStop: MustStop,
   blockTag: number | "latest" = "latest",
 ): Promise<Proof[]> {
   const [tags, registered] = [[...new Set(deposits.map(({ transfer }) => transfer.tag))], new Set<unknown>()];
   const lookUp = async (tag: unknown) =>
     (await bridge.read("recipientOf", tag, { blockTag })) !== ZeroAddress && registered.add(tag);
-  while (tags.length > 0) await Promise.all(tags.splice(0, TAGS_AT_ONCE).map(lookUp));
+  do await Promise.all(tags.splice(0, TAGS_AT_ONCE).map(lookUp));
+  while (tags.length > 0 && !mustStop());
+  for (const tag of tags) registered.add(tag);
   return deposits.filter(({ transfer }) => registered.has(transfer.tag));
 }
 
@@ -310,6 +317,7 @@ async function review(
   reviewed: WeakSet<Proof>,
   { file, log }: RelayOptions,
   showAll: (proofs: Proof[]) => Promise<void>,
+  mustStop: MustStop,
 ): Promise<void> {
   const ageOf = ({ finality: { header } }: Proof) => {
     const chain = epochOf(header) > 0 ? client.chainOf(header) : bridge.chain.atGenesis;
@@ -318,7 +326,7 @@ async function review(
   const [all, kept] = [progress.unregistered ?? [], [] as Proof[]];
   const due = all.filter((deposit) => ageOf(deposit) > (reviewed.has(deposit) ? SKEW_MS : 0));
   // By its number, since the next answer may come from a node that is further behind.
-  const registered = await registeredAmong(bridge, due, head.number);
+  const registered = await registeredAmong(bridge, due, mustStop, head.number);
   for (const deposit of due) reviewed.add(deposit);
   const [found, lost] = [new Set(registered), [] as Transfer[]];
   for (const deposit of all.filter((each) => !found.has(each))) {

@@ -1,7 +1,7 @@
 // What could keep a relayer from a fork, from its deposits or from its gas, and a refund from its depositor.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 
 import {
@@ -185,3 +185,33 @@ test("B2124: made-up tags cost a relayer few round trips", async (t) => {
   await carry(bridge, { blocks } as unknown as Client, options);
   assert.deepEqual([await bridge.read("totalSupply"), trips], [5n, 4]);
 });
+
+for (const isReview of [false, true])
+  test(`B2266: a fork stops the ${isReview ? "second" : "first"} look at made-up tags, and none is forgotten`, async (t) => {
+    const { bridge, file, options } = await stage();
+    const transfers = range(320).map((at) => forge.deposit(BigInt(at + 1), { nonce: String(at) }));
+    const { finality } = forge.receipt(transfers);
+    const read = bridge.read.bind(bridge);
+    let [asked, alarms] = [0, 0];
+    t.mock.method(bridge, "read", (name: string, ...args: unknown[]) => {
+      if (name === "recipientOf") asked++;
+      return read(name, ...args);
+    });
+    // By this clock every deposit is so old that a look which does not find its tag gives it up.
+    const number = await evm.provider.getBlockNumber();
+    if (isReview) t.mock.method(bridge.provider, "getBlock", async () => ({ number, timestamp: 2 ** 40 }));
+    function* blocks(_: Cursor, { onFork }: { onFork: (cursor: Cursor) => void }) {
+      yield { block: { transfers: isReview ? [] : transfers, finality }, cursor };
+      onFork({ ...cursor, forks: [{ epoch: 0, ends: [] }] } as Cursor);
+      throw new Forked({ culprits: [], fork: true }, "the evidence");
+    }
+    if (isReview) {
+      const unregistered = transfers.map((transfer, index) => ({ transfer, index, path: [], finality }));
+      writeFileSync(file, JSON.stringify({ ...JSON.parse(readFileSync(file, "utf8")), unregistered }));
+    }
+    const client = { blocks } as unknown as Client;
+    assert.equal(await carry(bridge, client, options, () => alarms++), "the evidence");
+    assert.ok(asked > 0 && asked <= 64, `${asked} tags were looked up`);
+    const { waiting } = JSON.parse(readFileSync(file, "utf8"));
+    assert.deepEqual([alarms, waiting.length, await bridge.knows(finality.header)], [1, 320 - asked, false]);
+  });
