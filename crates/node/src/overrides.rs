@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use tessel_client::{Endpoint, Upstream};
-use tessel_protocol::{Chain, Header, Height, Round, Signers, ValidatorId};
+use tessel_protocol::{Certificate, Chain, Header, Height, Round, Signers, ValidatorId, bls};
 use tessel_signer::Assurance;
 use tessel_store::Store;
 
@@ -19,8 +19,12 @@ use crate::Config;
 
 /// How long an operator's command waits for an upstream.
 pub const UPSTREAM_PATIENCE: Duration = Duration::from_secs(10);
+/// How many of a store's latest certificates are searched for the seat's vote. Any set of witnesses has a signer of each.
+const SEARCHED_CERTIFICATES: usize = 256;
 const REMEDY: &str = "Let the node catch up. If it does not, put in the store of a node that is further on, as step 6 of \
                       \"A stall\" in docs/operate/runbook.md says";
+const OLD_RECORD: &str = "which the signing record lacks, so the signer's disk is old. Never vouch for it: see \
+                          \"Waiting for witnesses\" in docs/operate/runbook.md";
 
 /// A place in the order of all votes.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -47,7 +51,26 @@ pub struct Findings {
     reported: Height,
     /// Of its highest certificate.
     certified: Reach,
+    /// The seat's last vote in its store. Only a signer's node looks, since only there is the record on another disk.
+    vote: Option<Reach>,
     upstreams: Vec<Compared>,
+}
+
+impl Findings {
+    /// Adds this key's last vote in the store's latest certificates, or else in the one that closed the epoch before.
+    pub(crate) fn with_stored_vote(self, store: &Store, chain: &Chain, key: &bls::PublicKey) -> Result<Self> {
+        let vote_in = |chain: &Chain, certificate: &Certificate| {
+            let has_signed = certificate.signers.contains(chain.members().number_of(key)?);
+            has_signed.then(|| Reach { epoch: chain.epoch().number, target: certificate.vote.span().target })
+        };
+        let epoch = chain.epoch().number;
+        let latest = store.in_epoch(epoch).certificates_before(u64::MAX, SEARCHED_CERTIFICATES)?;
+        let vote = latest.iter().find_map(|it| vote_in(chain, it)).or_else(|| {
+            let closed = epoch.checked_sub(1)?;
+            vote_in(&chain.in_epoch(closed)?, &store.handover(closed)?.finality.certificate)
+        });
+        Ok(Self { vote, ..self })
+    }
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -81,7 +104,7 @@ impl Asker<'_> {
         if epoch != self.chain.epoch().number {
             upstreams.iter_mut().flat_map(|it| &mut it.progress).for_each(|it| it.vote = None);
         }
-        Ok(Findings { height, reported, certified: Reach { epoch, target }, upstreams })
+        Ok(Findings { height, reported, certified: Reach { epoch, target }, vote: None, upstreams })
     }
 
     pub async fn compare(&self, patience: Duration) -> Result<Vec<Compared>> {
@@ -143,6 +166,9 @@ impl Override {
             .iter()
             .try_for_each(|(name, findings)| self.check_store(word, name.as_deref(), findings))?;
         self.check_votes()?;
+        if word == Assurance::Sure {
+            self.check_stored_votes()?;
+        }
         let silent_upstreams = self.all_upstreams().filter(|it| it.progress.is_none()).map(|it| &it.url);
         let mut unheard = Vec::from_iter(self.silent.iter().chain(silent_upstreams).cloned());
         unheard.sort();
@@ -198,13 +224,24 @@ impl Override {
             let vote = Reach { epoch, target: round.number() };
             ensure!(
                 self.record.is_none_or(|record| vote <= record),
-                "the upstream {url} has this validator's vote in round {round}, which the signing record lacks, so the \
-                 signer's disk is old. Never vouch for it: see \"Waiting for witnesses\" in docs/operate/runbook.md"
+                "the upstream {url} has this validator's vote in round {round}, {OLD_RECORD}"
             );
             ensure!(
                 vote <= stored,
                 "the upstream {url} has this validator's vote in round {round}, which its store lacks, so the disk is \
                  old and going on could fork the chain. {REMEDY}"
+            );
+        }
+        Ok(())
+    }
+
+    /// A standby is seldom anybody's upstream, and its disk may be the only one of the seat's that is not old.
+    fn check_stored_votes(&self) -> Result<()> {
+        for (name, vote) in self.nodes.iter().filter_map(|(name, it)| name.as_ref().zip(it.vote)) {
+            ensure!(
+                self.record.is_none_or(|record| vote <= record),
+                "the node {name} has a vote of this validator in epoch {}, {OLD_RECORD}",
+                vote.epoch
             );
         }
         Ok(())
@@ -221,7 +258,10 @@ mod tests {
     fn node(name: &str, own: u32, upstream: Option<u32>) -> (Option<String>, Findings) {
         let progress = upstream.map(|it| Progress { height: Height(it), vote: Some((1, Round(it))) });
         let (height, upstreams) = (Height(own), vec![Compared { url: UPSTREAM.into(), progress }]);
-        (Some(name.into()), Findings { height, reported: height, certified: reach(own), upstreams })
+        (
+            Some(name.into()),
+            Findings { height, reported: height, certified: reach(own), vote: None, upstreams },
+        )
     }
 
     fn reach(round: u32) -> Reach {
@@ -254,5 +294,22 @@ mod tests {
         assert!(refusal(&seat(9, old), Assurance::Sure, &[]).contains("its store lacks"));
         let apart = seat(9, vec![node("a", 9, Some(5)), node("b", 5, Some(5))]);
         assert!(refusal(&apart, Assurance::Risked, &[]).contains("the store of the node b only up to 5"));
+    }
+
+    #[test]
+    fn b2270_a_vote_in_any_nodes_store_that_the_record_lacks_bars_the_plain_word() {
+        let seat = |record| {
+            let mut nodes = vec![node("a", 5, None), node("b", 9, None)];
+            nodes.iter_mut().for_each(|(_, it)| it.vote = Some(it.certified));
+            Override { nodes, record: Some(record), ..Override::default() }
+        };
+        for (old, why) in
+            [(reach(8), "the node b has a vote"), (Reach { epoch: 0, ..reach(99) }, "the node a has a vote")]
+        {
+            assert!(refusal(&seat(old), Assurance::Sure, &[UPSTREAM]).starts_with(why));
+        }
+        for whole in [reach(9), Reach { epoch: 2, target: 0 }] {
+            assert_eq!(refusal(&seat(whole), Assurance::Sure, &[UPSTREAM]), "");
+        }
     }
 }

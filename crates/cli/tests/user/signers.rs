@@ -137,6 +137,27 @@ fn b2048_a_signer_is_vouched_for_by_its_record_and_not_by_its_empty_store() {
 }
 
 #[test]
+fn b2270_an_old_record_is_found_by_the_store_of_the_seats_own_node() {
+    let (mut site, [signer, _node, mut follower]) = Site::running();
+    let record = site.shell.path("vault/data/signing-record");
+    site.reboot(signer);
+    let image = fs::read(&record).unwrap();
+    site.shell.ok(&site.at_signer("vouch"));
+    let signer = site.serve();
+    site.goes_on(&mut follower);
+    site.reboot(signer);
+    // No upstream is left to show the vote.
+    drop(follower);
+    let whole = fs::read(&record).unwrap();
+    fs::write(&record, image).unwrap();
+    let vouch = format!("vouch --without {}", site.follower);
+    site.shell.fails(&site.at_signer(&vouch), "the node a has a vote of this validator");
+    site.boot += 1;
+    fs::write(&record, whole).unwrap();
+    site.shell.ok(&site.at_signer(&vouch));
+}
+
+#[test]
 fn b2040_a_risk_that_was_taken_before_any_node_was_admitted_does_not_outlast_the_signers_start() {
     let site = Site::new(-5);
     fs::rename(site.shell.path("vault/data/nodes"), site.shell.path("nodes")).unwrap();

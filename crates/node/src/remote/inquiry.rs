@@ -244,6 +244,7 @@ async fn gather(
     let asker = Asker { config, chain: &chain, seat: chain.members().number_of(&key), word: question.word };
     let findings = asker.gather(store, UPSTREAM_PATIENCE).await?;
     let chain = store.follow(&chain)?;
+    let findings = findings.with_stored_vote(store, &chain, &key)?;
     let of_epoch = store.in_epoch(chain.epoch().number);
     let highest =
         of_epoch.certificate(of_epoch.certified_marks()?.target)?.map(|it| Certificate::clone(&it).into());
