@@ -1202,7 +1202,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2002](B2002-an-id-paid-again-as-an-order.md) | An id was paid again as an order, with its journal there | In part |
 | [B2003](B2003-a-slow-clock-blinded-the-sdk.md) | A clock that was 10 ms slow blinded the SDK, and its feed credited a forked deposit | Fixed |
 | [B2004](B2004-a-null-tag-proved-a-paid-order-failed.md) | The SDK took a proof of failure for an order that was paid | Fixed |
-| [B2005](B2005-a-signal-cost-python-a-block.md) | Python's `deposits` skipped a block when a signal's handler raised | Fixed |
+| [B2005](B2005-a-signal-cost-python-a-block.md) | Python's `deposits` skipped a block when a signal's handler raised | In part |
 | [B2006](B2006-false-passed-for-a-tag.md) | Python paid `tag=False` under the tag 0 | Fixed |
 | [B2008](B2008-judged-by-an-old-state.md) | A node that had just restarted took what the final state forbade | Fixed |
 | [B2009](B2009-a-page-passed-a-checkpoint.md) | A page of the feed from another past passed a checkpoint | In part |
@@ -1324,4 +1324,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2253](B2253-a-signers-restart-grew-with-the-chain.md) | A signer's restart took a round trip for each epoch of the chain | In part |
 | [B2007](B2007-a-validator-can-spend-its-deposit.md) | A validator can spend its deposit as a fee | Open |
 | [B2327](B2327-small-faults-of-the-clients.md) | Small faults of the clients | Open |
-| [B2328](B2328-a-plain-vouch-ignores-the-stores.md) | A plain vouch ignores the stores of the seat's nodes | Open |
+| [B2260](B2260-a-tag-in-camel-case-was-dropped.md) | A tag under `destTagId` was dropped | Fixed |
+| [B2261](B2261-an-old-proof-passed-short-funds.md) | An old proof passed short funds | In part |
+| [B2262](B2262-a-rerun-behind-a-limit-took-minutes.md) | A rerun behind a limit took minutes | In part |
+| [B2263](B2263-pay-gave-up-at-a-restart.md) | `pay` of orders gave up at a node's restart | Fixed |
+| [B2264](B2264-check-passed-rows-that-are-refused.md) | `pay --check` passed rows that are refused | In part |
+| [B2265](B2265-a-cancelled-row-stopped-the-file.md) | A cancelled row stopped the whole file | Fixed |
+| [B2266](B2266-no-fork-seen-among-made-up-tags.md) | The relayer did not see a fork while it looked tags up | Fixed |
+| [B2267](B2267-refused-rows-make-good-ones-buy-records.md) | A run of refused rows makes the good ones each buy a record (open) | Open |
+| [B2270](B2270-vouch-ignored-the-standbys-store.md) | A plain `vouch` at a signer ignored the stores of the seat's own nodes | Fixed |
+| [B2271](B2271-the-closing-certificate-died-with-the-signer.md) | The closing certificate was lost when the signer restarted | Fixed |
