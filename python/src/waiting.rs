@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyDict};
@@ -67,6 +68,7 @@ fn wait_green<T: Send>(
     bell.set_nonblocking(true)?;
     let waker = Waker::from(Arc::new(Bell(bell)));
     let ear = socket_type.call((), Some(&[("fileno", ear.into_raw_fd())].into_py_dict(py)?))?;
+    let (process, peek) = (std::process::id(), py.import("socket")?.getattr("MSG_PEEK")?);
     let mut listen = || loop {
         let polled = py.detach(|| {
             let _entered = runtime.enter();
@@ -77,6 +79,11 @@ fn wait_green<T: Send>(
         }
         // The program may have set a default timeout for its sockets.
         ear.call_method1("settimeout", (py.None(),))?;
+        // A forked child has a copy of this greenlet, and the same socket. It must leave the byte for its parent.
+        ear.call_method1("recv", (1, &peek))?;
+        if std::process::id() != process {
+            return Err(PyRuntimeError::new_err("this call began before a fork, and goes on in the parent"));
+        }
         ear.call_method1("recv", (4096,))?;
     };
     let result = listen();

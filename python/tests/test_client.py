@@ -253,6 +253,12 @@ class Waiting(unittest.TestCase):
             line = [sys.executable, str(Path(__file__).with_name("green.py")), str(net.genesis), net.urls[0], silent]
             self.assertEqual(subprocess.check_output(line, text=True, timeout=300), f"{10**9} 50\n")
 
+    def test_b2280_a_forked_child_does_not_hang_its_parents_greenlet(self) -> None:
+        with silent_node() as (silent, _):
+            line = [sys.executable, str(Path(__file__).with_name("green_fork.py")), str(net.genesis), silent]
+            said = subprocess.check_output(line, text=True, stderr=subprocess.DEVNULL, timeout=300)
+        self.assertEqual(said, "Unavailable\n")
+
     def test_b2120_a_balance_waits_for_a_node_that_is_down(self) -> None:
         with silent_node() as (closed, _):
             pass
