@@ -9,6 +9,6 @@
 **Fix.** Up to version 7 of the rules, a leader adds to its block what has waited in its own pool for two slots, if the last block had room. On a healthy chain nothing waits so long.
 Not counting junk under those rules was the other way. It would have taken the guard from chains whose validators all have lanes.
 
-**What is left.** Such a validator pays one block of transfers in each of its turns, and accepts more than that.
+**What is left.** Such a validator pays one block of transfers in each of its turns, and accepts more than that. The same test now gets 14,940 paid in three turns, and still waits 90 s for the rest.
 
 **Test.** `b2207_…` in `crates/replica/tests/cluster/no_lane.rs`. Without the fix, a turn pays 1 of 3,000.

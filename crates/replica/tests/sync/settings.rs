@@ -47,7 +47,8 @@ fn knows_every_order(is_upstream_old: bool) {
         history.answer(&upstream, request).filter(|it| !(is_upstream_old && has_bundles(it)))
     });
     assert_eq!(follower.height(), 43);
-    assert!((runs > 1) == is_upstream_old && !follower.holes().is_empty(), "it took no snapshot");
+    assert!(if is_upstream_old { runs > 1 } else { runs == 0 }, "it asked for runs {runs} times");
+    assert!(!follower.holes().is_empty(), "it took no snapshot");
     let state = follower.store.load_state(&history.chain, || Ok(history.genesis.clone())).unwrap();
     let record = state.records().get(0).unwrap();
     assert!(record.used.contains(20 << 12) && record.settings().orders == 43 * 20);
