@@ -6,8 +6,8 @@
 
 **Cause.** The signer's choice ignored the epoch, and it kept nothing of a handover that it had verified.
 
-**Fix.** The signer gives the closing certificate to an active node that it has left behind. So the chain goes on even if the first node never returns. It also prefers the node that is in its epoch ([720](720-which-node-the-signer-serves.md)).
+**Fix.** The signer gives the closing certificate to an active node that it has left behind. So the chain goes on even if the first node never returns. A signer that has restarted lacks it, and then prefers the node that is in its epoch ([720](720-which-node-the-signer-serves.md)).
 
-**Later.** A restart of the signer lost the certificate, until [B2271](B2271-the-closing-certificate-died-with-the-signer.md).
+**What is left.** If the signer restarts and that node is also gone, the chain waits for the node. An independent test has since shown that. The signer would have to save the certificate before its record enters the epoch.
 
 **Test.** `b2044_…`, in the signer's `remote` and the command line's `failover`. They fail without the fix.

@@ -1,13 +1,12 @@
-# B2271. The closing certificate was lost when the signer restarted
+# B2271. The closing certificate is lost when the signer restarts
 
-**Found by** an independent test of the signer, by a model.
+**Found by** an independent test of the signer, by a model. **Open.**
 
-**How it showed.** A needed seat's active node alone got the certificate that closed an epoch, took the signer on, and died. The signer restarted. Nothing was final until that node returned, though the standby was well.
+**How it shows.** A needed seat's active node alone gets the certificate that closes an epoch, takes the signer on, and dies. The signer restarts. Nothing is final until that node returns, though the standby is well.
 
-**Cause.** The copy of [B2044](B2044-a-signer-an-epoch-ahead-of-its-node.md) was in the signer's memory, while the record's move to the next epoch was on its disk.
+**Cause.** The copy of [B2044](B2044-a-signer-an-epoch-ahead-of-its-node.md) is in the signer's memory, while the record's move to the next epoch is on its disk.
 
-**Fix.** The signer saves the certificate in `data/closing` before the record leaves the epoch, and gives it to an active node that is still there. The record's format and the rules of signing are unchanged. Nodes verify the certificate, so a lost or damaged file only brings the wait back.
+**What failed.** In 36d01c95 the signer saved the certificate in a file of its own, and that ended the wait. But the file outlived the signing record.
+Another independent test rewound a chain to before its first handover, and made the record anew, as the runbook says. The signer then gave out the dead certificate. Every node halted, and honest validators were convicted. So the change was taken back.
 
-**What it costs.** One flush in each epoch. The file is written in place, because a rename needs two, and a node gives its signer little time to answer.
-
-**Test.** `b2271_…`, in the command line's `failover` and the signer's `remote`.
+**A lead.** The certificate must live and die with the record, and so belongs in its next format.

@@ -1333,8 +1333,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B2266](B2266-no-fork-seen-among-made-up-tags.md) | The relayer did not see a fork while it looked tags up | Fixed |
 | [B2267](B2267-refused-rows-make-good-ones-buy-records.md) | A run of refused rows makes the good ones each buy a record (open) | Open |
 | [B2270](B2270-vouch-ignored-the-standbys-store.md) | A plain `vouch` at a signer ignored the stores of the seat's own nodes | Fixed |
-| [B2271](B2271-the-closing-certificate-died-with-the-signer.md) | The closing certificate was lost when the signer restarted | Fixed |
+| [B2271](B2271-the-closing-certificate-died-with-the-signer.md) | The closing certificate is lost when the signer restarts | Open |
 | [B2272](B2272-an-override-ignores-a-later-standby.md) | An override ignores a standby that was admitted after the signer's image | Open |
 | [B2280](B2280-a-fork-hung-a-greenlets-call.md) | A fork hung a greenlet's call in the parent | Fixed |
 | [B2281](B2281-a-node-in-maintenance-slowed-every-command.md) | One node in maintenance slowed every command | In part |
 | [B2282](B2282-the-queue-blames-the-present-key.md) | The SDK's queue blames the present spending key, and then pays | Open |
+| [B2290](B2290-a-paid-file-is-called-unpaid.md) | With a node that lags by a moment, a paid file is called unpaid | Open |
+| [B2291](B2291-a-stall-hides-a-paid-files-receipts.md) | A stall hides a paid file's receipts, and a frozen node fails a short timeout | Open |

@@ -246,28 +246,6 @@ fn b2044_a_node_that_the_signer_has_left_behind_gets_the_closing_certificate_or_
 }
 
 #[test]
-fn b2271_the_closing_certificate_is_saved_once_and_outlasts_a_restart_that_shows_older_handovers() {
-    let (mut rig, mut saved) = (Rig::founded(), None);
-    let mut handovers = Vec::new();
-    for round in [7, 14] {
-        let handover = closing(&rig.chain, round);
-        rig.order(None, Order::Follow(handover.clone().into())).unwrap();
-        saved = rig.service.closing_to_save().cloned();
-        rig.chain = rig.chain.after(&handover).unwrap().into();
-        rig.order(None, Order::Carry).unwrap();
-        assert_eq!(rig.service.closing_to_save(), None);
-        handovers.push(handover);
-    }
-    rig.service = serving(open(&rig.chain, &rig.disk)).with_closing(saved);
-    rig.call(1, Call::Follow(handovers[0].clone().into()));
-    assert_eq!(rig.service.closing_to_save(), None);
-    rig.seize(1);
-    let behind = Report { pulse: Pulse { epoch: 1, ..report(14, 15).pulse }, ..report(14, 15) };
-    assert_eq!(rig.brief(1, &behind).closing.as_ref(), Some(&handovers[1].finality.certificate));
-    assert_eq!(rig.brief(1, &report(7, 8)).closing, None);
-}
-
-#[test]
 fn b2045_a_node_that_is_stuck_or_executes_nothing_gives_way_but_only_to_one_that_can_vote() {
     let turn = |both| Rig::that_keeps(10).turn(0, &reports(both));
     assert_eq!(turn([unable(report(10, 11)), report(10, 11)]), Some(80));

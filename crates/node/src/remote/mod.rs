@@ -5,7 +5,6 @@
 //! `reporting` is what a node tells the signer of itself, and learns from it of the seat.
 //! `proving` shows the signer that a block is newer than its start. By an `inquiry`, its operator's commands ask the nodes.
 
-mod closing;
 mod inquiry;
 mod line;
 mod node_key;

@@ -15,7 +15,6 @@ use tessel_protocol::{Chain, bls};
 use tessel_signer::SignerError;
 use tessel_signer::remote::{Reply, Service};
 
-use super::closing::ClosingFile;
 use super::node_key::{Admission, folder, signers_key};
 use super::tls::{Connection, LinkKey};
 use super::{Response, is_stamped};
@@ -59,7 +58,6 @@ struct Server {
     chain: Arc<Chain>,
     vote_key: bls::SecretKey,
     door: Door,
-    closing_file: ClosingFile,
     handshakes: Mutex<VecDeque<(u64, TcpStream)>>,
     failures: mpsc::Sender<SignerError>,
 }
@@ -82,10 +80,8 @@ pub fn serve(config: &Config, listen: SocketAddr) -> Result<Infallible> {
         super::inquiry::note_serving(config, &mut signer, listener.local_addr()?)?;
         tracing::info!(chain = %chain.id(), listen = %listener.local_addr()?, "the signer has started");
         let (failures, failed) = mpsc::channel();
-        let (closing_file, closing) = ClosingFile::open(config);
         let server = Arc::new(Server {
-            service: (Service::new(signer, challenges::random, is_stamped).with_closing(closing), 0).into(),
-            closing_file,
+            service: (Service::new(signer, challenges::random, is_stamped), 0).into(),
             chain,
             vote_key: keys.vote_key(),
             door: Door { key: signers_key(&keys)?, nodes: folder(config) },
@@ -149,9 +145,6 @@ impl Server {
             let was_sure = service.is_sure();
             let reply = service.handle(caller, call).map_err(|failure| self.failures.send(failure));
             let (reply, mut takeover) = (reply.ok().context("the signer has failed")?, None);
-            if let Some(closing) = service.closing_to_save() {
-                self.closing_file.save(closing);
-            }
             if service.is_sure() && !was_sure {
                 tracing::info!("it has been shown the live chain, and is sure of its signing record");
             }

@@ -20,7 +20,7 @@ pub(crate) use self::client::Client;
 pub use self::client::Line;
 pub use self::freshness::IsStamped;
 pub use self::roster::{Cause, PULSE_GAP};
-pub use self::service::{Closing, Service};
+pub use self::service::Service;
 use crate::{Answer, RecordView, Request};
 
 /// One node's unbroken time on duty, within one run of the signer.

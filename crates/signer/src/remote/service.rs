@@ -13,9 +13,6 @@ use crate::{Answer, Assurance, Loss, Request, Signer, SignerError};
 
 const NO_WORD: &str = "no node's word begins a signing record, or makes it sure";
 
-/// An epoch's number, and the certificate that closed it. Nodes verify that, and nothing is signed by it.
-pub type Closing = (u32, Certificate);
-
 pub struct Service {
     pub(super) signer: Signer,
     pub(super) roster: Roster,
@@ -25,8 +22,7 @@ pub struct Service {
     draw: fn() -> Hash,
     /// See [`Briefing`].
     votes: u64,
-    closing: Option<Closing>,
-    is_closing_unsaved: bool,
+    closing: Option<Certificate>,
     fork: Option<Fork>,
 }
 
@@ -45,20 +41,8 @@ impl Service {
             draw,
             votes: 0,
             closing: None,
-            is_closing_unsaved: false,
             fork: None,
         }
-    }
-
-    /// With what an earlier run [saved](Self::closing_to_save).
-    pub fn with_closing(self, closing: Option<Closing>) -> Self {
-        Self { closing, ..self }
-    }
-
-    /// The host saves this before the next call, which may take the record out of that epoch. The seat's vote can then
-    /// never be had again, and the only other copy may be at a node that has died.
-    pub fn closing_to_save(&mut self) -> Option<&Closing> {
-        self.closing.as_ref().filter(|_| std::mem::take(&mut self.is_closing_unsaved))
     }
 
     pub fn signer(&self) -> &Signer {
@@ -103,11 +87,11 @@ impl Service {
         self.on_word(caller, Word { pulse, kept: Some(kept), is_unable });
         let (notice, chain) = (self.notice(caller), &self.signer.chain);
         self.fork = fork.filter(|it| it.offence.halts(it.epoch, chain)).or(self.fork.take());
-        let lacked = self.closing.as_ref().filter(|it| notice.session.is_some() && it.0 == pulse.epoch);
+        let is_left_behind = notice.session.is_some() && notice.epoch.checked_sub(1) == Some(pulse.epoch);
         Briefing {
             notice,
             votes: self.votes,
-            closing: lacked.map(|(_, certificate)| certificate.clone()),
+            closing: self.closing.as_ref().filter(|_| is_left_behind).cloned(),
             fork: self.standing_fork().cloned(),
         }
     }
@@ -159,12 +143,7 @@ impl Service {
 
     fn follow(&mut self, handover: &Handover) -> Result<(), SignerError> {
         let chain = self.signer.chain.after(handover).map_err(|error| refusal(&error.to_string()))?;
-        // After a restart the signer is shown the old handovers again.
-        let (closed, record) = (self.signer.chain.epoch().number, self.signer.record_epoch());
-        if chain.epoch().number >= record {
-            self.closing = Some((closed, handover.finality.certificate.clone()));
-            self.is_closing_unsaved = closed == record;
-        }
+        self.closing = Some(handover.finality.certificate.clone());
         self.signer.enter(chain.into(), false)
     }
 

@@ -34,29 +34,14 @@ impl Site {
 
 #[test]
 fn b2044_a_node_has_the_closing_certificate_from_its_signer_when_nobody_else_is_up() {
-    gets_the_closing_certificate(false);
-}
-
-#[test]
-fn b2271_a_signer_that_has_restarted_still_has_the_closing_certificate() {
-    gets_the_closing_certificate(true);
-}
-
-fn gets_the_closing_certificate(restarts: bool) {
     let site = Site::new(1_000, 5);
     let (others, upstream) = (site.start_others(), Upstream::new(&site.url(1)).unwrap());
     let first = || site.runtime.block_on(upstream.handovers(0)).ok()?.into_iter().next();
     until(|| first().is_some());
-    let (handover, signer) = (first().unwrap(), site.serve());
+    let (handover, _signer) = (first().unwrap(), site.serve());
     drop(others);
     let closed_in = handover.finality.certificate.vote.target().round;
     call(&mut site.dial(0), &Call::Follow(handover.into())).unwrap();
-    let _signer = if restarts {
-        signer.stop(Signal::SIGKILL);
-        site.serve()
-    } else {
-        signer
-    };
     let _node = site.start("b");
     until(|| site.status(1).is_some_and(|it| it.known_round == closed_in));
 }
